@@ -1,0 +1,3 @@
+//! The `chunkcast` command.
+
+fn main() {}

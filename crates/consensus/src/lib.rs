@@ -1,0 +1,1 @@
+//! A Raft log that tolerates old disks.

@@ -1,0 +1,71 @@
+//! Files and ordered tables, behind traits so that the same code runs on a real disk and on a
+//! simulated one that loses and tears what was not synced.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+/// A flat folder of files and tables. Creating, renaming and removing are durable only after
+/// [`Disk::sync_names`].
+pub trait Disk: Send + Sync {
+    /// Opens the file, creating it empty if there is none.
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// The files' names, sorted. Tables are not listed.
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Replaces `to` atomically.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_names(&self) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+    /// Opens the table, creating it empty if there is none. It caches about `memory_bytes`.
+    fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>>;
+    /// Removes a table that nobody has open. It is no error if there is none.
+    fn remove_table(&self, name: &str) -> io::Result<()>;
+}
+
+/// What direct I/O asks of offsets, lengths and memory. It is also the unit in which writes tear.
+pub const BLOCK_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Buffered,
+    /// Past the page cache where the file system allows. Offsets, lengths and memory are then
+    /// multiples of [`BLOCK_BYTES`].
+    Direct,
+}
+
+/// After a power cut, each block written since the last [`File::sync`] may be old or new.
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes `parts` one after another, or fails.
+    fn write_at(&self, offset: u64, parts: &[&[u8]]) -> io::Result<()>;
+    /// After a failure, what was written since the last success is unknown for good.
+    fn sync(&self) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    /// Reserves space up to `size`. New space reads as zeros.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Gives a range's space back. It then reads as zeros.
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
+}
+
+/// Keys to set, or with `None` to remove.
+pub type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+/// Is shown keys and values in order, until it breaks.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Reads of an ordered map from bytes to bytes.
+pub trait View: Send + Sync {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    /// Visits the keys from `from` on.
+    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()>;
+}
+
+/// An ordered map on disk, made for checkpoints: few, large, atomic writes.
+pub trait Table: View {
+    /// Applies all of `changes` or none, even across a power cut. Durable when it returns.
+    fn commit(&self, changes: Changes) -> io::Result<()>;
+    /// The table as it is now, untouched by later commits.
+    fn freeze(&self) -> Arc<dyn View>;
+}

@@ -1,0 +1,1 @@
+//! Workload files, the load they describe, and the report.

@@ -1,0 +1,1 @@
+//! Sockets, keys and the event loop that drives a core.

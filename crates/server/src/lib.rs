@@ -1,0 +1,1 @@
+//! One storage server: its core and its process.

@@ -1,0 +1,90 @@
+//! What a server asks of its store, as data, so that threads or a simulator can carry it out.
+
+use bytes::Bytes;
+use chunkcast_wire::{Chunk, ChunkId, Incarnation, Mark, Placement, Record, Session};
+use serde::{Deserialize, Serialize};
+
+/// Jobs may finish in any order. The server never has two jobs open that change one chunk, nor two
+/// that save the same thing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Job {
+    /// Checks `bytes` against `chunk` and makes them durable. A good copy that is there already is
+    /// verified and kept, with its note; a damaged one is replaced. Ends in [`Done::Kept`].
+    Keep { chunk: Chunk, bytes: Bytes },
+    /// Reads the copy from the disk and checks it. Ends in [`Done::Kept`].
+    Verify(Chunk),
+    /// Durably notes that the copy is committed. Ends in [`Done::Saved`].
+    Note(Record),
+    /// Forgets the copy and gives its space back. Ends in [`Done::Saved`]. A crash may bring the
+    /// copy back, but it never undoes a later `Keep`.
+    Free(Chunk),
+    /// Ends in [`Done::Read`], with verified bytes.
+    Read(Chunk),
+    /// Ends in [`Done::Found`], from the index alone.
+    Lookup(ChunkId),
+    /// Copies that sort after `after`. Ends in [`Done::Listed`]; an empty list is the end.
+    List { after: Option<Chunk>, limit: usize },
+    /// Durably replaces the identity. Ends in [`Done::Saved`].
+    SaveIdentity(Identity),
+    /// Durably replaces the server's encoded map. Ends in [`Done::Saved`].
+    SaveMap(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Done {
+    /// The copy is verified and durable, and so is `mark`, which covers it.
+    Kept {
+        mark: Mark,
+    },
+    Saved,
+    Read {
+        bytes: Bytes,
+        noted: bool,
+    },
+    /// The copy under this ID that is noted as committed, if any.
+    Found(Option<Record>),
+    Listed(Vec<Copy>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the bytes do not match their digest")]
+    WrongBytes,
+    #[error("there is no such copy")]
+    Missing,
+    #[error("the copy on the disk is damaged or unreadable")]
+    Damaged,
+    /// Passes when space comes back. Notes, frees and identities draw on a reserve.
+    #[error("the disk is full; add servers or free space on it")]
+    Full,
+    /// Lasts until the store is opened again. Reads go on.
+    #[error("the disk failed ({0}) and takes no more writes; check it and restart the server")]
+    Failed(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Copy {
+    pub chunk: Chunk,
+    pub noted: Option<Placement>,
+}
+
+/// What the log has told this disk about itself. All zero on an empty disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub incarnation: Incarnation,
+    /// Becomes the `session` of the store's [`Mark`].
+    pub session: Session,
+    /// The count of lapses after which the server last finished claiming all its copies again.
+    pub lapses_made_good: u32,
+}
+
+/// What a store found when it was opened. All of it is durable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recovered {
+    pub identity: Identity,
+    /// At least every mark that a job ever returned from this history of the disk.
+    pub mark: Mark,
+    pub map: Option<Bytes>,
+    /// Copies with no note. They are not verified yet.
+    pub undecided: Vec<Chunk>,
+}

@@ -1,0 +1,5 @@
+//! Chunks on one server's disk.
+
+mod job;
+
+pub use job::*;

@@ -1,0 +1,1 @@
+//! Clusters of real processes on one machine, with faults and benchmarks.

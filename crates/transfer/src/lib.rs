@@ -1,0 +1,1 @@
+//! Reliable multicast of a chunk to a group of candidates.

@@ -1,0 +1,1 @@
+//! One seat on the placement log.

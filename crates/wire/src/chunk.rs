@@ -1,0 +1,139 @@
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub const MAX_ID_BYTES: usize = 256;
+pub const MAX_CHUNK_BYTES: usize = 64 << 20;
+
+/// Something a user handed in that can never be stored.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadChunk {
+    #[error("the chunk ID is empty; name the chunk, for example run42/000001")]
+    EmptyId,
+    #[error("the chunk ID has {0} bytes; shorten it to {MAX_ID_BYTES} or fewer")]
+    LongId(usize),
+    #[error("the chunk ID holds a control character; remove it")]
+    ControlInId,
+    #[error("the chunk is larger than {MAX_CHUNK_BYTES} bytes (64 MiB); split it into several")]
+    TooLarge,
+}
+
+/// A chunk's name: 1 to 256 bytes of UTF-8, by convention `run/index`. Cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ChunkId(Arc<str>);
+
+impl ChunkId {
+    pub fn new(id: &str) -> Result<ChunkId, BadChunk> {
+        match id.len() {
+            0 => Err(BadChunk::EmptyId),
+            len if len > MAX_ID_BYTES => Err(BadChunk::LongId(len)),
+            // Listings print one ID a line, and keys on disk end an ID with a zero byte.
+            _ if id.chars().any(char::is_control) => Err(BadChunk::ControlInId),
+            _ => Ok(ChunkId(id.into())),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for ChunkId {
+    type Err = BadChunk;
+
+    fn from_str(id: &str) -> Result<ChunkId, BadChunk> {
+        ChunkId::new(id)
+    }
+}
+
+impl fmt::Display for ChunkId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Debug for ChunkId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Serialize for ChunkId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for ChunkId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ChunkId, D::Error> {
+        ChunkId::new(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
+/// The BLAKE3 hash of a chunk's bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn of(bytes: &[u8]) -> Digest {
+        Digest(blake3::hash(bytes).into())
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        blake3::Hash::from(self.0).fmt(f)
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.to_string()[..8])
+    }
+}
+
+/// A chunk without its bytes. Until the log decides, one ID may have several rival contents.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Chunk {
+    pub id: ChunkId,
+    pub digest: Digest,
+    pub size: u32,
+}
+
+impl Chunk {
+    /// Describes `bytes`, hashing them.
+    pub fn of(id: ChunkId, bytes: &[u8]) -> Result<Chunk, BadChunk> {
+        if bytes.len() > MAX_CHUNK_BYTES {
+            return Err(BadChunk::TooLarge);
+        }
+        Ok(Chunk { id, digest: Digest::of(bytes), size: bytes.len() as u32 })
+    }
+
+    /// Whether `bytes` are exactly this chunk.
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        bytes.len() == self.size as usize && Digest::of(bytes) == self.digest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_are_checked_when_made_and_when_decoded() {
+        assert_eq!(ChunkId::new(""), Err(BadChunk::EmptyId));
+        assert_eq!(ChunkId::new(&"x".repeat(257)), Err(BadChunk::LongId(257)));
+        assert_eq!(ChunkId::new("a\nb"), Err(BadChunk::ControlInId));
+        assert!(ChunkId::new(&"é".repeat(128)).is_ok());
+        assert!(crate::codec::decode::<ChunkId>(&crate::codec::encode(&"")).is_err());
+    }
+
+    #[test]
+    fn a_chunk_matches_only_its_own_bytes() {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap();
+        assert!(chunk.matches(b"frame"));
+        assert!(!chunk.matches(b"frama"));
+    }
+}

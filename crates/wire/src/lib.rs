@@ -1,0 +1,31 @@
+//! What every part of chunkcast shares: names, packets, messages, and the shape of a core.
+//!
+//! Nothing here does I/O. [`Core`] is the contract between protocol logic and whatever drives
+//! it, be that real sockets or the simulator.
+
+mod chunk;
+pub mod codec;
+mod map;
+mod message;
+mod names;
+mod node;
+mod packet;
+mod placement;
+pub mod plant;
+mod time;
+
+pub use chunk::*;
+pub use map::*;
+pub use message::*;
+pub use names::*;
+pub use node::*;
+pub use packet::*;
+pub use placement::*;
+pub use time::*;
+
+/// How many servers keep each chunk.
+pub const REPLICAS: usize = 3;
+/// How many servers hear each chunk.
+pub const CANDIDATES: usize = 6;
+/// How many servers vote, in a cluster that has so many.
+pub const VOTERS: usize = 5;

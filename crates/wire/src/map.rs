@@ -1,0 +1,185 @@
+//! The cluster's map: its servers, their multicast groups, and who votes.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Addr, Incarnation, ServerId};
+
+/// Where a server is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub server: ServerId,
+    pub rack: u16,
+    /// For datagrams and for reads.
+    pub addr: Addr,
+}
+
+impl Location {
+    /// Where the server listens while it votes: the next port.
+    pub fn voter_addr(&self) -> Addr {
+        Addr::new(*self.addr.ip(), self.addr.port().wrapping_add(1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub location: Location,
+    /// 0 until the server first registers.
+    pub incarnation: Incarnation,
+    /// Away for too long: its copies do not count, and are being rebuilt elsewhere.
+    pub fenced: bool,
+    /// Being emptied on purpose: its copies count, but it takes no new ones.
+    pub draining: bool,
+}
+
+impl Member {
+    pub fn takes_writes(&self) -> bool {
+        !self.fenced && !self.draining
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupId(pub u16);
+
+/// Which of a group's members an address reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    All,
+    /// Members 0 to 2.
+    FirstHalf,
+    /// Members 3 to 5.
+    SecondHalf,
+}
+
+/// Up to six candidates, in as many racks as the cluster allows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Group {
+    pub members: Vec<ServerId>,
+}
+
+/// A voter's name in the log. It is never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SeatId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    pub id: SeatId,
+    pub server: ServerId,
+    /// Set while the seat is new and does not vote yet: the incarnation that may start it on an
+    /// empty folder.
+    pub joining: Option<Incarnation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Raised by every change. 0 is a map that has not come from the log.
+    pub version: u64,
+    /// The first multicast address. Each group takes the next four.
+    pub multicast: Addr,
+    pub members: BTreeMap<ServerId, Member>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub seats: Vec<Seat>,
+}
+
+/// What changed between two versions of the map. From version 0, that is everything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapUpdate {
+    pub since: u64,
+    pub version: u64,
+    pub members: Vec<Member>,
+    /// A group with no members is gone.
+    pub groups: Vec<(GroupId, Group)>,
+    pub seats: Vec<Seat>,
+}
+
+impl ClusterMap {
+    /// All that a configuration file knows: servers, and which of them voted at the founding.
+    pub fn seed(multicast: Addr, servers: &[Location], voters: &[ServerId]) -> ClusterMap {
+        let member = |location| Member { location, incarnation: 0, fenced: false, draining: false };
+        ClusterMap {
+            version: 0,
+            multicast,
+            members: servers.iter().map(|at| (at.server, member(*at))).collect(),
+            groups: BTreeMap::new(),
+            seats: (1..)
+                .zip(voters)
+                .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
+                .collect(),
+        }
+    }
+
+    /// Applies `update` if it is newer and leaves no gap. Returns whether it did.
+    pub fn apply(&mut self, update: MapUpdate) -> bool {
+        if update.since > self.version || update.version <= self.version {
+            return false;
+        }
+        if update.since == 0 {
+            self.members.clear();
+            self.groups.clear();
+        }
+        self.members.extend(update.members.iter().map(|member| (member.location.server, *member)));
+        self.groups.extend(update.groups);
+        self.groups.retain(|_, group| !group.members.is_empty());
+        self.seats = update.seats;
+        self.version = update.version;
+        true
+    }
+
+    /// The update that brings any older map to this one.
+    pub fn whole(&self) -> MapUpdate {
+        MapUpdate {
+            since: 0,
+            version: self.version,
+            members: self.members.values().copied().collect(),
+            groups: self.groups.iter().map(|(id, group)| (*id, group.clone())).collect(),
+            seats: self.seats.clone(),
+        }
+    }
+
+    pub fn location(&self, server: ServerId) -> Option<Location> {
+        self.members.get(&server).map(|member| member.location)
+    }
+
+    pub fn group_addr(&self, group: GroupId, lane: Lane) -> Addr {
+        let offset = u32::from(group.0) * 4 + lane as u32;
+        let ip = Ipv4Addr::from_bits(self.multicast.ip().to_bits().wrapping_add(offset));
+        Addr::new(ip, self.multicast.port())
+    }
+
+    /// The multicast addresses that `server` listens to: each of its groups, and its half of it.
+    pub fn joins(&self, server: ServerId) -> Vec<Addr> {
+        let mut joins = Vec::new();
+        for (&id, group) in &self.groups {
+            if let Some(place) = group.members.iter().position(|&member| member == server) {
+                let half = if place < crate::REPLICAS { Lane::FirstHalf } else { Lane::SecondHalf };
+                joins.extend([self.group_addr(id, Lane::All), self.group_addr(id, half)]);
+            }
+        }
+        joins
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
+        let group = Group { members: members.iter().copied().map(ServerId).collect() };
+        let groups = vec![(GroupId(1), group)];
+        MapUpdate { since, version, members: vec![], groups, seats: vec![] }
+    }
+
+    #[test]
+    fn updates_apply_in_order_and_without_gaps() {
+        let mut map = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &[], &[]);
+        assert!(!map.apply(update(1, 2, &[0])));
+        assert!(map.apply(update(0, 2, &[0, 1, 2, 3])));
+        assert!(!map.apply(update(0, 1, &[9])));
+        let joins = ["239.1.0.4:7000".parse().unwrap(), "239.1.0.6:7000".parse().unwrap()];
+        assert_eq!(map.joins(ServerId(3)), joins);
+        assert!(map.apply(update(2, 3, &[])));
+        assert!(map.groups.is_empty());
+    }
+}

@@ -1,0 +1,153 @@
+//! What travels on streams.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Admission, Chunk, ChunkId, Claims, MapUpdate, Member, Outcome, Record, Registration, Seat,
+    ServerId, Session,
+};
+
+/// The most records in one [`Reply::Listed`].
+pub const MAX_PAGE_RECORDS: u32 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The first message to a voter from a server or client. The voter answers with what is new in
+    /// the map and a `Pulse`, and from then on sends both whenever they change.
+    Attach {
+        map_version: u64,
+    },
+    /// Asks a voter for a `Pulse`. From a server it is also its sign of life.
+    Ping,
+    Pulse(Pulse),
+    Map(MapUpdate),
+
+    Register(Registration),
+    Admitted {
+        nonce: u64,
+        admission: Admission,
+    },
+    /// Claims may be dropped on their way to the log. Their server repeats them.
+    Claims(Claims),
+    /// Outcomes, by claim number, in the log's order.
+    Outcomes {
+        session: Session,
+        outcomes: Vec<(u64, Outcome)>,
+    },
+    /// The server was fenced, or claimed in a session that is not its newest.
+    SessionEnded {
+        session: Session,
+    },
+    /// Advice to a server: these chunks are short of copies, so fetch and claim them. The most
+    /// urgent come first.
+    Rebuild(Vec<Record>),
+
+    Request {
+        number: u64,
+        request: Request,
+    },
+    Reply {
+        number: u64,
+        reply: Reply,
+    },
+
+    /// Between voters, who alone know its format.
+    Council(Bytes),
+}
+
+/// How a voter sees the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The term of a leader that is in touch with a majority and with this voter, if there is one.
+    /// When it changes, claims on their way may have been dropped.
+    pub leader_term: Option<u64>,
+    /// The log has more to order than it can. Servers refuse new writes as busy.
+    pub overloaded: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To a voter. Answered as of a moment after it arrived, with a majority's word.
+    Locate(ChunkId),
+    /// To a voter, likewise: IDs that start with `prefix` and sort after `after`.
+    List { prefix: String, after: Option<ChunkId>, limit: u32 },
+    /// To a voter.
+    Status,
+    /// To a voter, from an admin: start or stop emptying a server.
+    Drain { server: ServerId, draining: bool },
+    /// To a server: the bytes of a chunk that it knows to be committed.
+    Read(Chunk),
+    /// To a server: its last known map, for a peer that finds no voter.
+    Map,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// `None` is a current majority's word that the ID is not committed.
+    Located(Option<Record>),
+    Listed {
+        records: Vec<Record>,
+        more: bool,
+    },
+    Status(Box<ClusterStatus>),
+    Done,
+    Bytes(Bytes),
+    Map(MapUpdate),
+    Refused(Refusal),
+}
+
+/// Why a node will not do something now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// A bound is reached. Try again soon.
+    Busy,
+    /// The node is not in touch with a majority of the voters.
+    NoMajority,
+    /// The node has no good copy, or is not ready.
+    Unavailable,
+    /// The disk is full or has failed.
+    NoSpace,
+    /// The key's role does not allow it.
+    Denied,
+    /// It names a server that the cluster does not have.
+    UnknownServer,
+}
+
+/// The cluster's health, as the leader sees it, or as one voter does when there is no leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub leader: Option<ServerId>,
+    pub term: u64,
+    pub seats: Vec<Seat>,
+    pub servers: Vec<ServerStatus>,
+    pub groups: u32,
+    pub chunks: u64,
+    pub bytes: u64,
+    /// Claims that wait for others.
+    pub pending_claims: u64,
+    /// Log entries that placed at least one chunk.
+    pub batches: u64,
+    /// Leaders that the log has had.
+    pub leaders: u64,
+    pub healing: Healing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub member: Member,
+    /// Registered, and heard from lately.
+    pub up: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Healing {
+    /// Whether the counts below reflect every failure that the log knows of.
+    pub surveyed: bool,
+    /// Chunks by how many sound copies they have left: none, one, two.
+    pub short: [u64; 3],
+    /// Whole chunks that still have a copy on a draining server.
+    pub to_move: u64,
+    /// Copies rebuilt or moved since the founding.
+    pub rebuilt: u64,
+}

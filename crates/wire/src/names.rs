@@ -1,0 +1,59 @@
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Where datagrams and streams go. A multicast address names a group.
+pub type Addr = std::net::SocketAddrV4;
+
+/// Tells clusters apart, so that a folder or a key of one is never used in another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A machine's name in the cluster, written `server:3`. It outlives the machine's disks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerId(pub u16);
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "server:{}", self.0)
+    }
+}
+
+impl fmt::Debug for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for ServerId {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<ServerId, String> {
+        name.strip_prefix("server:")
+            .and_then(|number| number.parse().ok())
+            .map(ServerId)
+            .ok_or_else(|| format!("{name:?} names no server; write it like server:3"))
+    }
+}
+
+/// Whom a key belongs to, as proved by a handshake or a datagram's seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Server(ServerId),
+    Writer,
+    Reader,
+    Admin,
+}
+
+impl Role {
+    pub fn may_write(self) -> bool {
+        matches!(self, Role::Writer | Role::Admin)
+    }
+}

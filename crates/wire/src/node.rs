@@ -1,0 +1,177 @@
+//! The contract between a protocol core and whatever drives it.
+
+use bytes::Bytes;
+
+use crate::{Addr, Burst, Control, Data, Message, Role, Time};
+
+/// Protocol logic with no I/O, threads, clock or unseeded randomness.
+///
+/// A driver hands over any number of events, then calls [`Core::poll`] and carries out what has
+/// gathered in the [`Outbox`]. It calls `poll` again no later than the time that `poll` returned.
+/// Cores batch in `poll`, so a busy driver makes large batches and an idle one makes no delay.
+pub trait Core {
+    /// What the core's own shell tells it: finished disk work, a user's call.
+    type Input;
+    /// What the core asks of its own shell.
+    type Effect;
+
+    fn on_input(&mut self, now: Time, input: Self::Input, out: &mut Outbox<Self::Effect>);
+
+    fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        out: &mut Outbox<Self::Effect>,
+    );
+
+    fn on_control(&mut self, _now: Time, _from: Source, _control: Control, _net: &mut NetOut) {}
+
+    fn on_data(&mut self, _now: Time, _from: Source, _data: Data<'_>, _net: &mut NetOut) {}
+
+    /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
+    fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
+}
+
+/// Names the client key that seals an exchange of datagrams. Servers can derive every such key; a
+/// client has only its own, so it cannot speak to, or for, another client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyId(pub u32);
+
+impl KeyId {
+    const MAY_WRITE: u32 = 1 << 31;
+
+    pub fn new(number: u32, may_write: bool) -> KeyId {
+        KeyId(number & !Self::MAY_WRITE | if may_write { Self::MAY_WRITE } else { 0 })
+    }
+
+    pub fn may_write(self) -> bool {
+        self.0 & Self::MAY_WRITE != 0
+    }
+}
+
+/// The authenticated sender of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source {
+    pub addr: Addr,
+    pub key: KeyId,
+}
+
+/// A datagram, or a run of them, to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    pub to: Addr,
+    /// A server names the key of the client that this concerns. A client's driver uses its own.
+    pub key: KeyId,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    Control(Control),
+    Burst(Burst),
+}
+
+/// One reliable, ordered, mutually authenticated connection. IDs are never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum StreamId {
+    /// Numbered by [`NetOut::open`].
+    Opened(u64),
+    /// Numbered by the driver.
+    Accepted(u64),
+}
+
+/// A stream across a cut, or to a frozen peer, just goes silent: cores keep their own timeouts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// The first event at both ends, unless the stream closes first.
+    Up {
+        peer: Role,
+    },
+    Message(Message),
+    /// A [`Reply::Bytes`](crate::Reply::Bytes) of this size has left the send queue.
+    BytesSent(usize),
+    /// The last event. None follows the core's own [`NetOut::close`].
+    Closed {
+        denied: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamOp {
+    Open(Addr),
+    Send(Message),
+    Close,
+}
+
+/// What a core wants of the network. The driver empties the public fields.
+#[derive(Debug, Default)]
+pub struct NetOut {
+    pub transmits: Vec<Transmit>,
+    pub stream_ops: Vec<(StreamId, StreamOp)>,
+    /// Replaces the set of multicast addresses that the node listens to.
+    pub joins: Option<Vec<Addr>>,
+    streams_opened: u64,
+}
+
+impl NetOut {
+    pub fn control(&mut self, to: Addr, key: KeyId, control: Control) {
+        self.transmits.push(Transmit { to, key, body: Body::Control(control) });
+    }
+
+    pub fn burst(&mut self, to: Addr, burst: Burst) {
+        self.transmits.push(Transmit { to, key: KeyId::default(), body: Body::Burst(burst) });
+    }
+
+    /// Starts to connect. Messages may be sent at once; they wait for the handshake.
+    pub fn open(&mut self, to: Addr) -> StreamId {
+        self.streams_opened += 1;
+        let stream = StreamId::Opened(self.streams_opened);
+        self.stream_ops.push((stream, StreamOp::Open(to)));
+        stream
+    }
+
+    /// Ignored if the stream has closed. A stream whose send queue overflows is closed.
+    pub fn send(&mut self, stream: StreamId, message: Message) {
+        self.stream_ops.push((stream, StreamOp::Send(message)));
+    }
+
+    /// Drops the stream with whatever it has not sent.
+    pub fn close(&mut self, stream: StreamId) {
+        self.stream_ops.push((stream, StreamOp::Close));
+    }
+}
+
+/// Everything a core asks for. One outbox serves a core for its whole life.
+#[derive(Debug)]
+pub struct Outbox<E> {
+    pub net: NetOut,
+    pub effects: Vec<E>,
+}
+
+impl<E> Default for Outbox<E> {
+    fn default() -> Outbox<E> {
+        Outbox { net: NetOut::default(), effects: Vec::new() }
+    }
+}
+
+/// Memory in which a chunk is put together. The shell supplies it, so that a server can receive
+/// straight into buffers fit for direct I/O, and the simulator can do without the bytes.
+pub trait Assembly: Send {
+    /// `offset + piece.len()` is within the size that the assembly was made for.
+    fn put(&mut self, offset: usize, piece: &[u8]);
+    fn finish(self: Box<Self>) -> Bytes;
+}
+
+/// Makes an [`Assembly`] for a chunk of the given size.
+pub type Assembler = Box<dyn FnMut(usize) -> Box<dyn Assembly> + Send>;
+
+impl Assembly for Vec<u8> {
+    fn put(&mut self, offset: usize, piece: &[u8]) {
+        self[offset..offset + piece.len()].copy_from_slice(piece);
+    }
+
+    fn finish(self: Box<Self>) -> Bytes {
+        Bytes::from(*self)
+    }
+}

@@ -1,0 +1,82 @@
+//! What travels in datagrams.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Chunk, ChunkId, Placement, Record, ServerId};
+
+/// What IP, UDP, our header and the seal add to a data packet's payload.
+pub const DATA_OVERHEAD_BYTES: usize = 28 + 64 + 16;
+
+/// One attempt of one writer to send one chunk. Writers count up from a random start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
+
+/// One piece of a chunk, as it arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Data<'a> {
+    pub transfer: TransferId,
+    pub index: u32,
+    /// Sent before, and asked for again.
+    pub repair: bool,
+    pub payload: &'a [u8],
+}
+
+/// Consecutive pieces of a chunk, as they leave. Each becomes one [`Data`] packet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Burst {
+    pub transfer: TransferId,
+    pub first_index: u32,
+    pub repair: bool,
+    /// The size of every piece but the chunk's last.
+    pub piece_bytes: u16,
+    pub payload: Bytes,
+}
+
+impl Burst {
+    pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
+        let (transfer, repair) = (self.transfer, self.repair);
+        (self.first_index..)
+            .zip(self.payload.chunks(self.piece_bytes.into()))
+            .map(move |(index, payload)| Data { transfer, index, repair, payload })
+    }
+}
+
+/// Every datagram but data. Switches give these priority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    /// To a server: do you know that you hold this ID?
+    Ask(ChunkId),
+    Answer {
+        id: ChunkId,
+        server: ServerId,
+        holding: Holding,
+    },
+    /// Announces a transfer to its candidates.
+    Offer {
+        transfer: TransferId,
+        chunk: Chunk,
+    },
+}
+
+/// What a server knows of an ID without asking anybody.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// It has a copy, and has durably noted that the chunk is committed.
+    Noted(Record),
+    /// It has a copy, is in touch with the log, and expects to note a verdict soon.
+    Expecting,
+    /// It has nothing to serve. This says nothing about other servers.
+    Nothing,
+}
+
+/// The log's decision on a write, as a server passes it to the writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Three sound holders have it. If the speaker is one of them, it has durably noted so.
+    Placed(Placement),
+    /// These bytes are committed, but need more copies before a write is acknowledged.
+    Short(Placement),
+    /// The ID is committed with other bytes.
+    Conflict,
+}

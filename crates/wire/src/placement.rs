@@ -1,0 +1,119 @@
+//! What servers tell the log, and what the log decides.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Chunk, Location, REPLICAS, ServerId};
+
+/// Counts a server's registrations. Only claims of its newest session count.
+pub type Session = u32;
+
+/// The session in which a server's disk began its present, unbroken history. A wiped or rolled
+/// back disk starts a new incarnation, which holds nothing until it claims it.
+pub type Incarnation = u32;
+
+/// How far a disk's history has come. It only grows, and is durable before a claim carries it, so
+/// a disk that shows a lower mark than the log has seen is an old copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark {
+    pub session: Session,
+    pub writes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub server: ServerId,
+    pub incarnation: Incarnation,
+}
+
+/// Who holds a committed chunk: always three distinct servers. One generation has one set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    pub generation: u32,
+    pub holders: [Holder; REPLICAS],
+}
+
+impl Placement {
+    pub fn servers(&self) -> [ServerId; REPLICAS] {
+        self.holders.map(|holder| holder.server)
+    }
+
+    pub fn names(&self, server: ServerId) -> bool {
+        self.servers().contains(&server)
+    }
+}
+
+/// A committed chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub chunk: Chunk,
+    pub placement: Placement,
+}
+
+/// Asks the log for a new session. A server does so after each start, and when its session ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub location: Location,
+    /// Random, and the same in every repeat of this request, which therefore opens one session.
+    pub nonce: u64,
+    /// The session to be replaced, 0 for none. A late duplicate names an old one and is refused.
+    pub replaces: Session,
+    /// What the disk says of itself; 0 and the least mark if it is empty.
+    pub incarnation: Incarnation,
+    pub mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    Welcome {
+        session: Session,
+        incarnation: Incarnation,
+        /// How often the log has stopped counting on this server's copies (a fence, a new
+        /// incarnation). After each time, the server claims all that it has again.
+        lapses: u32,
+    },
+    /// `replaces` was not the newest session. Ask again with this one.
+    Outdated { newest: Session },
+}
+
+/// One server's claims, in rising order of number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    pub server: ServerId,
+    pub session: Session,
+    /// At least the mark at which each of these copies became durable.
+    pub mark: Mark,
+    pub claims: Vec<Claim>,
+}
+
+/// A server's word about its own copy of a chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// A claim counts only if its number is above all that the log has seen in this session, so a
+    /// late duplicate never does. To ask again, a server claims again under a new number.
+    pub number: u64,
+    pub chunk: Chunk,
+    pub kind: ClaimKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ClaimKind {
+    /// "I have verified and fsynced it, and keep it until the log releases this claim."
+    Holds,
+    /// "My copy is damaged." It is `Pending` until the chunk is whole without this copy.
+    Damaged,
+}
+
+/// What the log made of one claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Counted, and the copy must stay. A `Holds` claim gets another outcome later.
+    Pending,
+    /// The server is a holder. `whole` if all three holders are unfenced and undamaged.
+    Holder { placement: Placement, whole: bool },
+    /// Released: three other sound holders have these bytes.
+    Surplus { placement: Placement },
+    /// Released: the ID is committed with other bytes.
+    Conflict,
+    /// Released: too few other claims came.
+    Expired,
+}

@@ -1,0 +1,59 @@
+//! Flaws planted on purpose, to prove that the tests which defend against them can fail.
+//!
+//! Without the `plant` feature, which only tests turn on, [`planted`] is the constant `false`.
+
+use serde::Deserialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Flaw {
+    ClaimBeforeFsync,
+    FreeOnLocalTimeout,
+    NotFoundFromLaggingVoter,
+    WipedVoterVotes,
+    DuplicateClaimCounts,
+    ServeBeforeCommit,
+    /// Every receiver NACKs every gap at once, and the writer answers each NACK.
+    NoNackSuppression,
+    /// Writers ignore credit.
+    NoRateControl,
+    /// One log entry and one fsync for each claim, and no bound on those that wait.
+    NoBatching,
+}
+
+#[cfg(not(feature = "plant"))]
+pub const fn planted(_: Flaw) -> bool {
+    false
+}
+
+#[cfg(feature = "plant")]
+pub use active::{plant, planted};
+
+#[cfg(feature = "plant")]
+mod active {
+    use std::cell::Cell;
+
+    use serde::Deserialize;
+    use serde::de::value::{Error, StrDeserializer};
+
+    use super::Flaw;
+
+    thread_local! {
+        static PLANTED: Cell<Option<Flaw>> = Cell::new(from_environment());
+    }
+
+    fn from_environment() -> Option<Flaw> {
+        let name = std::env::var("CHUNKCAST_PLANT").ok()?;
+        let flaw = Flaw::deserialize(StrDeserializer::<Error>::new(&name));
+        Some(flaw.expect("CHUNKCAST_PLANT names a flaw"))
+    }
+
+    /// Plants a flaw on this thread. `CHUNKCAST_PLANT=claim-before-fsync` does so on all.
+    pub fn plant(flaw: Option<Flaw>) {
+        PLANTED.set(flaw);
+    }
+
+    pub fn planted(flaw: Flaw) -> bool {
+        PLANTED.get() == Some(flaw)
+    }
+}
