@@ -13,6 +13,7 @@ mod packet;
 mod placement;
 pub mod plant;
 mod time;
+mod transfer;
 
 pub use chunk::*;
 pub use map::*;
@@ -22,6 +23,7 @@ pub use node::*;
 pub use packet::*;
 pub use placement::*;
 pub use time::*;
+pub use transfer::*;
 
 /// How many servers keep each chunk.
 pub const REPLICAS: usize = 3;

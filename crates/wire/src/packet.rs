@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkId, Placement, Record, ServerId};
+use crate::{ChunkId, Nack, Placement, Record, ServerId};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize = 28 + 64 + 16;
@@ -52,11 +52,7 @@ pub enum Control {
         server: ServerId,
         holding: Holding,
     },
-    /// Announces a transfer to its candidates.
-    Offer {
-        transfer: TransferId,
-        chunk: Chunk,
-    },
+    Nack(Nack),
 }
 
 /// What a server knows of an ID without asking anybody.
