@@ -5,6 +5,7 @@
 
 mod chunk;
 pub mod codec;
+pub mod frame;
 mod map;
 mod message;
 mod names;

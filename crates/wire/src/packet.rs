@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ChunkId, Nack, Placement, Record, ServerId};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
-pub const DATA_OVERHEAD_BYTES: usize = 28 + 64 + 16;
+pub const DATA_OVERHEAD_BYTES: usize =
+    crate::frame::IP_UDP_BYTES + crate::frame::HEADER_BYTES + crate::frame::SEAL_BYTES;
 
 /// One attempt of one writer to send one chunk. Writers count up from a random start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,0 +1,166 @@
+//! The bytes of a datagram: a fixed header, a payload, and a seal over both.
+//!
+//! The header is in the clear and in network byte order, so a switch reads it without keys.
+//!
+//! ```text
+//!  0 version   1 kind    2 to (6)     8 from (6)       14 key (4)     18 sealer (12)
+//! 30 count (6)          36 stamp (8) 44 transfer (8)   52 index (4)   56 payload ... seal (16)
+//! ```
+
+use std::net::Ipv4Addr;
+
+use crate::{Addr, Control, KeyId, TransferId};
+
+/// Covers the header and the encoding of [`Control`].
+pub const VERSION: u8 = 1;
+pub const HEADER_BYTES: usize = 56;
+pub const SEAL_BYTES: usize = 16;
+/// What IPv4 and UDP put in front of a datagram.
+pub const IP_UDP_BYTES: usize = 28;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// A piece of a chunk, sent for the first time.
+    Data = 0,
+    /// A piece of a chunk, sent again.
+    Repair = 1,
+    /// A [`Control`] that asks for repairs.
+    Nack = 2,
+    /// Any other [`Control`].
+    Control = 3,
+    /// Between drivers: asks a sender for its clock, to tell its replays from its new datagrams.
+    ClockQuery = 4,
+    ClockAnswer = 5,
+}
+
+impl Kind {
+    const ALL: [Kind; 6] =
+        [Kind::Data, Kind::Repair, Kind::Nack, Kind::Control, Kind::ClockQuery, Kind::ClockAnswer];
+
+    pub fn of_control(_control: &Control) -> Kind {
+        Kind::Control
+    }
+
+    pub fn of_data(repair: bool) -> Kind {
+        if repair { Kind::Repair } else { Kind::Data }
+    }
+
+    /// Whether it carries chunk bytes. Switches give every other kind priority.
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Kind::Data | Kind::Repair)
+    }
+}
+
+/// Names one run of one sending process. Drawn at random, and never used twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SealerId(pub [u8; 12]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub kind: Kind,
+    /// A node's socket address, or a multicast group.
+    pub to: Addr,
+    /// The sender's socket address, where answers go.
+    pub from: Addr,
+    pub key: KeyId,
+    pub sealer: SealerId,
+    /// Counts what the sealer has sent to `to` under `key`. 48 bits.
+    pub count: u64,
+    /// The sealer's clock, in microseconds.
+    pub stamp: u64,
+    /// Zero unless the kind is bulk.
+    pub transfer: TransferId,
+    /// The piece's place in its chunk. Zero unless the kind is bulk.
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("a datagram of {0} bytes is too short for chunkcast; is this port used by others?")]
+    Short(usize),
+    #[error("a datagram has version {0}, not {VERSION}; run one release on every node")]
+    Version(u8),
+    #[error("a datagram is of the unknown kind {0}; run one release on every node")]
+    Kind(u8),
+}
+
+impl Header {
+    /// A header with only what a switch looks at.
+    pub fn new(kind: Kind, to: Addr, from: Addr) -> Header {
+        let (key, sealer, transfer) = (KeyId::default(), SealerId::default(), TransferId(0));
+        Header { kind, to, from, key, sealer, count: 0, stamp: 0, transfer, index: 0 }
+    }
+
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[0] = VERSION;
+        bytes[1] = self.kind as u8;
+        bytes[2..8].copy_from_slice(&encode_addr(self.to));
+        bytes[8..14].copy_from_slice(&encode_addr(self.from));
+        bytes[14..18].copy_from_slice(&self.key.0.to_be_bytes());
+        bytes[18..30].copy_from_slice(&self.sealer.0);
+        bytes[30..36].copy_from_slice(&self.count.to_be_bytes()[2..]);
+        bytes[36..44].copy_from_slice(&self.stamp.to_be_bytes());
+        bytes[44..52].copy_from_slice(&self.transfer.0.to_be_bytes());
+        bytes[52..56].copy_from_slice(&self.index.to_be_bytes());
+        bytes
+    }
+
+    /// Reads the header of a whole datagram, and returns the payload with it. Checks no seal.
+    pub fn decode(datagram: &[u8]) -> Result<(Header, &[u8]), BadFrame> {
+        if datagram.len() < HEADER_BYTES + SEAL_BYTES {
+            return Err(BadFrame::Short(datagram.len()));
+        }
+        if datagram[0] != VERSION {
+            return Err(BadFrame::Version(datagram[0]));
+        }
+        let kind = Kind::ALL.get(usize::from(datagram[1]));
+        let header = Header {
+            kind: *kind.ok_or(BadFrame::Kind(datagram[1]))?,
+            to: decode_addr(field(datagram, 2)),
+            from: decode_addr(field(datagram, 8)),
+            key: KeyId(u32::from_be_bytes(field(datagram, 14))),
+            sealer: SealerId(field(datagram, 18)),
+            count: u64::from_be_bytes(field(datagram, 28)) & ((1 << 48) - 1),
+            stamp: u64::from_be_bytes(field(datagram, 36)),
+            transfer: TransferId(u64::from_be_bytes(field(datagram, 44))),
+            index: u32::from_be_bytes(field(datagram, 52)),
+        };
+        Ok((header, &datagram[HEADER_BYTES..datagram.len() - SEAL_BYTES]))
+    }
+}
+
+pub fn encode_addr(addr: Addr) -> [u8; 6] {
+    let ([a, b, c, d], [high, low]) = (addr.ip().octets(), addr.port().to_be_bytes());
+    [a, b, c, d, high, low]
+}
+
+pub fn decode_addr([a, b, c, d, high, low]: [u8; 6]) -> Addr {
+    Addr::new(Ipv4Addr::new(a, b, c, d), u16::from_be_bytes([high, low]))
+}
+
+fn field<const N: usize>(datagram: &[u8], at: usize) -> [u8; N] {
+    std::array::from_fn(|i| datagram[at + i])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_field_survives_the_wire() {
+        let header = Header {
+            kind: Kind::Repair,
+            to: "239.1.2.3:7000".parse().unwrap(),
+            from: "10.0.0.9:41000".parse().unwrap(),
+            key: KeyId::new(7, true),
+            sealer: SealerId(*b"twelve bytes"),
+            count: (1 << 47) + 5,
+            stamp: u64::MAX - 1,
+            transfer: TransferId(99),
+            index: 12,
+        };
+        let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
+        assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));
+    }
+}
