@@ -13,6 +13,7 @@ mod node;
 mod packet;
 mod placement;
 pub mod plant;
+pub mod relay;
 mod time;
 mod transfer;
 
