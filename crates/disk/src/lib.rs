@@ -1,9 +1,15 @@
 //! Files and ordered tables, behind traits so that the same code runs on a real disk and on a
 //! simulated one that loses and tears what was not synced.
 
+mod aligned;
+#[cfg(any(test, feature = "sim"))]
+pub mod sim;
+
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+
+pub use aligned::{Aligned, is_aligned};
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
 /// [`Disk::sync_names`].
