@@ -1,0 +1,134 @@
+//! Refuses values that make no sense, before anything is started.
+
+use std::ops::RangeInclusive;
+
+use chunkcast_wire::{MAX_CHUNK_BYTES, REPLICAS, VOTERS};
+
+use super::{BadWorkload, FaultSpec, Workload};
+use crate::{FaultKind, Host, Target};
+
+const MAX_SECONDS: f64 = 1e6;
+const MAX_SERVERS: f64 = 4096.0;
+const MAX_FIRINGS: u64 = 100_000;
+
+fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), BadWorkload> {
+    let (least, most) = (range.start(), range.end());
+    require(range.contains(&value), || format!("{key} is {value}; set it from {least} to {most}"))
+}
+
+fn require(holds: bool, remedy: impl FnOnce() -> String) -> Result<(), BadWorkload> {
+    if holds { Ok(()) } else { Err(BadWorkload(remedy())) }
+}
+
+impl Workload {
+    pub fn validate(&self) -> Result<(), BadWorkload> {
+        let Workload { cluster, fabric, disk, writers, readers, .. } = self;
+        let (share, rate, seconds) = (0.0..=1.0, 0.0..=1e9, 0.0..=MAX_SECONDS);
+        for (key, value, range) in [
+            ("duration_s", self.duration_s, 0.001..=MAX_SECONDS),
+            ("warmup_s", self.warmup_s, 0.0..=self.duration_s),
+            ("drain_s", self.drain_s, seconds.clone()),
+            ("buffer_s", self.buffer_s, seconds.clone()),
+            ("cluster.servers", cluster.servers.into(), REPLICAS as f64..=MAX_SERVERS),
+            ("cluster.racks", cluster.racks.into(), 1.0..=MAX_SERVERS),
+            ("cluster.repair_after_s", cluster.repair_after_s, 0.1..=MAX_SECONDS),
+            ("fabric.writer_link_mbit", fabric.writer_link_mbit, rate.clone()),
+            ("fabric.server_link_mbit", fabric.server_link_mbit, rate.clone()),
+            ("fabric.uplink_mbit", fabric.uplink_mbit, rate.clone()),
+            ("fabric.buffer_kib", fabric.buffer_kib as f64, 16.0..=1e9),
+            ("fabric.delay_us", fabric.delay_us as f64, 0.0..=1e7),
+            ("fabric.jitter_us", fabric.jitter_us as f64, 0.0..=1e7),
+            ("fabric.loss", fabric.loss, share.clone()),
+            ("fabric.duplicate", fabric.duplicate, share.clone()),
+            ("fabric.reorder", fabric.reorder, share.clone()),
+            ("fabric.corrupt", fabric.corrupt, share.clone()),
+            ("fabric.mtu", fabric.mtu.into(), 1280.0..=65_000.0),
+            ("disk.write_mb_s", disk.write_mb_s, 0.1..=1e9),
+            ("disk.fsync_us", disk.fsync_us as f64, 0.0..=1e7),
+            ("writers.count", writers.count.into(), 1.0..=4096.0),
+            ("writers.chunks_per_s", writers.chunks_per_s, 0.0..=1e7),
+            ("writers.in_flight", writers.in_flight.into(), 1.0..=65_536.0),
+            ("writers.stop_after_gb", writers.stop_after_gb, rate.clone()),
+            ("writers.skew", writers.skew, 0.0..=10.0),
+            ("writers.on_ms", writers.on_ms, rate.clone()),
+            ("writers.off_ms", writers.off_ms, rate.clone()),
+            ("writers.rate_limit_mbit", writers.rate_limit_mbit, rate),
+            ("writers.retry_share", writers.retry_share, share.clone()),
+            ("writers.conflict_share", writers.conflict_share, 0.0..=1.0 - writers.retry_share),
+            ("readers.count", readers.count.into(), 0.0..=4096.0),
+            ("readers.reads_per_s", readers.reads_per_s, 0.0..=1e7),
+            ("readers.zipf", readers.zipf, 0.0..=10.0),
+            ("readers.absent_share", readers.absent_share, share),
+        ] {
+            within(key, value, range)?;
+        }
+        require(writers.off_ms == 0.0 || writers.on_ms >= 0.001, || {
+            "writers.off_ms is set, so set writers.on_ms too".into()
+        })?;
+        require(readers.reads_per_s == 0.0 || readers.count > 0, || {
+            "readers.reads_per_s is set, so set readers.count too".into()
+        })?;
+        self.validate_sizes()?;
+        for (number, fault) in self.faults.iter().enumerate() {
+            self.validate_times(&format!("fault.{number}"), fault)?;
+        }
+        within("cluster.servers with those added", self.servers_ever() as f64, 0.0..=MAX_SERVERS)?;
+        (self.faults.iter().enumerate())
+            .try_for_each(|(number, fault)| self.validate_aim(&format!("fault.{number}"), fault))
+    }
+
+    fn validate_sizes(&self) -> Result<(), BadWorkload> {
+        for &(bytes, weight) in &self.writers.sizes {
+            within("a size in writers.sizes", bytes.into(), 0.0..=MAX_CHUNK_BYTES as f64)?;
+            within("a weight in writers.sizes", weight, 0.0..=1e9)?;
+        }
+        require(self.writers.sizes.iter().any(|&(_, weight)| weight > 0.0), || {
+            "writers.sizes has no size with a weight; write it like [[4000000, 1.0]]".into()
+        })
+    }
+
+    fn validate_times(&self, key: &str, fault: &FaultSpec) -> Result<(), BadWorkload> {
+        within(&format!("{key}.at_s"), fault.at_s, 0.0..=MAX_SECONDS)?;
+        within(&format!("{key}.for_s"), fault.for_s.unwrap_or(0.0), 0.0..=MAX_SECONDS)?;
+        within(&format!("{key}.every_s"), fault.every_s, 0.0..=MAX_SECONDS)?;
+        within(&format!("{key}.factor"), fault.factor, 0.0001..=1.0)?;
+        require(self.firings(fault) <= MAX_FIRINGS, || {
+            format!("{key} would fire over {MAX_FIRINGS} times; raise its every_s")
+        })
+    }
+
+    fn validate_aim(&self, key: &str, fault: &FaultSpec) -> Result<(), BadWorkload> {
+        use FaultKind::*;
+        if fault.kind == AddServers {
+            return require(fault.count > 0 && fault.for_s.is_none(), || {
+                format!("{key} adds servers for good; set its count, and no for_s")
+            });
+        }
+        require(!fault.target.0.is_empty(), || format!("{key} has no target; set one"))?;
+        require(!fault.one_way || fault.kind == Partition, || {
+            format!("{key}.one_way is only for a partition; remove it")
+        })?;
+        let needs_disk = matches!(fault.kind, Wipe | Rollback | SlowDisk | DiskFull | BitRot);
+        let servers = self.servers_at_end();
+        for &target in &fault.target.0 {
+            let exists = match target {
+                Target::Host(Host::Server(number)) => number < servers,
+                Target::Host(client) => {
+                    require(!needs_disk, || {
+                        format!("{key}: {client} has no disk; aim at servers")
+                    })?;
+                    self.clients().any(|host| host == client)
+                }
+                Target::Rack(rack) => rack < self.cluster.racks.min(servers),
+                Target::Leader | Target::All => true,
+                Target::Random(count) => count <= servers,
+                Target::Voters(count) => count <= servers.min(VOTERS as u16),
+                Target::NonLeaders(count) => count < servers,
+            };
+            require(exists, || {
+                format!("{key} aims at {target}, which this cluster lacks; numbers start at 0")
+            })?;
+        }
+        Ok(())
+    }
+}
