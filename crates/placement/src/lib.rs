@@ -1,1 +1,24 @@
 //! The rule that turns claims into placements.
+//!
+//! Every voter feeds the same [`Command`]s, in the log's order, to its own [`Ledger`], and so
+//! reaches the same decisions. Nothing here reads a clock or draws a random number.
+//!
+//! The ledger is the small part of the state and lives in memory. The large part, one [`Entry`] for
+//! each committed chunk, is behind [`Records`]; a voter uses [`RecordStore`], which saves both parts
+//! together in a [`Checkpoint`].
+
+mod account;
+mod atlas;
+mod command;
+mod entry;
+mod groups;
+mod ledger;
+mod pending;
+mod store;
+
+pub use atlas::Atlas;
+pub use command::{Command, Notice};
+pub use entry::{Condition, Entry, Records, Standing};
+pub use ledger::{Counters, Ledger};
+pub use pending::MAX_PENDING_CHUNKS;
+pub use store::{Checkpoint, RecordStore, scan_table};

@@ -72,7 +72,7 @@ pub struct Seat {
     pub joining: Option<Incarnation>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// Raised by every change. 0 is a map that has not come from the log.
     pub version: u64,

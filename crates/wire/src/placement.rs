@@ -13,7 +13,7 @@ pub type Incarnation = u32;
 
 /// How far a disk's history has come. It only grows, and is durable before a claim carries it, so
 /// a disk that shows a lower mark than the log has seen is an old copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mark {
     pub session: Session,
     pub writes: u64,
@@ -50,7 +50,7 @@ pub struct Record {
 }
 
 /// Asks the log for a new session. A server does so after each start, and when its session ends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Registration {
     pub location: Location,
     /// Random, and the same in every repeat of this request, which therefore opens one session.
@@ -62,7 +62,7 @@ pub struct Registration {
     pub mark: Mark,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Admission {
     Welcome {
         session: Session,
@@ -76,7 +76,7 @@ pub enum Admission {
 }
 
 /// One server's claims, in rising order of number.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claims {
     pub server: ServerId,
     pub session: Session,

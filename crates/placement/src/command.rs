@@ -1,0 +1,93 @@
+//! What goes into the rule, and what comes out.
+
+use chunkcast_wire::codec::{self, DecodeError};
+use chunkcast_wire::{Admission, ChunkId, Claims, Outcome, Registration, ServerId, Session};
+use serde::{Deserialize, Serialize};
+
+use crate::Condition;
+
+/// Any command may be lost, repeated or delayed on its way to the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Claims(Claims),
+    Register(Registration),
+    /// Stop counting on a silent server, unless it has opened a newer session since.
+    Fence {
+        server: ServerId,
+        session: Session,
+    },
+    /// Release the pending claims that entered the log at or before this index.
+    Expire {
+        through: u64,
+    },
+    Drain {
+        server: ServerId,
+        draining: bool,
+    },
+}
+
+impl Command {
+    /// Appends the command to a batch. Batches have no frame, so two join by concatenation.
+    pub fn append_to(&self, batch: &mut Vec<u8>) {
+        codec::encode_into(self, batch);
+    }
+
+    /// The commands of a batch. An error is the last item.
+    pub fn read_batch(mut batch: &[u8]) -> impl Iterator<Item = Result<Command, DecodeError>> {
+        std::iter::from_fn(move || {
+            let rest = Some(std::mem::take(&mut batch)).filter(|rest| !rest.is_empty())?;
+            Some(postcard::take_from_bytes(rest).map_err(DecodeError::from).map(
+                |(command, rest)| {
+                    batch = rest;
+                    command
+                },
+            ))
+        })
+    }
+}
+
+/// A decision that somebody waits for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    Admitted {
+        server: ServerId,
+        nonce: u64,
+        admission: Admission,
+    },
+    Outcome {
+        server: ServerId,
+        session: Session,
+        number: u64,
+        outcome: Outcome,
+    },
+    SessionEnded {
+        server: ServerId,
+        session: Session,
+    },
+    /// For the healer: a record changed, or was born needing work.
+    Changed {
+        id: ChunkId,
+        condition: Condition,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_join_by_concatenation() {
+        let commands = [Command::Expire { through: 7 }, Command::Expire { through: 1 << 40 }];
+        let mut batch = Vec::new();
+        commands.iter().for_each(|command| command.append_to(&mut batch));
+        assert_eq!(Command::read_batch(&batch).collect::<Result<Vec<_>, _>>().unwrap(), commands);
+        batch.pop();
+        assert!(matches!(Command::read_batch(&batch).collect::<Vec<_>>()[..], [Ok(_), Err(_)]));
+    }
+
+    #[test]
+    fn fuzz_batch() {
+        bolero::check!()
+            .for_each(|bytes| assert!(Command::read_batch(bytes).count() <= bytes.len()));
+    }
+}

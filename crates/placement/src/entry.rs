@@ -1,0 +1,96 @@
+//! What is kept for each committed chunk, and how healthy it is.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use chunkcast_wire::{Chunk, ChunkId, ClusterMap, Digest, Placement, REPLICAS, Record};
+use serde::{Deserialize, Serialize};
+
+/// A record without its ID. Encoded, it takes about 47 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub digest: Digest,
+    pub size: u32,
+    pub placement: Placement,
+    /// Bit `i` is set while holder `i` says that its copy is damaged.
+    pub(crate) damaged: u8,
+}
+
+/// How far one holder's copy can be counted on, from worst to best. The worst is replaced first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// Damaged, or on a disk that has since been wiped or rolled back.
+    Lost,
+    /// Its server is away, and may yet return with it.
+    Fenced,
+    Draining,
+    Settled,
+}
+
+impl Standing {
+    pub fn is_sound(self) -> bool {
+        self >= Standing::Draining
+    }
+}
+
+/// What a chunk needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// It has only this many sound copies.
+    Short(u8),
+    /// It is whole, but a holder is draining.
+    ToMove,
+    Settled,
+}
+
+impl Entry {
+    pub fn record(&self, id: ChunkId) -> Record {
+        let chunk = Chunk { id, digest: self.digest, size: self.size };
+        Record { chunk, placement: self.placement }
+    }
+
+    /// Judged from the map each time, so that a fence rewrites no record.
+    pub fn standings(&self, map: &ClusterMap) -> [Standing; REPLICAS] {
+        std::array::from_fn(|place| {
+            let holder = self.placement.holders[place];
+            match map.members.get(&holder.server) {
+                _ if self.damaged & (1 << place) != 0 => Standing::Lost,
+                Some(member) if member.incarnation != holder.incarnation => Standing::Lost,
+                Some(member) if member.fenced => Standing::Fenced,
+                Some(member) if member.draining => Standing::Draining,
+                Some(_) => Standing::Settled,
+                None => Standing::Lost,
+            }
+        })
+    }
+
+    pub fn condition(&self, map: &ClusterMap) -> Condition {
+        let standings = self.standings(map);
+        match standings.iter().filter(|standing| standing.is_sound()).count() {
+            REPLICAS if standings.contains(&Standing::Draining) => Condition::ToMove,
+            REPLICAS => Condition::Settled,
+            sound => Condition::Short(sound as u8),
+        }
+    }
+
+    /// Whether all three copies are sound.
+    pub fn is_whole(&self, map: &ClusterMap) -> bool {
+        !matches!(self.condition(map), Condition::Short(_))
+    }
+}
+
+/// Where the rule keeps its entries.
+pub trait Records {
+    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>>;
+    fn put(&mut self, id: ChunkId, entry: Entry);
+}
+
+impl Records for BTreeMap<ChunkId, Entry> {
+    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        Ok(BTreeMap::get(self, id).copied())
+    }
+
+    fn put(&mut self, id: ChunkId, entry: Entry) {
+        self.insert(id, entry);
+    }
+}

@@ -1,0 +1,330 @@
+//! The rule itself.
+
+use std::io;
+
+use chunkcast_wire::{
+    Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, Mark, Member, Outcome,
+    Placement, Registration, Seat, ServerId, Session,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::account::Account;
+use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
+use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Counters {
+    pub chunks: u64,
+    pub bytes: u64,
+    /// Log entries that placed at least one chunk.
+    pub batches: u64,
+    pub leaders: u64,
+    /// Copies rebuilt, mended or moved.
+    pub rebuilt: u64,
+}
+
+/// All the log's state but the records.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The entry being applied, or else the last one.
+    index: u64,
+    term: u64,
+    atlas: Atlas,
+    accounts: std::collections::BTreeMap<ServerId, Account>,
+    pending: Pending,
+    counters: Counters,
+    last_placing_index: u64,
+    upheavals: u64,
+    ever_damaged: bool,
+}
+
+impl Ledger {
+    /// The state before the first entry. Every founding voter must be given the same `seed`.
+    pub fn found(seed: ClusterMap) -> Ledger {
+        Ledger {
+            index: 0,
+            term: 0,
+            atlas: Atlas::found(seed),
+            accounts: Default::default(),
+            pending: Pending::default(),
+            counters: Counters::default(),
+            last_placing_index: 0,
+            upheavals: 0,
+            ever_damaged: false,
+        }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn atlas(&self) -> &Atlas {
+        &self.atlas
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        self.atlas.map()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn pending_chunks(&self) -> usize {
+        self.pending.chunks()
+    }
+
+    pub fn pending_claims(&self) -> usize {
+        self.pending.claims().count()
+    }
+
+    /// Whether [`Command::Expire`] would release anything.
+    pub fn has_pending_through(&self, index: u64) -> bool {
+        self.pending.claims().any(|claim| claim.index <= index)
+    }
+
+    /// A server's newest session, and whether it is still open.
+    pub fn session(&self, server: ServerId) -> (Session, bool) {
+        self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
+    }
+
+    /// Counts the events that may change the [`Condition`] of records without touching them.
+    pub fn upheavals(&self) -> u64 {
+        self.upheavals
+    }
+
+    /// Whether every record is known to be settled without looking at any.
+    pub fn never_troubled(&self) -> bool {
+        self.counters.chunks == 0 || (self.upheavals == 0 && !self.ever_damaged)
+    }
+
+    /// Moves on to a log entry. Its commands, if it has any, follow.
+    pub fn begin_entry(&mut self, index: u64, term: u64) {
+        self.counters.leaders += u64::from(term > self.term);
+        (self.index, self.term) = (index, term);
+    }
+
+    /// Mirrors a change of the log's membership in the map.
+    pub fn set_seats(&mut self, seats: Vec<Seat>) {
+        self.atlas.set_seats(seats);
+    }
+
+    /// Fails only if `records` cannot be read. The ledger is then of no further use.
+    pub fn apply(
+        &mut self,
+        command: Command,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        match command {
+            Command::Claims(claims) => self.claims(claims, records, notices)?,
+            Command::Register(registration) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register(registration);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::Fence { server, session } => {
+                if let Some(&member) = self.map().members.get(&server)
+                    && !member.fenced
+                    && self.session(server).0 == session
+                {
+                    self.set_member(Member { fenced: true, ..member });
+                    self.lapse(server, notices);
+                }
+            }
+            Command::Expire { through } => {
+                let expired = self.pending.take(|claim| claim.index <= through);
+                notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
+            }
+            Command::Drain { server, draining } => {
+                if let Some(&member) = self.map().members.get(&server) {
+                    self.set_member(Member { draining, ..member });
+                    // It was not told of the copies that moved away, and frees them by asking.
+                    if member.draining && !draining {
+                        self.lapse(server, notices);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn set_member(&mut self, member: Member) {
+        let standing = |member: &Member| (member.incarnation, member.fenced, member.draining);
+        let old = self.map().members.get(&member.location.server);
+        // No record names a server that has never registered.
+        let holds = old.is_some_and(|old| old.incarnation != 0);
+        self.upheavals += u64::from(holds && old.map(standing) != Some(standing(&member)));
+        self.atlas.set_member(member);
+    }
+
+    /// Ends the session, and makes the next one claim everything on the disk again.
+    fn lapse(&mut self, server: ServerId, notices: &mut Vec<Notice>) {
+        if let Some(account) = self.accounts.get_mut(&server) {
+            account.open = false;
+            account.lapses += 1;
+            notices.push(Notice::SessionEnded { server, session: account.session });
+            self.pending.take(|claim| claim.holder.server == server);
+        }
+    }
+
+    fn register(&mut self, request: Registration) -> Admission {
+        let server = request.location.server;
+        let old = self.map().members.get(&server).copied();
+        let mut incarnation = old.map_or(0, |member| member.incarnation);
+        let mut account = self.accounts.get(&server).copied().unwrap_or_default();
+        let repeated = account.open
+            && account.nonce == request.nonce
+            && request.replaces == account.session - 1;
+        if request.replaces == account.session {
+            let session = account.session + 1;
+            account =
+                Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
+            if incarnation == 0 || request.incarnation != incarnation || request.mark < account.mark
+            {
+                account.lapses += u32::from(incarnation != 0);
+                account.mark = Mark::default();
+                incarnation = session;
+            }
+            self.accounts.insert(server, account);
+            self.pending.take(|claim| claim.holder.server == server);
+            let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
+            self.set_member(Member { location, incarnation, fenced: false, draining });
+        } else if !repeated {
+            return Admission::Outdated { newest: account.session };
+        }
+        Admission::Welcome { session: account.session, incarnation, lapses: account.lapses }
+    }
+
+    fn claims(
+        &mut self,
+        batch: Claims,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let Claims { server, session, mark, mut claims } = batch;
+        let current = self.accounts.get_mut(&server).filter(|a| a.open && a.session == session);
+        let (Some(account), Some(member)) = (current, self.atlas.map().members.get(&server)) else {
+            notices.push(Notice::SessionEnded { server, session });
+            return Ok(());
+        };
+        let holder = Holder { server, incarnation: member.incarnation };
+        account.witness(mark);
+        claims.retain(|claim| account.accept(claim.number));
+        for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
+            let content = (digest, size);
+            let claim = PendingClaim { holder, session, number, content, index: self.index };
+            // An ID with pending claims is not committed, which spares two lookups in three.
+            let contested = self.pending.has(&id);
+            let committed = if contested { None } else { records.get(&id)? };
+            let outcome = match (committed, kind) {
+                (Some(entry), _) if (entry.digest, entry.size) != content => Outcome::Conflict,
+                (Some(entry), _) => self.revise(id, entry, holder, kind, records, notices),
+                (None, ClaimKind::Damaged) => {
+                    self.pending.withdraw(&id, server, content);
+                    Outcome::Expired
+                }
+                _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
+                (None, ClaimKind::Holds) => match self.pending.add(&id, claim) {
+                    None => Outcome::Pending,
+                    Some(all) => {
+                        self.commit(id, claim, &all, records, notices);
+                        continue;
+                    }
+                },
+            };
+            notices.push(tell(&claim, outcome));
+        }
+        Ok(())
+    }
+
+    /// Makes the first placement of an ID from the claims that agree with `third`.
+    fn commit(
+        &mut self,
+        id: ChunkId,
+        third: PendingClaim,
+        claims: &[PendingClaim],
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) {
+        let mut winners = claims.iter().filter(|claim| claim.content == third.content);
+        let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
+        let placement = Placement { generation: 1, holders };
+        let (digest, size) = third.content;
+        let entry = Entry { digest, size, placement, damaged: 0 };
+        // Pending claims die with their session, so all three holders are sound.
+        let won = Outcome::Holder { placement, whole: true };
+        notices.extend(claims.iter().map(|claim| {
+            tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
+        }));
+        let condition = entry.condition(self.map());
+        if condition != Condition::Settled {
+            notices.push(Notice::Changed { id: id.clone(), condition });
+        }
+        records.put(id, entry);
+        self.counters.chunks += 1;
+        self.counters.bytes += u64::from(size);
+        self.counters.batches += u64::from(self.last_placing_index != self.index);
+        self.last_placing_index = self.index;
+    }
+
+    /// Settles a claim on committed bytes. Retries, healing and returning servers all come here.
+    fn revise(
+        &mut self,
+        id: ChunkId,
+        old: Entry,
+        claimant: Holder,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        let mut entry = old;
+        let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
+        if kind == ClaimKind::Damaged {
+            entry.damaged |= own.map_or(0, |place| 1 << place);
+            self.ever_damaged = true;
+        } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server)) {
+            entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
+            entry.placement.holders[place] = claimant;
+            entry.damaged &= !(1 << place);
+            self.counters.rebuilt += u64::from(entry != old);
+        }
+        if entry != old {
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+            records.put(id, entry);
+        }
+        let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
+        match kind {
+            ClaimKind::Holds if placement.names(claimant.server) => {
+                Outcome::Holder { placement, whole }
+            }
+            _ if whole => Outcome::Surplus { placement },
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// The holder in the worst standing, if `claimant` is better. Of equals, one in its own rack.
+    fn place_to_take(&self, entry: &Entry, claimant: ServerId) -> Option<usize> {
+        let members = &self.map().members;
+        let rack = |server| members.get(&server).map(|member| member.location.rack);
+        let draining = members.get(&claimant).is_some_and(|member| member.draining);
+        let own = if draining { Standing::Draining } else { Standing::Settled };
+        let (standings, servers) = (entry.standings(self.map()), entry.placement.servers());
+        (0..servers.len())
+            .filter(|&place| standings[place] < own)
+            .min_by_key(|&place| (standings[place], rack(servers[place]) != rack(claimant)))
+    }
+}
+
+fn tell(claim: &PendingClaim, outcome: Outcome) -> Notice {
+    let PendingClaim { holder, session, number, .. } = *claim;
+    Notice::Outcome { server: holder.server, session, number, outcome }
+}
+
+#[cfg(test)]
+mod tests;

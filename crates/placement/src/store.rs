@@ -1,0 +1,202 @@
+//! Records on disk: an ordered table, under an overlay of what changed since the last checkpoint.
+//!
+//! A record's key is its ID. The ledger's key is one zero byte, which sorts before every ID. So the
+//! table alone is a whole snapshot, and one atomic write moves it from one log index to the next.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use chunkcast_disk::{Changes, Table, View};
+use chunkcast_wire::{ChunkId, Record, codec};
+
+use crate::{Entry, Ledger, Records};
+
+const LEDGER_KEY: &[u8] = &[0];
+/// Of the ledger and of every entry in its table.
+const FORMAT_VERSION: u8 = 1;
+
+type Layer = BTreeMap<ChunkId, Entry>;
+
+pub struct RecordStore {
+    table: Arc<dyn Table>,
+    /// Changed since the last checkpoint began.
+    fresh: Layer,
+    /// On its way into the table.
+    saving: Option<Arc<Layer>>,
+}
+
+/// The state as of one log index, to be written on any thread.
+pub struct Checkpoint {
+    table: Arc<dyn Table>,
+    ledger: Ledger,
+    records: Arc<Layer>,
+}
+
+impl RecordStore {
+    pub fn new(table: Arc<dyn Table>) -> RecordStore {
+        RecordStore { table, fresh: Layer::new(), saving: None }
+    }
+
+    /// The ledger of the last checkpoint, if there was one.
+    pub fn saved_ledger(&self) -> io::Result<Option<Ledger>> {
+        self.table.get(LEDGER_KEY)?.as_deref().map(decode_ledger).transpose()
+    }
+
+    /// Holds the last checkpoint.
+    pub fn table(&self) -> &Arc<dyn Table> {
+        &self.table
+    }
+
+    /// How many records no checkpoint has taken yet.
+    pub fn unsaved(&self) -> usize {
+        self.fresh.len()
+    }
+
+    /// The entry, if it changed so lately that the table may lack it.
+    pub fn recent(&self, id: &ChunkId) -> Option<Entry> {
+        self.layers().find_map(|layer| layer.get(id)).copied()
+    }
+
+    /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
+    pub fn begin_checkpoint(&mut self, ledger: &Ledger) -> Option<Checkpoint> {
+        if self.saving.is_some() {
+            return None;
+        }
+        let records = self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone();
+        Some(Checkpoint { table: self.table.clone(), ledger: ledger.clone(), records })
+    }
+
+    pub fn end_checkpoint(&mut self) {
+        self.saving = None;
+    }
+
+    /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
+    pub fn list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)> {
+        let start = match (after.filter(|after| after.as_str() >= prefix), ChunkId::new(prefix)) {
+            (Some(after), _) => Bound::Excluded(after.clone()),
+            (None, Ok(first)) => Bound::Included(first),
+            (None, Err(_)) if prefix.is_empty() => Bound::Unbounded,
+            (None, Err(_)) => return Ok((Vec::new(), false)),
+        };
+        // Each source's first `limit + 1` include all that it adds to the first `limit + 1` of all.
+        let mut found = Layer::new();
+        for layer in self.layers() {
+            let range = layer.range((start.as_ref(), Bound::Unbounded));
+            for (id, entry) in range.take(limit + 1) {
+                found.entry(id.clone()).or_insert(*entry);
+            }
+        }
+        found.retain(|id, _| id.as_str().starts_with(prefix));
+        let mut taken = 0;
+        scan_table(&*self.table, start.as_ref(), |id, entry| {
+            taken += 1;
+            match ChunkId::new(id) {
+                Ok(id) if taken <= limit + 1 && id.as_str().starts_with(prefix) => {
+                    found.entry(id).or_insert(entry);
+                    ControlFlow::Continue(())
+                }
+                _ => ControlFlow::Break(()),
+            }
+        })?;
+        let more = found.len() > limit;
+        Ok((found.into_iter().take(limit).map(|(id, entry)| entry.record(id)).collect(), more))
+    }
+
+    /// Newest first.
+    fn layers(&self) -> impl Iterator<Item = &Layer> {
+        std::iter::once(&self.fresh).chain(self.saving.as_deref())
+    }
+}
+
+impl Records for RecordStore {
+    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        match self.recent(id) {
+            Some(entry) => Ok(Some(entry)),
+            None => {
+                self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
+            }
+        }
+    }
+
+    fn put(&mut self, id: ChunkId, entry: Entry) {
+        self.fresh.insert(id, entry);
+    }
+}
+
+impl Checkpoint {
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Atomic, and durable when it returns. `extra` goes into the same write; its keys must be a
+    /// zero byte followed by at least one more.
+    pub fn write(&self, extra: Changes) -> io::Result<()> {
+        let mut ledger = vec![FORMAT_VERSION];
+        codec::encode_into(&self.ledger, &mut ledger);
+        let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
+        changes.extend(extra);
+        changes.extend(self.records.iter().map(|(id, entry)| {
+            let mut value = Vec::with_capacity(64);
+            codec::encode_into(entry, &mut value);
+            (id.as_str().as_bytes().to_vec(), Some(value))
+        }));
+        self.table.commit(changes)
+    }
+}
+
+/// Shows `visit` the records of a checkpoint in order of ID, until it breaks.
+pub fn scan_table(
+    table: &dyn View,
+    start: Bound<&ChunkId>,
+    mut visit: impl FnMut(&str, Entry) -> ControlFlow<()>,
+) -> io::Result<()> {
+    let from = match start {
+        Bound::Unbounded => vec![1],
+        Bound::Included(id) => id.as_str().as_bytes().to_vec(),
+        Bound::Excluded(id) => [id.as_str().as_bytes(), &[0]].concat(),
+    };
+    let mut failure = None;
+    table.scan(&from, &mut |key, value| match std::str::from_utf8(key)
+        .map_err(damaged)
+        .and_then(|id| Ok((id, decode_entry(value)?)))
+    {
+        Ok((id, entry)) => visit(id, entry),
+        Err(error) => {
+            failure = Some(error);
+            ControlFlow::Break(())
+        }
+    })?;
+    failure.map_or(Ok(()), Err)
+}
+
+fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
+    codec::decode(bytes).map_err(damaged)
+}
+
+fn decode_ledger(bytes: &[u8]) -> io::Result<Ledger> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map_err(damaged),
+        _ => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "the placement table was written by another version of chunkcast; run that version",
+        )),
+    }
+}
+
+fn damaged(error: impl std::fmt::Display) -> io::Error {
+    let text = format!(
+        "the placement table is damaged ({error}); remove this server's voter folder, and the \
+         cluster will replace the seat"
+    );
+    io::Error::new(io::ErrorKind::InvalidData, text)
+}
+
+#[cfg(test)]
+mod tests;
