@@ -2,14 +2,19 @@
 //! simulated one that loses and tears what was not synced.
 
 mod aligned;
+#[cfg(any(test, feature = "faults"))]
+pub mod faulty;
+mod real;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
+mod table;
 
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub use aligned::{Aligned, is_aligned};
+pub use real::RealDisk;
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
 /// [`Disk::sync_names`].
@@ -49,6 +54,8 @@ pub trait File: Send + Sync {
     /// After a failure, what was written since the last success is unknown for good.
     fn sync(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
+    /// The space that the file takes, which holes do not.
+    fn used_bytes(&self) -> io::Result<u64>;
     /// Reserves space up to `size`. New space reads as zeros.
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Gives a range's space back. It then reads as zeros.

@@ -88,6 +88,12 @@ impl File for SimFile {
         Ok(state.contents.inodes[&self.inode].size())
     }
 
+    fn used_bytes(&self) -> io::Result<u64> {
+        let state = self.disk.state();
+        state.check(self.process)?;
+        Ok(state.contents.inodes[&self.inode].used_bytes())
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         let mut state = self.disk.state();
         state.begin_change(self.process)?;

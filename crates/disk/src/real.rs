@@ -1,0 +1,272 @@
+//! A folder of the operating system.
+
+use std::collections::BTreeMap;
+use std::fs::{self, TryLockError};
+use std::io::{self, IoSlice};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use rustix::fs::{FallocateFlags, OFlags};
+use rustix::io::Errno;
+
+use crate::table::LsmTable;
+use crate::{Access, Disk, File, Table};
+
+/// The most parts that Linux takes in one vectored write.
+const MAX_WRITE_PARTS: usize = 1024;
+
+pub struct RealDisk {
+    path: PathBuf,
+    /// Holds the lock, which the kernel drops when the process dies.
+    folder: fs::File,
+    tables: Mutex<BTreeMap<String, Weak<LsmTable>>>,
+}
+
+impl RealDisk {
+    /// Creates the folder if need be, and locks it until this is dropped.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<RealDisk> {
+        let path = path.as_ref();
+        let explain = |error: io::Error| {
+            let remedy = "check the path and its permissions";
+            let text = format!("cannot use the folder {}: {error}; {remedy}", path.display());
+            io::Error::new(error.kind(), text)
+        };
+        create_durably(&std::path::absolute(path).map_err(explain)?).map_err(explain)?;
+        let disk = RealDisk::unlocked(path).map_err(explain)?;
+        match disk.folder.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(TryLockError::Error(error)) => Err(explain(error)),
+            Err(TryLockError::WouldBlock) => {
+                let remedy = "stop that process or choose another folder";
+                let text = format!("{} is in use by another process; {remedy}", path.display());
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, text))
+            }
+        }
+    }
+
+    /// Opens a folder behind its owner's back, in order to damage its files.
+    #[cfg(feature = "faults")]
+    pub fn trespass(path: impl AsRef<Path>) -> io::Result<RealDisk> {
+        RealDisk::unlocked(path.as_ref())
+    }
+
+    fn unlocked(path: &Path) -> io::Result<RealDisk> {
+        Ok(RealDisk { path: path.into(), folder: fs::File::open(path)?, tables: Mutex::default() })
+    }
+
+    fn table_path(&self, name: &str) -> PathBuf {
+        self.path.join(format!("{name}.table"))
+    }
+
+    /// Where tables are made and unmade, so that a crash leaves a whole one or none.
+    fn empty_workshop(&self) -> io::Result<PathBuf> {
+        let path = self.path.join("table.partial");
+        match fs::remove_dir_all(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(path),
+        }
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+pub(crate) fn free_bytes(path: &Path) -> io::Result<u64> {
+    let stats = rustix::fs::statvfs(path)?;
+    Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+}
+
+impl Disk for RealDisk {
+    fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let open = |flags: OFlags| {
+            let mut options = fs::OpenOptions::new();
+            options.read(true).write(true).create(true).custom_flags(flags.bits() as i32);
+            options.open(self.path.join(name))
+        };
+        let file = match access {
+            Access::Buffered => open(OFlags::empty()),
+            Access::Direct => open(OFlags::DIRECT).or_else(|error| match error.kind() {
+                io::ErrorKind::InvalidInput => open(OFlags::empty()),
+                _ => Err(error),
+            }),
+        };
+        Ok(Arc::new(RealFile(file?)))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        free_bytes(&self.path)
+    }
+
+    fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+        let mut tables = self.tables.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(table) = tables.get(name).and_then(Weak::upgrade) {
+            return Ok(table);
+        }
+        let path = self.table_path(name);
+        let workshop = self.empty_workshop()?;
+        if !path.try_exists()? {
+            drop(LsmTable::open(&workshop, memory_bytes)?);
+            fs::rename(&workshop, &path)?;
+        }
+        self.sync_names()?;
+        let table = LsmTable::open(&path, memory_bytes)?;
+        tables.insert(name.into(), Arc::downgrade(&table));
+        Ok(table)
+    }
+
+    fn remove_table(&self, name: &str) -> io::Result<()> {
+        let mut tables = self.tables.lock().unwrap_or_else(PoisonError::into_inner);
+        tables.remove(name);
+        match fs::rename(self.table_path(name), self.empty_workshop()?) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result?,
+        }
+        self.sync_names()?;
+        self.empty_workshop().map(drop)
+    }
+}
+
+struct RealFile(fs::File);
+
+impl RealFile {
+    /// False if the file system cannot do it.
+    fn fallocate(&self, flags: FallocateFlags, offset: u64, len: u64) -> io::Result<bool> {
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.0, flags, offset, len)) {
+            Ok(()) => Ok(true),
+            Err(Errno::OPNOTSUPP) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+impl File for RealFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, mut offset: u64, parts: &[&[u8]]) -> io::Result<()> {
+        let mut parts: Vec<_> =
+            parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut left = &mut parts[..];
+        while !left.is_empty() {
+            let some = &left[..left.len().min(MAX_WRITE_PARTS)];
+            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, some, offset))?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            offset += written as u64;
+            IoSlice::advance_slices(&mut left, written);
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn used_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.blocks() * 512)
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        let old = self.size()?;
+        if size > old && !self.fallocate(FallocateFlags::empty(), old, size - old)? {
+            self.0.set_len(size)?;
+        }
+        Ok(())
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match len == 0 || self.fallocate(flags, offset, len)? {
+            true => Ok(()),
+            false => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::ControlFlow;
+
+    use super::*;
+    use crate::Aligned;
+
+    #[test]
+    fn a_folder_has_one_owner_at_a_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("a/b");
+        let disk = RealDisk::open(&path).unwrap();
+        assert!(RealDisk::open(&path).err().unwrap().to_string().contains("in use"));
+        drop(disk);
+        RealDisk::open(&path).unwrap();
+    }
+
+    #[test]
+    fn direct_files_take_many_parts_and_holes() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = RealDisk::open(&folder).unwrap().open("f", Access::Direct).unwrap();
+        file.allocate(8 << 20).unwrap();
+        file.write_at(0, &[&Aligned::padded(&[7])[..]; 1500]).unwrap();
+        file.punch(0, 1499 * 4096).unwrap();
+        let mut blocks = Aligned::zeroed(8192);
+        file.read_at(1498 * 4096, &mut blocks).unwrap();
+        assert_eq!((blocks[0], blocks[4096], file.size().unwrap()), (0, 7, 8 << 20));
+        assert!(file.used_bytes().unwrap() < 4 << 20);
+    }
+
+    #[test]
+    fn tables_freeze_reopen_and_go_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(&folder).unwrap();
+        let table = disk.table("t", 1 << 20).unwrap();
+        table.commit((1..4).map(|n| (vec![n], Some(vec![n]))).collect()).unwrap();
+        let frozen = table.freeze();
+        table.commit(vec![(vec![2], None)]).unwrap();
+        assert_eq!(frozen.get(&[2]).unwrap(), Some(vec![2]));
+        drop((table, frozen));
+
+        let mut keys = Vec::new();
+        let mut visit = |key: &[u8], _: &[u8]| {
+            keys.push(key[0]);
+            ControlFlow::Continue(())
+        };
+        disk.table("t", 1 << 20).unwrap().scan(&[], &mut visit).unwrap();
+        assert_eq!((keys, disk.list().unwrap()), (vec![1, 3], vec![]));
+        disk.remove_table("t").unwrap();
+        assert_eq!(disk.table("t", 1 << 20).unwrap().get(&[1]).unwrap(), None);
+    }
+}
