@@ -37,8 +37,8 @@ impl Kind {
     const ALL: [Kind; 6] =
         [Kind::Data, Kind::Repair, Kind::Nack, Kind::Control, Kind::ClockQuery, Kind::ClockAnswer];
 
-    pub fn of_control(_control: &Control) -> Kind {
-        Kind::Control
+    pub fn of_control(control: &Control) -> Kind {
+        if matches!(control, Control::Nack(_)) { Kind::Nack } else { Kind::Control }
     }
 
     pub fn of_data(repair: bool) -> Kind {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, Nack, Placement, Record, ServerId};
+use crate::{ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize =
@@ -20,6 +20,8 @@ pub struct Data<'a> {
     pub index: u32,
     /// Sent before, and asked for again.
     pub repair: bool,
+    /// When it left the writer, from which a receiver tells how long it has queued.
+    pub stamp: Stamp,
     pub payload: &'a [u8],
 }
 
@@ -29,6 +31,7 @@ pub struct Burst {
     pub transfer: TransferId,
     pub first_index: u32,
     pub repair: bool,
+    pub stamp: Stamp,
     /// The size of every piece but the chunk's last.
     pub piece_bytes: u16,
     pub payload: Bytes,
@@ -36,10 +39,10 @@ pub struct Burst {
 
 impl Burst {
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
-        let (transfer, repair) = (self.transfer, self.repair);
+        let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
         (self.first_index..)
             .zip(self.payload.chunks(self.piece_bytes.into()))
-            .map(move |(index, payload)| Data { transfer, index, repair, payload })
+            .map(move |(index, payload)| Data { transfer, index, repair, stamp, payload })
     }
 }
 
@@ -53,7 +56,19 @@ pub enum Control {
         server: ServerId,
         holding: Holding,
     },
+    Offer(Offer),
+    Status(Status),
     Nack(Nack),
+    /// To the group: these pieces have been asked for, so nobody else need ask.
+    Repairing {
+        transfer: TransferId,
+        pieces: PieceSet,
+    },
+    /// To the members: the writer is done with this transfer.
+    Release(TransferId),
+    /// To a server that a writer avoids or does not know: how are you?
+    Probe(Stamp),
+    Probed(Report),
 }
 
 /// What a server knows of an ID without asking anybody.

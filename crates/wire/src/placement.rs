@@ -13,7 +13,9 @@ pub type Incarnation = u32;
 
 /// How far a disk's history has come. It only grows, and is durable before a claim carries it, so
 /// a disk that shows a lower mark than the log has seen is an old copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Mark {
     pub session: Session,
     pub writes: u64,

@@ -2,7 +2,75 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, TransferId, Verdict};
+use crate::{Chunk, Refusal, ServerId, Time, TransferId, Verdict};
+
+/// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(pub u32);
+
+impl Stamp {
+    pub fn of(now: Time) -> Stamp {
+        Stamp((now.0 / 1000) as u32)
+    }
+
+    /// Microseconds from `earlier` to this; negative if `earlier` is in fact later.
+    pub fn since(self, earlier: Stamp) -> i32 {
+        self.0.wrapping_sub(earlier.0) as i32
+    }
+}
+
+/// All that a writer has to say about a transfer. It is sent first and again on every change, so
+/// any one copy announces the transfer, names keepers, marks the end of data and polls for status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub transfer: TransferId,
+    /// Counts this transfer's offers from 1. Only a higher one has any effect.
+    pub serial: u32,
+    pub chunk: Chunk,
+    pub piece_bytes: u16,
+    /// A server that hears the offer but is not listed has no part in the transfer.
+    pub duties: Vec<Duty>,
+    /// Every piece below this has been sent.
+    pub sent: u32,
+    /// Every repair that the writer was asked for has been sent.
+    pub repaired: bool,
+    pub stamp: Stamp,
+    /// The writer's smoothed round trip, to which receivers scale their timers.
+    pub round_trip_us: u32,
+    /// The writer's oldest open transfer is this many IDs back. All before it are released.
+    pub oldest_open: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    pub server: ServerId,
+    /// Ask for missing pieces and store the chunk. Otherwise hold what arrives, as a spare.
+    pub keep: bool,
+    /// Send a status now, and from now on at every step.
+    pub answer: bool,
+}
+
+/// A member's word to the writer about one transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub transfer: TransferId,
+    /// The newest offer heard.
+    pub serial: u32,
+    pub progress: Progress,
+    pub report: Report,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// It has `have` pieces, and grants those below `limit`. A spare gets no further than this.
+    Receiving {
+        have: u32,
+        limit: u32,
+    },
+    /// It has every piece, and has handed the chunk to its disk.
+    Writing,
+    Reached(Stage),
+}
 
 /// How far a keeper has come with a chunk that it has in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,11 +80,84 @@ pub enum Stage {
     /// The log has the claim.
     Counted,
     Decided(Verdict),
+    /// Also the answer to an offer that is refused.
     Failed(Refusal),
 }
 
-/// Asks for pieces again.
+/// A server's condition, which holds for all of a writer's transfers and outlives them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub server: ServerId,
+    /// The stamp of the offer or probe that this answers at once, if any.
+    pub echo: Option<Stamp>,
+    /// What a new offer would be told.
+    pub refusal: Option<Refusal>,
+    /// The pace at which this writer may spend its credit. `u32::MAX` is no limit.
+    pub share_kb_s: u32,
+    /// What the port carries for all writers together. `u32::MAX` if no limit has shown.
+    pub capacity_kb_s: u32,
+    /// How much of that has been in use lately.
+    pub load_percent: u8,
+    /// How long a chunk takes from complete to fsynced.
+    pub disk_us: u32,
+}
+
+/// Asks the writer for pieces again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nack {
     pub transfer: TransferId,
+    /// All that was sent up to this stamp has arrived or is lost. Later repairs may be under way.
+    pub settled: Stamp,
+    pub pieces: PieceSet,
+}
+
+/// Bit `n % 8` of byte `n / 8` stands for piece `first + n`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceSet {
+    pub first: u32,
+    pub bits: Vec<u8>,
+}
+
+impl PieceSet {
+    /// Keeps a packet that carries the set within an MTU of 1,500 bytes.
+    pub const MAX_BYTES: usize = 1024;
+
+    /// As many of `rising` as fit.
+    pub fn of(rising: impl IntoIterator<Item = u32>) -> PieceSet {
+        let mut rising = rising.into_iter().peekable();
+        let first = rising.peek().copied().unwrap_or(0);
+        let mut bits = Vec::new();
+        for n in rising.map(|piece| (piece - first) as usize) {
+            if n / 8 >= Self::MAX_BYTES {
+                break;
+            }
+            bits.resize(n / 8 + 1, 0);
+            bits[n / 8] |= 1 << (n % 8);
+        }
+        PieceSet { first, bits }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        (0..self.bits.len().min(Self::MAX_BYTES) * 8)
+            .filter(|n| self.bits[n / 8] >> (n % 8) & 1 == 1)
+            .filter_map(|n| self.first.checked_add(n as u32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_set_holds_what_fits() {
+        let set = PieceSet::of([5, 6, 70, 8196, 8197]);
+        assert_eq!(set.iter().collect::<Vec<_>>(), [5, 6, 70, 8196]);
+        assert_eq!(PieceSet { first: u32::MAX, bits: vec![3] }.iter().count(), 1);
+    }
+
+    #[test]
+    fn stamps_compare_across_the_wrap() {
+        assert_eq!(Stamp(2).since(Stamp(u32::MAX)), 3);
+        assert_eq!(Stamp(u32::MAX).since(Stamp(2)), -3);
+    }
 }
