@@ -1,0 +1,161 @@
+//! Streams, as TCP makes them look: lossless and ordered, but taking their share of every link.
+//!
+//! A pipe is one direction of a stream. Only counts of bytes travel, so order needs no care: a
+//! write arrives once as many bytes have arrived as were written up to its end.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_wire::Time;
+use chunkcast_wire::relay::Place;
+
+use super::topology::{HostIndex, SPINE, SwitchIndex, UPLINK};
+use super::{Arrival, Class, Event, Fabric, TOGETHER_NS};
+
+const TCP_IP_BYTES: u64 = 52;
+const SEGMENT_BYTES_MAX: u64 = 256 << 10;
+/// A pipe keeps a round trip and this much more of its slowest link under way.
+const WINDOW_SLACK_NS: u64 = 2_000_000;
+const WINDOW_BYTES_MAX: u64 = 4 << 20;
+/// How long a segment that found no room waits, as if it had been dropped and sent again.
+const RETRY: Duration = Duration::from_millis(1);
+
+/// Never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PipeId(u64);
+
+/// Offsets into the stream: `written >= sent >= received >= delivered`.
+pub(super) struct Pipe<S> {
+    from: HostIndex,
+    to: HostIndex,
+    class: Class,
+    written: u64,
+    sent: u64,
+    /// Ahead of `delivered` only while a fault blocks the pipe.
+    received: u64,
+    delivered: u64,
+    /// With the offset at which each ends.
+    writes: VecDeque<(u64, S)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Segment {
+    pipe: PipeId,
+    to: HostIndex,
+    class: Class,
+    bytes: u64,
+    wire_bytes: u64,
+}
+
+impl<P, S> Fabric<P, S> {
+    pub fn open_pipe(&mut self, from: Place, to: Place, class: Class) -> PipeId {
+        let (from, to) = (self.topology.host(from), self.topology.host(to));
+        let writes = VecDeque::new();
+        let pipe = Pipe { from, to, class, written: 0, sent: 0, received: 0, delivered: 0, writes };
+        self.pipes_opened += 1;
+        self.pipes.insert(PipeId(self.pipes_opened), pipe);
+        PipeId(self.pipes_opened)
+    }
+
+    /// Forgets the pipe with all that is under way in it. To close in order, write a last item.
+    pub fn close_pipe(&mut self, pipe: PipeId) {
+        self.pipes.remove(&pipe);
+    }
+
+    /// `item` arrives after `bytes` more bytes, or one if that is 0. The caller bounds
+    /// [`Fabric::pipe_backlog`]. A closed pipe takes nothing.
+    pub fn write(&mut self, now: Time, id: PipeId, bytes: usize, item: S) {
+        self.advance(now);
+        let Some(pipe) = self.pipes.get_mut(&id) else { return };
+        pipe.written += bytes.max(1) as u64;
+        pipe.writes.push_back((pipe.written, item));
+        self.fill_window(id);
+    }
+
+    /// The bytes written that have not arrived.
+    pub fn pipe_backlog(&self, pipe: PipeId) -> u64 {
+        self.pipes.get(&pipe).map_or(0, |pipe| pipe.written - pipe.delivered)
+    }
+
+    fn fill_window(&mut self, id: PipeId) {
+        let Some(pipe) = self.pipes.get_mut(&id).filter(|pipe| pipe.sent < pipe.written) else {
+            return;
+        };
+        let mtu = u64::from(self.config.mtu);
+        let pace = self.topology.bottleneck(pipe.from, pipe.to);
+        let segment_max = pace.bytes_in(TOGETHER_NS).clamp(mtu, SEGMENT_BYTES_MAX) - TCP_IP_BYTES;
+        let round_trip_ns = 2000 * (self.config.delay_us + self.config.jitter_us);
+        let window =
+            pace.bytes_in(round_trip_ns + WINDOW_SLACK_NS).clamp(4 * mtu, WINDOW_BYTES_MAX);
+        let host = &mut self.topology.hosts[pipe.from];
+        while pipe.sent < pipe.written && pipe.sent - pipe.delivered < window {
+            let bytes = segment_max.min(pipe.written - pipe.sent);
+            let wire_bytes = bytes + bytes.div_ceil(mtu - TCP_IP_BYTES) * TCP_IP_BYTES;
+            pipe.sent += bytes;
+            if let Place::Writer(writer) = host.place {
+                self.meter.writer_sent(self.now, writer, wire_bytes);
+            }
+            let segment = Segment { pipe: id, to: pipe.to, class: pipe.class, bytes, wire_bytes };
+            if pipe.from == pipe.to {
+                self.agenda.schedule(self.now, Event::SegmentAtHost(segment));
+            } else {
+                let at = host.nic.transmit(self.now, pipe.class, wire_bytes, mtu);
+                self.agenda.schedule(at, Event::SegmentAtSwitch(host.switch, segment));
+            }
+        }
+    }
+
+    pub(super) fn forward_segment(&mut self, at_switch: SwitchIndex, segment: Segment) {
+        let Segment { to, class, wire_bytes, .. } = segment;
+        let host = &self.topology.hosts[to];
+        let (port, next) = match at_switch {
+            switch if switch == host.switch => (host.port, None),
+            SPINE => (self.topology.spine_ports[host.switch], Some(host.switch)),
+            _ => (UPLINK, Some(SPINE)),
+        };
+        let switch = &mut self.topology.switches[at_switch];
+        // TCP halves its window at a full queue, so streams stop where the queue could still double.
+        let queued = switch.ports[port].backlog(self.now, class);
+        let wanted = queued + wire_bytes;
+        if queued > 0 && switch.room(self.now, port, class, wanted) < wanted {
+            if self.pipes.contains_key(&segment.pipe) {
+                self.agenda.schedule(self.now + RETRY, Event::SegmentAtSwitch(at_switch, segment));
+            }
+            return;
+        }
+        let at = switch.transmit(self.now, port, class, wire_bytes, self.config.mtu.into());
+        match next {
+            Some(switch) => self.agenda.schedule(at, Event::SegmentAtSwitch(switch, segment)),
+            None => {
+                let at = self.arrival_time(to, class, at);
+                self.agenda.schedule(at, Event::SegmentAtHost(segment));
+            }
+        }
+    }
+
+    pub(super) fn receive_segment(&mut self, segment: Segment) {
+        if let Some(pipe) = self.pipes.get_mut(&segment.pipe) {
+            pipe.received += segment.bytes;
+            self.deliver_received(segment.pipe);
+        }
+    }
+
+    pub(super) fn resume_pipes(&mut self) {
+        let stalled = self.pipes.iter().filter(|(_, pipe)| pipe.received > pipe.delivered);
+        for id in stalled.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.deliver_received(id);
+        }
+    }
+
+    fn deliver_received(&mut self, id: PipeId) {
+        if self.pipes.get(&id).is_some_and(|pipe| self.blocker(pipe.from, pipe.to).is_some()) {
+            return;
+        }
+        let Some(pipe) = self.pipes.get_mut(&id) else { return };
+        pipe.delivered = pipe.received;
+        while let Some((_, item)) = pipe.writes.pop_front_if(|(end, _)| *end <= pipe.delivered) {
+            self.arrived.push_back(Arrival::Written(id, item));
+        }
+        self.fill_window(id);
+    }
+}
