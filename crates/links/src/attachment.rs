@@ -1,0 +1,317 @@
+//! Staying attached to one voter that has a leader.
+
+use std::time::Duration;
+
+use chunkcast_wire::{
+    ClusterMap, MapUpdate, Message, NetOut, Pulse, Role, ServerId, StreamEvent, StreamId, Time,
+};
+
+use crate::map_seeker::MapSeeker;
+
+const PING_WHILE_IDLE: Duration = Duration::from_millis(400);
+const PING_WHILE_WAITING: Duration = Duration::from_millis(30);
+/// The least time for which a ping goes unanswered before other voters are tried.
+const PATIENCE_MIN: Duration = Duration::from_millis(60);
+const PATIENCE_MAX: Duration = Duration::from_millis(400);
+/// Longer than an election, so that one does not make every node dial every voter.
+const LEADERLESS_PATIENCE: Duration = Duration::from_millis(600);
+/// While searching, one more voter is dialled this often.
+const DIAL_EVERY: Duration = Duration::from_millis(100);
+/// A silent stream is dialled anew, because TCP backs off for longer than a cut may last.
+const REDIAL_AFTER: Duration = Duration::from_millis(1000);
+/// After this long with no leader, the map's voters may all have been replaced.
+const DOUBT_MAP_AFTER: Duration = Duration::from_millis(800);
+
+/// A node's tie to the log: one stream to one voter, and the map that comes over it.
+///
+/// When that voter is silent or has no leader, the others are dialled one by one *without* hanging
+/// up, and the first that has a leader is kept. A false alarm therefore costs one handshake.
+pub struct Attachment {
+    map: ClusterMap,
+    map_changed: bool,
+    /// At most one for each seat.
+    lines: Vec<Line>,
+    current: Option<StreamId>,
+    route_changes: u64,
+    own_server: Option<ServerId>,
+    next_seat: usize,
+    dial_at: Time,
+    round_trip: Duration,
+    leader_seen_at: Time,
+    denied: bool,
+    seeker: MapSeeker,
+}
+
+struct Line {
+    stream: StreamId,
+    voter: ServerId,
+    pulse: Option<Pulse>,
+    heard_at: Time,
+    /// When the unanswered `Attach` or `Ping` left.
+    asked_at: Option<Time>,
+}
+
+/// What became of a stream event.
+pub enum Heard {
+    Handled,
+    /// A voter said something that is for the attachment's owner.
+    FromVoter(Message),
+    /// The stream is somebody else's.
+    Other(StreamEvent),
+}
+
+impl Attachment {
+    /// `spread` picks the first voter, so it should differ between nodes. A server that votes
+    /// prefers itself, because the two then fail together.
+    pub fn new(map: ClusterMap, own_server: Option<ServerId>, spread: usize, now: Time) -> Self {
+        let own_seat = map.seats.iter().position(|seat| Some(seat.server) == own_server);
+        Attachment {
+            next_seat: own_seat.unwrap_or(spread % map.seats.len().max(1)),
+            map,
+            map_changed: true,
+            lines: Vec::new(),
+            current: None,
+            route_changes: 0,
+            own_server,
+            dial_at: now,
+            round_trip: Duration::ZERO,
+            leader_seen_at: now,
+            denied: false,
+            seeker: MapSeeker::new(spread),
+        }
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// The map, if it has changed since the last call.
+    pub fn take_new_map(&mut self) -> Option<&ClusterMap> {
+        std::mem::take(&mut self.map_changed).then_some(&self.map)
+    }
+
+    /// The stream to the voter in use, which may have no leader.
+    pub fn stream(&self) -> Option<StreamId> {
+        self.current
+    }
+
+    /// The voter's last word, or no leader if there is no voter.
+    pub fn pulse(&self) -> Pulse {
+        self.current_line().and_then(|line| line.pulse).unwrap_or_default()
+    }
+
+    /// The stream to the voter in use, if that has a leader.
+    pub fn route(&self) -> Option<StreamId> {
+        self.pulse().leader_term.and(self.current)
+    }
+
+    /// Rises whenever what was sent to the log may have been dropped, and should be sent again.
+    pub fn route_changes(&self) -> u64 {
+        self.route_changes
+    }
+
+    /// For how long no voter has vouched for a leader. Zero while one does.
+    pub fn leaderless_for(&self, now: Time) -> Duration {
+        match self.current_line() {
+            Some(line) if self.route().is_some() && now < self.overdue_at(line) => Duration::ZERO,
+            _ => now - self.leader_seen_at,
+        }
+    }
+
+    /// Whether voters refuse this node's key.
+    pub fn denied(&self) -> bool {
+        self.denied
+    }
+
+    /// Names a server that is known to be in reach, in case a map is needed and no voter is.
+    pub fn note_in_reach(&mut self, server: ServerId) {
+        self.seeker.prefer(server);
+    }
+
+    pub fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) -> Heard {
+        if self.seeker.owns(stream) {
+            if let Some(update) = self.seeker.on_stream(event, net) {
+                self.apply(update);
+            }
+            return Heard::Handled;
+        }
+        let Some(index) = self.lines.iter().position(|line| line.stream == stream) else {
+            return Heard::Other(event);
+        };
+        match event {
+            StreamEvent::Up { peer } if peer != Role::Server(self.lines[index].voter) => {
+                self.hang_up(net, |line| line.stream == stream);
+            }
+            StreamEvent::Up { .. } | StreamEvent::BytesSent(_) => {}
+            StreamEvent::Closed { denied } => {
+                self.denied |= denied;
+                self.hang_up(net, |line| line.stream == stream);
+                // A refusal is quick, so go on at once, but rest after each round.
+                if self.next_seat % self.map.seats.len().max(1) != 0 {
+                    self.dial_at = now;
+                }
+            }
+            StreamEvent::Message(Message::Pulse(pulse)) => self.on_pulse(now, index, pulse, net),
+            StreamEvent::Message(Message::Map(update)) => self.apply(update),
+            StreamEvent::Message(message) => return Heard::FromVoter(message),
+        }
+        Heard::Handled
+    }
+
+    fn on_pulse(&mut self, now: Time, index: usize, pulse: Pulse, net: &mut NetOut) {
+        let line = &mut self.lines[index];
+        let stream = line.stream;
+        let before = line.pulse.replace(pulse).map(|pulse| pulse.leader_term);
+        line.heard_at = now;
+        if let Some(asked_at) = line.asked_at.take() {
+            self.round_trip = (self.round_trip * 7 + (now - asked_at).min(PATIENCE_MAX)) / 8;
+        }
+        self.denied = false;
+        let in_use = self.current == Some(stream);
+        if pulse.leader_term.is_some() || (in_use && before.flatten().is_some()) {
+            self.leader_seen_at = now;
+        }
+        if pulse.leader_term.is_some() {
+            if !in_use || before != Some(pulse.leader_term) {
+                self.route_changes += 1;
+            }
+            self.current = Some(stream);
+            self.hang_up(net, |line| line.stream != stream);
+        } else if self.current.is_none() {
+            self.route_changes += 1;
+            self.current = Some(stream);
+        }
+    }
+
+    /// `waiting` says that the owner expects something from the log, so silence matters at once.
+    pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
+        self.hang_up(net, |line| line.asked_at.is_some_and(|at| now - at >= REDIAL_AFTER));
+        let hurried = waiting && self.route().is_some();
+        let ping_after = if hurried { PING_WHILE_WAITING } else { PING_WHILE_IDLE };
+        let mut wake = Time::NEVER;
+        for line in &mut self.lines {
+            if line.asked_at.is_none() && now >= line.heard_at + ping_after {
+                net.send(line.stream, Message::Ping);
+                line.asked_at = Some(now);
+            }
+            wake =
+                wake.min(line.asked_at.map_or(line.heard_at + ping_after, |at| at + REDIAL_AFTER));
+        }
+        let search_at = self.search_at().max(self.dial_at);
+        if now >= search_at {
+            self.dial(now, net);
+        }
+        if self.leaderless_for(now) >= DOUBT_MAP_AFTER {
+            self.seeker.poll(now, &self.map, self.own_server, net);
+        } else {
+            self.seeker.stop(net);
+        }
+        wake.min(search_at.max(self.dial_at))
+    }
+
+    fn search_at(&self) -> Time {
+        let Some(line) = self.current_line() else { return Time::ZERO };
+        match self.route() {
+            Some(_) => self.overdue_at(line),
+            None => self.overdue_at(line).min(self.leader_seen_at + LEADERLESS_PATIENCE),
+        }
+    }
+
+    fn overdue_at(&self, line: &Line) -> Time {
+        let patience = (self.round_trip * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
+        line.asked_at.map_or(Time::NEVER, |at| at + patience)
+    }
+
+    fn dial(&mut self, now: Time, net: &mut NetOut) {
+        self.dial_at = now + DIAL_EVERY;
+        for _ in 0..self.map.seats.len() {
+            let voter = self.map.seats[self.next_seat % self.map.seats.len()].server;
+            self.next_seat += 1;
+            let Some(location) = self.map.location(voter) else { continue };
+            if self.lines.iter().all(|line| line.voter != voter) {
+                let stream = net.open(location.voter_addr());
+                net.send(stream, Message::Attach { map_version: self.map.version });
+                let asked_at = Some(now);
+                self.lines.push(Line { stream, voter, pulse: None, heard_at: now, asked_at });
+                return;
+            }
+        }
+    }
+
+    fn hang_up(&mut self, net: &mut NetOut, unwanted: impl Fn(&Line) -> bool) {
+        for line in self.lines.extract_if(.., |line| unwanted(line)) {
+            net.close(line.stream);
+            self.current.take_if(|current| *current == line.stream);
+        }
+    }
+
+    fn apply(&mut self, update: MapUpdate) {
+        self.map_changed |= self.map.apply(update);
+    }
+
+    fn current_line(&self) -> Option<&Line> {
+        self.lines.iter().find(|line| Some(line.stream) == self.current)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::StreamOp;
+
+    use super::*;
+    use crate::tests::{map_of, ms};
+
+    fn opened(net: &mut NetOut) -> Vec<StreamId> {
+        let opens = net.stream_ops.drain(..).filter(|(_, op)| matches!(op, StreamOp::Open(_)));
+        opens.map(|(stream, _)| stream).collect()
+    }
+
+    fn pulse(leader_term: Option<u64>) -> StreamEvent {
+        StreamEvent::Message(Message::Pulse(Pulse { leader_term, overloaded: false }))
+    }
+
+    fn attached(net: &mut NetOut) -> (Attachment, StreamId) {
+        let mut attachment = Attachment::new(map_of(6), None, 0, ms(0));
+        attachment.poll(ms(0), false, net);
+        let stream = opened(net)[0];
+        attachment.on_stream(ms(1), stream, pulse(Some(1)), net);
+        (attachment, stream)
+    }
+
+    #[test]
+    fn a_silent_voter_is_left_only_for_one_that_has_a_leader() {
+        let net = &mut NetOut::default();
+        let (mut attachment, first) = attached(net);
+        attachment.poll(ms(100), true, net);
+        assert_eq!(opened(net), []);
+        attachment.poll(ms(170), true, net);
+        let second = opened(net)[0];
+        attachment.on_stream(ms(171), second, pulse(None), net);
+        assert_eq!(attachment.route(), Some(first));
+        assert_eq!(attachment.leaderless_for(ms(171)), Duration::from_millis(170));
+
+        let changes = attachment.route_changes();
+        attachment.on_stream(ms(172), second, pulse(Some(2)), net);
+        assert_eq!(attachment.route(), Some(second));
+        assert!(attachment.route_changes() > changes);
+        assert_eq!(net.stream_ops, [(first, StreamOp::Close)]);
+    }
+
+    #[test]
+    fn an_election_dials_nobody_but_changes_the_route() {
+        let net = &mut NetOut::default();
+        let (mut attachment, stream) = attached(net);
+        let changes = attachment.route_changes();
+        attachment.on_stream(ms(300), stream, pulse(None), net);
+        attachment.poll(ms(690), true, net);
+        assert_eq!((attachment.route(), opened(net)), (None, vec![]));
+        attachment.on_stream(ms(695), stream, pulse(Some(2)), net);
+        assert_eq!(attachment.route_changes(), changes + 1);
+    }
+}

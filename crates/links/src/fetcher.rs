@@ -1,0 +1,277 @@
+//! Fetching committed chunks from their holders.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::{
+    ClusterMap, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent, StreamId, Time,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+/// A holder is silent when it has said nothing for this long, plus the time that its bytes take.
+const PATIENCE_MIN: Duration = Duration::from_millis(40);
+/// A stream that stays silent for this much longer is closed.
+const HANG_UP_AFTER: Duration = Duration::from_millis(1500);
+/// For this long, a holder that was silent is asked last.
+const SUSPECT_FOR: Duration = Duration::from_secs(2);
+const IDLE_STREAM_LIFE: Duration = Duration::from_secs(30);
+/// Beyond this many streams, each is closed as soon as it is idle.
+const MAX_IDLE_STREAMS: usize = 256;
+/// What a byte is assumed to take before anything is measured: a gigabit link.
+const FIRST_NANOS_PER_BYTE: f64 = 8.0;
+/// Smaller replies measure the round trip, not the link.
+const TELLING_REPLY_BYTES: u32 = 256 << 10;
+const CHECK_EVERY: Duration = Duration::from_millis(10);
+
+/// The end of a fetch: the bytes, not verified yet, or none if every holder failed.
+pub struct Fetched {
+    pub token: u64,
+    pub record: Record,
+    pub bytes: Option<Bytes>,
+}
+
+/// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
+/// judged for each stream, not each request, so a long queue at a live holder causes no extra reads.
+///
+/// The owner bounds the number of fetches.
+pub struct Fetcher {
+    fetches: BTreeMap<u64, Fetch>,
+    lines: BTreeMap<ServerId, Line>,
+    suspect_until: BTreeMap<ServerId, Time>,
+    /// Fetches that need another holder.
+    stalled: Vec<u64>,
+    finished: VecDeque<Fetched>,
+    requests_sent: u64,
+    nanos_per_byte: f64,
+    check_at: Time,
+    rng: SmallRng,
+}
+
+struct Fetch {
+    record: Record,
+    untried: Vec<ServerId>,
+    /// Request numbers and whom they went to, oldest first.
+    open: Vec<(u64, ServerId)>,
+}
+
+struct Line {
+    stream: StreamId,
+    /// The token and size of each unanswered request.
+    requests: BTreeMap<u64, (u64, u32)>,
+    /// The last reply, or the request that ended an idle spell.
+    active_at: Time,
+}
+
+impl Line {
+    fn owed_bytes(&self) -> u64 {
+        self.requests.values().map(|&(_, size)| u64::from(size) + 1).sum()
+    }
+}
+
+impl Fetcher {
+    pub fn new(seed: u64) -> Fetcher {
+        Fetcher {
+            fetches: BTreeMap::new(),
+            lines: BTreeMap::new(),
+            suspect_until: BTreeMap::new(),
+            stalled: Vec::new(),
+            finished: VecDeque::new(),
+            requests_sent: 0,
+            nanos_per_byte: FIRST_NANOS_PER_BYTE,
+            check_at: Time::NEVER,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    /// Starts a fetch from the record's holders, `except` one. A token may be used again, but only
+    /// for the same chunk.
+    pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
+        let mut untried = record.placement.servers().to_vec();
+        untried.retain(|&server| Some(server) != except);
+        self.fetches.insert(token, Fetch { record, untried, open: Vec::new() });
+        self.stalled.push(token);
+    }
+
+    pub fn cancel(&mut self, token: u64) {
+        self.fetches.remove(&token);
+    }
+
+    pub fn next_fetched(&mut self) -> Option<Fetched> {
+        self.finished.pop_front()
+    }
+
+    /// Ignores streams that it did not open.
+    pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
+        let Some((&server, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
+        else {
+            return;
+        };
+        match event {
+            StreamEvent::Message(Message::Reply { number, reply }) => {
+                let Some((token, size)) = line.requests.remove(&number) else { return };
+                let took = now - std::mem::replace(&mut line.active_at, now);
+                let Reply::Bytes(bytes) = reply else { return self.on_failed(token, number) };
+                if size >= TELLING_REPLY_BYTES {
+                    let sample = took.as_nanos() as f64 / f64::from(size);
+                    self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
+                }
+                if let Some(Fetch { record, .. }) = self.fetches.remove(&token) {
+                    self.finished.push_back(Fetched { token, record, bytes: Some(bytes) });
+                }
+            }
+            StreamEvent::Closed { .. } => self.drop_line(now, server),
+            _ => {}
+        }
+    }
+
+    pub fn poll(&mut self, now: Time, map: &ClusterMap, net: &mut NetOut) -> Time {
+        if now >= self.check_at {
+            self.check_lines(now, net);
+        }
+        while let Some(token) = self.stalled.pop() {
+            self.ask_next(now, token, map, net);
+        }
+        self.check_at
+    }
+
+    fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
+        let Some(fetch) = self.fetches.get_mut(&token) else { return };
+        let ranked = fetch.untried.iter().filter_map(|server| {
+            let member = map.members.get(server)?;
+            let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
+            let owed = self.lines.get(server).map_or(0, Line::owed_bytes);
+            Some(((member.fenced, suspect, owed, self.rng.random::<u32>()), member.location))
+        });
+        let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
+            if fetch.open.is_empty() {
+                let record = fetch.record.clone();
+                self.fetches.remove(&token);
+                self.finished.push_back(Fetched { token, record, bytes: None });
+            }
+            return;
+        };
+        let line = self.lines.entry(holder.server).or_insert_with(|| Line {
+            stream: net.open(holder.addr),
+            requests: BTreeMap::new(),
+            active_at: now,
+        });
+        if line.requests.is_empty() {
+            line.active_at = now;
+        }
+        self.requests_sent += 1;
+        let number = self.requests_sent;
+        line.requests.insert(number, (token, fetch.record.chunk.size));
+        fetch.untried.retain(|&server| server != holder.server);
+        fetch.open.push((number, holder.server));
+        let request = Request::Read(fetch.record.chunk.clone());
+        net.send(line.stream, Message::Request { number, request });
+        self.check_at = self.check_at.min(now + CHECK_EVERY);
+    }
+
+    fn check_lines(&mut self, now: Time, net: &mut NetOut) {
+        self.check_at = Time::NEVER;
+        let idle_life =
+            if self.lines.len() > MAX_IDLE_STREAMS { Duration::ZERO } else { IDLE_STREAM_LIFE };
+        let mut unwanted = Vec::new();
+        for (&server, line) in &self.lines {
+            let quiet = now - line.active_at;
+            let Some(largest) = line.requests.values().map(|&(_, size)| size).max() else {
+                if quiet >= idle_life {
+                    unwanted.push(server);
+                }
+                self.check_at = self.check_at.min(line.active_at + IDLE_STREAM_LIFE);
+                continue;
+            };
+            self.check_at = self.check_at.min(now + CHECK_EVERY);
+            let usual = Duration::from_nanos((self.nanos_per_byte * f64::from(largest)) as u64);
+            if quiet >= HANG_UP_AFTER + usual * 8 {
+                // The link may be slower than we think, and must get longer next time.
+                if largest >= TELLING_REPLY_BYTES {
+                    self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
+                }
+                unwanted.push(server);
+            } else if quiet >= PATIENCE_MIN + usual * 2 {
+                self.suspect_until.insert(server, now + SUSPECT_FOR);
+                let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
+                    let last = self.fetches.get(token).and_then(|fetch| fetch.open.last());
+                    last == Some(&(number, server))
+                });
+                self.stalled.extend(waiting_here.map(|(_, &(token, _))| token));
+            }
+        }
+        for server in unwanted {
+            net.close(self.lines[&server].stream);
+            self.drop_line(now, server);
+        }
+    }
+
+    fn drop_line(&mut self, now: Time, server: ServerId) {
+        let requests = self.lines.remove(&server).map(|line| line.requests).unwrap_or_default();
+        for (number, (token, _)) in requests {
+            self.suspect_until.insert(server, now + SUSPECT_FOR);
+            self.on_failed(token, number);
+        }
+    }
+
+    fn on_failed(&mut self, token: u64, number: u64) {
+        let Some(fetch) = self.fetches.get_mut(&token) else { return };
+        let was_last = fetch.open.last().is_some_and(|&(last, _)| last == number);
+        fetch.open.retain(|&(open, _)| open != number);
+        if was_last {
+            self.stalled.push(token);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Refusal, StreamOp};
+
+    use super::*;
+    use crate::tests::{map_of, ms};
+
+    fn started() -> Fetcher {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap();
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        let mut fetcher = Fetcher::new(1);
+        fetcher.start(7, Record { chunk, placement: Placement { generation: 1, holders } }, None);
+        fetcher
+    }
+
+    fn asked(fetcher: &mut Fetcher, now: Time, net: &mut NetOut) -> Option<(StreamId, u64)> {
+        fetcher.poll(now, &map_of(6), net);
+        net.stream_ops.drain(..).find_map(|op| match op {
+            (stream, StreamOp::Send(Message::Request { number, .. })) => Some((stream, number)),
+            _ => None,
+        })
+    }
+
+    fn reply(number: u64, reply: Reply) -> StreamEvent {
+        StreamEvent::Message(Message::Reply { number, reply })
+    }
+
+    #[test]
+    fn a_silent_holder_is_hedged_once_and_may_still_win() {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        let (first, number) = asked(&mut fetcher, ms(0), net).unwrap();
+        assert_eq!(asked(&mut fetcher, ms(30), net), None);
+        assert!(asked(&mut fetcher, ms(50), net).is_some_and(|(second, _)| second != first));
+        assert_eq!(asked(&mut fetcher, ms(70), net), None);
+        fetcher.on_stream(ms(75), first, reply(number, Reply::Bytes("frame".into())));
+        assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
+    }
+
+    #[test]
+    fn a_fetch_fails_when_all_three_holders_have_refused() {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        for _ in 0..3 {
+            let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
+            assert!(fetcher.next_fetched().is_none());
+            fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
+        }
+        assert_eq!(asked(&mut fetcher, ms(0), net), None);
+        assert_eq!(fetcher.next_fetched().unwrap().bytes, None);
+    }
+}
