@@ -78,6 +78,9 @@ pub enum Request {
     Drain { server: ServerId, draining: bool },
     /// To a server: the bytes of a chunk that it knows to be committed.
     Read(Chunk),
+    /// To a server, from an admin: verify every copy now. Answered when each damaged one is known
+    /// to the log.
+    Scrub,
     /// To a server: its last known map, for a peer that finds no voter.
     Map,
 }

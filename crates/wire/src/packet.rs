@@ -78,7 +78,9 @@ pub enum Holding {
     Noted(Record),
     /// It has a copy, is in touch with the log, and expects to note a verdict soon.
     Expecting,
-    /// It has nothing to serve. This says nothing about other servers.
+    /// It has a copy, but cannot learn or note the verdict now.
+    Undecided,
+    /// It has no copy. This says nothing about other servers.
     Nothing,
 }
 

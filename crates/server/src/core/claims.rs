@@ -1,0 +1,139 @@
+//! Getting claims to the log, and matching its outcomes to them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chunkcast_wire::{Chunk, Claim, ClaimKind, Outcome, Time};
+
+/// The most claims on their way at once, so that a slow log is not buried in repeats.
+const MAX_UNANSWERED: usize = 1024;
+/// A change of voter or leader repeats claims at once. This timer is for the rarer drop.
+const REPEAT_UNANSWERED_AFTER: Duration = Duration::from_millis(700);
+/// The log sends no later outcome for a damaged copy, so the server asks again.
+const REPEAT_DAMAGED_AFTER: Duration = Duration::from_secs(1);
+/// Longer than a claim takes to expire. It covers an outcome that a voter skipped by snapshot.
+const REPEAT_COUNTED_AFTER: Duration = Duration::from_secs(20);
+
+/// The claims that have no final outcome yet, at most one for each chunk.
+///
+/// A repeat is a new claim with a new number, and only the newest number's outcome is heard. So a
+/// release never frees a copy that a later claim rests on.
+#[derive(Default)]
+pub struct OpenClaims {
+    claims: BTreeMap<Chunk, Open>,
+    by_number: BTreeMap<u64, Chunk>,
+    unsent: VecDeque<Chunk>,
+    unanswered: usize,
+    last_number: u64,
+}
+
+struct Open {
+    kind: ClaimKind,
+    sent: Option<Sent>,
+}
+
+struct Sent {
+    number: u64,
+    repeat_at: Time,
+    counted: bool,
+}
+
+impl OpenClaims {
+    /// Replaces any open claim for the chunk.
+    pub fn open(&mut self, chunk: Chunk, kind: ClaimKind) {
+        self.close(&chunk);
+        self.claims.insert(chunk.clone(), Open { kind, sent: None });
+        self.unsent.push_back(chunk);
+    }
+
+    /// Stops listening for the claim's outcome.
+    pub fn close(&mut self, chunk: &Chunk) {
+        if let Some(sent) = self.claims.remove(chunk).and_then(|open| open.sent) {
+            self.by_number.remove(&sent.number);
+            self.unanswered -= usize::from(!sent.counted);
+        }
+    }
+
+    /// Whether the log owes an answer.
+    pub fn waiting(&self) -> bool {
+        self.unanswered > 0 || !self.unsent.is_empty()
+    }
+
+    /// The chunk that the outcome is about, unless a later claim has replaced this one.
+    pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
+        let chunk = self.by_number.get(&number)?.clone();
+        if outcome != Outcome::Pending {
+            self.close(&chunk);
+            return Some(chunk);
+        }
+        let open = self.claims.get_mut(&chunk)?;
+        let sent = open.sent.as_mut()?;
+        self.unanswered -= usize::from(!std::mem::replace(&mut sent.counted, true));
+        sent.repeat_at = now
+            + match open.kind {
+                ClaimKind::Holds => REPEAT_COUNTED_AFTER,
+                ClaimKind::Damaged => REPEAT_DAMAGED_AFTER,
+            };
+        Some(chunk)
+    }
+
+    /// Repeats the claims that are due by `deadline`; with [`Time::NEVER`], all.
+    pub fn repeat_due(&mut self, deadline: Time) {
+        let due = self.by_number.values().filter_map(|chunk| {
+            let open = &self.claims[chunk];
+            (open.sent.as_ref()?.repeat_at <= deadline).then(|| (chunk.clone(), open.kind))
+        });
+        for (chunk, kind) in due.collect::<Vec<_>>() {
+            self.open(chunk, kind);
+        }
+    }
+
+    /// Numbers the claims that may be sent now.
+    pub fn take_batch(&mut self, now: Time) -> Vec<Claim> {
+        let mut batch = Vec::new();
+        while self.unanswered < MAX_UNANSWERED
+            && let Some(chunk) = self.unsent.pop_front()
+        {
+            let Some(open @ Open { sent: None, .. }) = self.claims.get_mut(&chunk) else {
+                continue;
+            };
+            self.last_number += 1;
+            self.unanswered += 1;
+            let number = self.last_number;
+            let repeat_at = now + REPEAT_UNANSWERED_AFTER;
+            open.sent = Some(Sent { number, repeat_at, counted: false });
+            self.by_number.insert(number, chunk.clone());
+            batch.push(Claim { number, chunk, kind: open.kind });
+        }
+        batch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::core::tests::chunk;
+
+    #[test]
+    fn the_release_of_an_earlier_claim_is_not_heard() {
+        let mut claims = OpenClaims::default();
+        claims.open(chunk(1), ClaimKind::Holds);
+        let first = claims.take_batch(Time::ZERO)[0].number;
+        claims.repeat_due(Time::NEVER);
+        assert_eq!(claims.on_outcome(Time::ZERO, first, Outcome::Expired), None);
+        let second = claims.take_batch(Time::ZERO)[0].number;
+        assert!(second > first);
+        assert_eq!(claims.on_outcome(Time::ZERO, second, Outcome::Expired), Some(chunk(1)));
+        assert!(!claims.waiting());
+    }
+
+    #[test]
+    fn only_so_many_claims_are_unanswered_at_once() {
+        let mut claims = OpenClaims::default();
+        (0..=MAX_UNANSWERED).for_each(|n| claims.open(chunk(n), ClaimKind::Holds));
+        assert_eq!(claims.take_batch(Time::ZERO).len(), MAX_UNANSWERED);
+        assert_eq!(claims.take_batch(Time::ZERO), []);
+        claims.on_outcome(Time::ZERO, 1, Outcome::Pending);
+        assert_eq!(claims.take_batch(Time::ZERO).len(), 1);
+    }
+}

@@ -1,0 +1,322 @@
+//! The life of one copy: stored, claimed, and then noted or freed.
+//!
+//! ```text
+//! Keep, Verify ──► Checking ──good──► Claimed ──holder──► Noting ──► at rest
+//!                     │                  └──released──► Freeing ──► gone
+//!                     └───bad──► Damaged ──released──► Freeing
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use chunkcast_store::{Done, Failure, Job};
+use chunkcast_transfer::Ticket;
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{
+    Chunk, ChunkId, ClaimKind, Digest, Outcome, Record, Refusal, Stage, Time, Verdict,
+};
+
+use super::claims::OpenClaims;
+use super::jobs::{Jobs, Purpose};
+
+/// Why a copy is wanted.
+pub enum Want {
+    /// A writer sent these bytes, or with no ticket, the server fetched them to heal.
+    Keep { bytes: Bytes, ticket: Option<Ticket> },
+    /// Verify the copy on the disk and claim it.
+    Reclaim,
+    /// Verify the copy on the disk, and tell the log only if it is bad.
+    Inspect,
+}
+
+/// The copies that are not at rest. A copy leaves the disk only when the log releases it.
+#[derive(Default)]
+pub struct Copies {
+    table: BTreeMap<Chunk, Copy>,
+    pub claims: OpenClaims,
+    /// What to tell writers.
+    pub reports: Vec<(Ticket, Stage)>,
+    /// Rises with every damaged copy found.
+    pub damage_found: u64,
+    writers_waiting: usize,
+}
+
+struct Copy {
+    phase: Phase,
+    tickets: Vec<Ticket>,
+    /// Came while a job was open. Each source of wants bounds its own.
+    deferred: VecDeque<Want>,
+}
+
+enum Phase {
+    Checking {
+        job: Check,
+    },
+    Claimed {
+        counted: bool,
+    },
+    Damaged {
+        counted: bool,
+    },
+    Noting {
+        record: Record,
+        verdict: Verdict,
+    },
+    /// The disk refused the note. It is tried again, and meanwhile memory knows the verdict.
+    Unnoted {
+        record: Record,
+        verdict: Verdict,
+    },
+    Freeing,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Check {
+    Keep,
+    Reclaim,
+    Inspect,
+}
+
+impl Copies {
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// Whether some writer waits for a verdict.
+    pub fn writers_waiting(&self) -> bool {
+        self.writers_waiting > 0
+    }
+
+    /// Whether the log has yet to hear, or to decide, something about this copy.
+    pub fn in_progress(&self, chunk: &Chunk) -> bool {
+        self.table.get(chunk).is_some_and(|copy| {
+            !matches!(copy.phase, Phase::Damaged { counted: true } | Phase::Unnoted { .. })
+        })
+    }
+
+    /// Whether the log has named this server a holder, though the disk may not say so yet.
+    pub fn known_committed(&self, chunk: &Chunk) -> bool {
+        let phase = self.table.get(chunk).map(|copy| &copy.phase);
+        matches!(phase, Some(Phase::Noting { .. } | Phase::Unnoted { .. }))
+    }
+
+    /// For an ID with a copy that is not at rest: whether a note may be expected.
+    pub fn note_expected(&self, id: &ChunkId) -> Option<bool> {
+        let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
+        let rivals = self.table.range(first..).take_while(|(chunk, _)| chunk.id == *id);
+        rivals
+            .map(|(_, copy)| !matches!(copy.phase, Phase::Unnoted { .. } | Phase::Damaged { .. }))
+            .max()
+    }
+
+    pub fn want(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
+        let Some(copy) = self.table.get_mut(&chunk) else { return self.check(chunk, want, jobs) };
+        match (&copy.phase, want) {
+            (&Phase::Claimed { counted }, Want::Keep { ticket: Some(ticket), .. }) => {
+                copy.tickets.push(ticket);
+                self.writers_waiting += 1;
+                self.reports.push((ticket, if counted { Stage::Counted } else { Stage::Stored }));
+            }
+            (Phase::Damaged { .. }, want @ Want::Keep { .. }) => {
+                self.claims.close(&chunk);
+                self.check(chunk, want, jobs);
+            }
+            (Phase::Unnoted { .. }, want @ (Want::Keep { .. } | Want::Reclaim)) => {
+                self.check(chunk, want, jobs);
+            }
+            (Phase::Claimed { .. } | Phase::Damaged { .. } | Phase::Unnoted { .. }, _) => {}
+            // One inspection at a time is enough, however many readers trip over the copy.
+            (_, Want::Inspect) => {}
+            (_, want) => copy.deferred.push_back(want),
+        }
+    }
+
+    fn check(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
+        let (check, job, ticket) = match want {
+            Want::Keep { bytes, ticket } => {
+                (Check::Keep, Job::Keep { chunk: chunk.clone(), bytes }, ticket)
+            }
+            Want::Reclaim => (Check::Reclaim, Job::Verify(chunk.clone()), None),
+            Want::Inspect => (Check::Inspect, Job::Verify(chunk.clone()), None),
+        };
+        jobs.submit(job, Purpose::Copy(chunk.clone()));
+        let (phase, tickets) = (Phase::Checking { job: check }, Vec::from_iter(ticket));
+        self.writers_waiting += tickets.len();
+        self.table.insert(chunk, Copy { phase, tickets, deferred: VecDeque::new() });
+    }
+
+    pub fn on_done(&mut self, chunk: Chunk, result: Result<Done, Failure>, jobs: &mut Jobs) {
+        let Some(mut copy) = self.table.remove(&chunk) else { return };
+        let deferred = std::mem::take(&mut copy.deferred);
+        let next = match (&copy.phase, result) {
+            (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
+            (Phase::Checking { .. }, Ok(_)) => {
+                self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
+                self.claims.open(chunk.clone(), ClaimKind::Holds);
+                Some(Phase::Claimed { counted: false })
+            }
+            (Phase::Checking { job: Check::Keep }, Err(failure)) => {
+                let wrong = failure == Failure::WrongBytes;
+                let refusal = if wrong { Refusal::Unavailable } else { Refusal::NoSpace };
+                self.tell_last(&mut copy.tickets, Stage::Failed(refusal));
+                None
+            }
+            (Phase::Checking { .. }, Err(failure @ (Failure::Damaged | Failure::Missing))) => {
+                if failure == Failure::Damaged {
+                    tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
+                    self.damage_found += 1;
+                }
+                self.claims.open(chunk.clone(), ClaimKind::Damaged);
+                Some(Phase::Damaged { counted: false })
+            }
+            (&Phase::Noting { verdict, .. }, Ok(_)) => {
+                self.tell_last(&mut copy.tickets, Stage::Decided(verdict));
+                None
+            }
+            (Phase::Noting { record, verdict }, Err(_)) => {
+                self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::NoSpace));
+                Some(Phase::Unnoted { record: record.clone(), verdict: *verdict })
+            }
+            // A copy that could not be freed has no note, so the next start claims and frees it.
+            _ => None,
+        };
+        if let Some(phase) = next {
+            self.table.insert(chunk.clone(), Copy { phase, ..copy });
+        }
+        for want in deferred {
+            self.want(chunk.clone(), want, jobs);
+        }
+    }
+
+    pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome, jobs: &mut Jobs) {
+        let Some(chunk) = self.claims.on_outcome(now, number, outcome) else { return };
+        let Some(copy) = self.table.get_mut(&chunk) else { return };
+        let stage = match outcome {
+            Outcome::Pending => {
+                if let Phase::Claimed { counted } | Phase::Damaged { counted } = &mut copy.phase {
+                    *counted = true;
+                }
+                self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Counted)));
+                return;
+            }
+            Outcome::Holder { placement, whole } => {
+                let verdict = if whole { Verdict::Placed } else { Verdict::Short }(placement);
+                let record = Record { chunk: chunk.clone(), placement };
+                jobs.submit(Job::Note(record.clone()), Purpose::Copy(chunk));
+                copy.phase = Phase::Noting { record, verdict };
+                return;
+            }
+            Outcome::Surplus { placement } => Stage::Decided(Verdict::Placed(placement)),
+            Outcome::Conflict => Stage::Decided(Verdict::Conflict),
+            Outcome::Expired => Stage::Failed(Refusal::Unavailable),
+        };
+        self.free(chunk, stage, jobs);
+    }
+
+    fn free(&mut self, chunk: Chunk, stage: Stage, jobs: &mut Jobs) {
+        let Some(copy) = self.table.get_mut(&chunk) else { return };
+        copy.phase = Phase::Freeing;
+        let mut tickets = std::mem::take(&mut copy.tickets);
+        self.tell_last(&mut tickets, stage);
+        jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk));
+    }
+
+    /// Call a few times a second.
+    pub fn on_tick(&mut self, now: Time, jobs: &mut Jobs) {
+        self.claims.repeat_due(now);
+        for (chunk, copy) in &mut self.table {
+            if let Phase::Unnoted { record, verdict } = &copy.phase {
+                jobs.submit(Job::Note(record.clone()), Purpose::Copy(chunk.clone()));
+                copy.phase = Phase::Noting { record: record.clone(), verdict: *verdict };
+            }
+        }
+        if planted(Flaw::FreeOnLocalTimeout) {
+            let claimed = self.table.iter().find(|(_, c)| matches!(c.phase, Phase::Claimed { .. }));
+            if let Some(chunk) = claimed.map(|(chunk, _)| chunk.clone()) {
+                self.claims.close(&chunk);
+                self.free(chunk, Stage::Failed(Refusal::Unavailable), jobs);
+            }
+        }
+    }
+
+    fn tell_last(&mut self, tickets: &mut Vec<Ticket>, stage: Stage) {
+        self.writers_waiting -= tickets.len();
+        self.reports.extend(tickets.drain(..).map(|ticket| (ticket, stage)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::core::tests::{chunk, placement};
+
+    #[derive(Default)]
+    struct Bench {
+        copies: Copies,
+        jobs: Jobs,
+    }
+
+    impl Bench {
+        fn keep(&mut self) {
+            let want = Want::Keep { bytes: Bytes::new(), ticket: None };
+            self.copies.want(chunk(1), want, &mut self.jobs);
+        }
+
+        /// Finishes the one open job, and returns it.
+        fn finish(&mut self, result: Result<Done, Failure>) -> Job {
+            let [(_, job)] = self.jobs.drain_new().collect::<Vec<_>>().try_into().unwrap();
+            self.copies.on_done(chunk(1), result, &mut self.jobs);
+            job
+        }
+
+        fn claim(&mut self) -> Option<(u64, ClaimKind)> {
+            self.copies.claims.take_batch(Time::ZERO).pop().map(|claim| (claim.number, claim.kind))
+        }
+
+        fn outcome(&mut self, number: u64, outcome: Outcome) {
+            self.copies.on_outcome(Time::ZERO, number, outcome, &mut self.jobs);
+        }
+    }
+
+    #[test]
+    fn a_copy_is_claimed_only_once_durable_and_never_freed_by_time() {
+        let mut bench = Bench::default();
+        bench.keep();
+        assert_eq!(bench.claim(), None);
+        bench.finish(Ok(Done::Saved));
+        bench.claim().unwrap();
+        bench.copies.on_tick(Time::NEVER, &mut bench.jobs);
+        assert_eq!(bench.jobs.drain_new().count(), 0);
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Holder { placement: placement(), whole: true });
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Note(_)));
+        assert_eq!(bench.copies.len(), 0);
+    }
+
+    #[test]
+    fn a_retry_that_meets_a_copy_being_freed_stores_it_again() {
+        let mut bench = Bench::default();
+        bench.keep();
+        bench.finish(Ok(Done::Saved));
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Expired);
+        bench.keep();
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
+        assert_eq!(bench.claim(), None);
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
+        assert!(bench.claim().is_some());
+    }
+
+    #[test]
+    fn a_rebuilt_copy_survives_the_release_of_the_damaged_one() {
+        let mut bench = Bench::default();
+        bench.copies.want(chunk(1), Want::Inspect, &mut bench.jobs);
+        bench.finish(Err(Failure::Damaged));
+        let (number, kind) = bench.claim().unwrap();
+        assert_eq!(kind, ClaimKind::Damaged);
+        bench.keep();
+        bench.outcome(number, Outcome::Surplus { placement: placement() });
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
+        assert_eq!(bench.claim().unwrap().1, ClaimKind::Holds);
+    }
+}

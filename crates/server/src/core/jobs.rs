@@ -1,0 +1,47 @@
+//! Remembering why each job was given to the store.
+
+use std::collections::HashMap;
+
+use chunkcast_store::Job;
+use chunkcast_wire::{Chunk, ChunkId, Holding, Source};
+
+use super::reads::Read;
+
+pub enum Purpose {
+    /// A step in the life of a copy.
+    Copy(Chunk),
+    Read(Read),
+    /// To answer an `Ask`. `otherwise` is the answer if no copy is noted.
+    Answer {
+        to: Source,
+        id: ChunkId,
+        otherwise: Holding,
+    },
+    Patrol,
+    Identity,
+    Map,
+}
+
+/// Each purpose bounds its own jobs.
+#[derive(Default)]
+pub struct Jobs {
+    open: HashMap<u64, Purpose>,
+    new: Vec<(u64, Job)>,
+    last_tag: u64,
+}
+
+impl Jobs {
+    pub fn submit(&mut self, job: Job, purpose: Purpose) {
+        self.last_tag += 1;
+        self.open.insert(self.last_tag, purpose);
+        self.new.push((self.last_tag, job));
+    }
+
+    pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Job)> {
+        self.new.drain(..)
+    }
+
+    pub fn finish(&mut self, tag: u64) -> Option<Purpose> {
+        self.open.remove(&tag)
+    }
+}

@@ -1,0 +1,382 @@
+//! One storage server's protocol, with no I/O.
+//!
+//! Bytes come from the [`Receiver`] (a write) or the [`Rebuilder`] (healing), or are found on the
+//! disk by the [`Patrol`]. Whichever it is, [`Copies`] takes the copy from there to the log's
+//! verdict, under the session that the [`Registrar`] keeps.
+
+mod claims;
+mod copies;
+mod jobs;
+mod pace;
+mod patrol;
+mod reads;
+mod rebuilder;
+mod registrar;
+mod serving;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use chunkcast_links::{Attachment, Heard};
+use chunkcast_store::{Done, Failure, Job, Recovered};
+use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
+use chunkcast_wire::{
+    Assembler, Claims, ClusterMap, Control, Core, Data, Holding, Location, Message, NetOut, Outbox,
+    Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
+};
+
+use self::copies::{Copies, Want};
+use self::jobs::{Jobs, Purpose};
+use self::patrol::{Errand, Patrol, Rates};
+use self::reads::ReadQueue;
+use self::rebuilder::Rebuilder;
+use self::registrar::Registrar;
+use self::serving::ScrubRequest;
+
+/// With this many copies waiting for the disk or the log, new writes are refused as busy.
+const MAX_COPIES_IN_PROGRESS: usize = 16_384;
+/// Writes go on through an election. Only a longer time with no leader refuses them.
+const RIDE_OUT_ELECTION_FOR: Duration = Duration::from_millis(900);
+/// After a full disk refuses a copy, the next write is let in this much later, to try again.
+const REST_FULL_DISK_FOR: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(250);
+/// While ingest is busy, healing runs at this fraction of its rate.
+const YIELD_TO_INGEST: u64 = 4;
+/// Reads get this fraction of the memory, and writes the rest.
+const READ_MEMORY_SHARE: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ServerConfig {
+    pub location: Location,
+    /// For chunks on their way in and out.
+    pub memory_bytes: usize,
+    /// The receive buffer that the datagram socket really has.
+    pub socket_bytes: usize,
+    pub link_bits: Option<u64>,
+    /// How fast this server rebuilds copies, and verifies its own when that is urgent.
+    pub heal_bytes_per_s: u64,
+    /// How fast it verifies its own copies as a routine.
+    pub scrub_bytes_per_s: u64,
+    /// Must differ at every start.
+    pub seed: u64,
+}
+
+impl ServerConfig {
+    /// The defaults, for a socket with a buffer of 4 MiB.
+    pub fn new(location: Location, seed: u64) -> ServerConfig {
+        ServerConfig {
+            location,
+            memory_bytes: 256 << 20,
+            socket_bytes: 4 << 20,
+            link_bits: None,
+            heal_bytes_per_s: 100_000_000,
+            // A shift's share of 5.8 TB is then verified in little over a week.
+            scrub_bytes_per_s: 8_000_000,
+            seed,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum ServerEffect {
+    /// To be run on the store, and answered with a [`JobDone`] of the same tag.
+    Job { tag: u64, job: Job },
+    /// The log has given this server a new seat. Unless it runs that seat already, the shell
+    /// replaces the voter folder with an empty one for it, and starts a voter there. Repeated until
+    /// the seat votes.
+    TakeSeat { seat: SeatId, map: ClusterMap },
+}
+
+#[derive(Debug)]
+pub struct JobDone {
+    pub tag: u64,
+    pub result: Result<Done, Failure>,
+}
+
+pub struct ServerCore {
+    config: ServerConfig,
+    attachment: Attachment,
+    registrar: Registrar,
+    receiver: Receiver,
+    copies: Copies,
+    rebuilder: Rebuilder,
+    patrol: Patrol,
+    reads: ReadQueue,
+    jobs: Jobs,
+    admins: BTreeSet<StreamId>,
+    scrub_requests: Vec<ScrubRequest>,
+    open_answers: usize,
+    /// The route and the session by which the open claims were sent.
+    claimed_by: (u64, Option<Session>),
+    damage_seen: u64,
+    no_space_until: Time,
+    saved_map_version: u64,
+    saving_map: bool,
+    tick_at: Time,
+}
+
+impl ServerCore {
+    /// `map` is what the configuration knows. A map on the disk brings it up to date.
+    pub fn new(
+        config: ServerConfig,
+        mut map: ClusterMap,
+        recovered: Recovered,
+        assembler: Assembler,
+        now: Time,
+    ) -> ServerCore {
+        let ServerConfig { location, socket_bytes, link_bits, seed, .. } = config;
+        let me = location.server;
+        if let Some(saved) = recovered.map.and_then(|bytes| codec::decode(&bytes).ok()) {
+            map.apply(saved);
+        }
+        let read_bytes = config.memory_bytes / READ_MEMORY_SHARE;
+        let memory_bytes = config.memory_bytes - read_bytes;
+        let receiving = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed };
+        let mut receiver = Receiver::new(receiving, assembler);
+        receiver.set_refusal(Some(Refusal::Unavailable));
+        let (mut copies, mut jobs) = (Copies::default(), Jobs::default());
+        for chunk in recovered.undecided {
+            copies.want(chunk, Want::Reclaim, &mut jobs);
+        }
+        ServerCore {
+            config,
+            saved_map_version: map.version,
+            attachment: Attachment::new(map, Some(me), me.0.into(), now),
+            registrar: Registrar::new(location, recovered.identity, recovered.mark, seed),
+            receiver,
+            copies,
+            rebuilder: Rebuilder::new(me, seed),
+            patrol: Patrol::new(now),
+            reads: ReadQueue::new(read_bytes),
+            jobs,
+            admins: BTreeSet::new(),
+            scrub_requests: Vec::new(),
+            open_answers: 0,
+            claimed_by: (0, None),
+            damage_seen: 0,
+            no_space_until: Time::ZERO,
+            saving_map: false,
+            tick_at: now,
+        }
+    }
+
+    /// Whether the server has nothing left to store, claim, free or catch up on.
+    pub fn is_settled(&self) -> bool {
+        self.copies.len() == 0
+            && self.registrar.session().is_some()
+            && self.registrar.lapses_to_make_good().is_none()
+    }
+
+    fn in_touch(&self, now: Time) -> bool {
+        self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
+    }
+
+    fn refusal(&self, now: Time) -> Option<Refusal> {
+        if !self.in_touch(now) {
+            Some(Refusal::NoMajority)
+        } else if now < self.no_space_until {
+            Some(Refusal::NoSpace)
+        } else if self.registrar.session().is_none() {
+            Some(Refusal::Unavailable)
+        } else if self.attachment.pulse().overloaded || self.copies.len() >= MAX_COPIES_IN_PROGRESS
+        {
+            Some(Refusal::Busy)
+        } else {
+            None
+        }
+    }
+
+    fn on_voter(&mut self, now: Time, message: Message) {
+        match message {
+            Message::Admitted { nonce, admission } => self.registrar.on_admitted(nonce, admission),
+            Message::SessionEnded { session } => self.registrar.on_session_ended(session),
+            Message::Outcomes { session, outcomes }
+                if Some(session) == self.registrar.session() =>
+            {
+                for (number, outcome) in outcomes {
+                    self.copies.on_outcome(now, number, outcome, &mut self.jobs);
+                }
+            }
+            Message::Rebuild(records) => self.rebuilder.advise(now, records),
+            _ => {}
+        }
+    }
+
+    fn on_disk_failure(&mut self, now: Time, failure: &Failure) {
+        let until = match failure {
+            Failure::Full => now + REST_FULL_DISK_FOR,
+            Failure::Failed(_) => Time::NEVER,
+            _ => return,
+        };
+        if now >= self.no_space_until {
+            tracing::error!("{failure}");
+        }
+        self.no_space_until = self.no_space_until.max(until);
+    }
+
+    fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
+        let session = self.registrar.session();
+        let by = (self.attachment.route_changes(), session);
+        if std::mem::replace(&mut self.claimed_by, by) != by {
+            self.copies.claims.repeat_due(Time::NEVER);
+            self.registrar.on_route_changed();
+        }
+        self.registrar.save_if_changed(now, &mut self.jobs);
+        let Some(route) = self.attachment.route() else { return };
+        if let Some(registration) = self.registrar.take_registration(now) {
+            net.send(route, Message::Register(registration));
+        }
+        let Some(session) = session else { return };
+        let claims = self.copies.claims.take_batch(now);
+        if !claims.is_empty() {
+            let (server, mark) = (self.config.location.server, self.registrar.mark());
+            net.send(route, Message::Claims(Claims { server, session, mark, claims }));
+        }
+    }
+
+    fn heal(&mut self, now: Time, net: &mut NetOut) -> Time {
+        if let Some((errand, walk)) = self.patrol.take_finished(now, &self.copies) {
+            if let Errand::Reclaim { lapses } = errand {
+                self.registrar.made_good(lapses);
+            }
+            self.answer_scrub_requests(walk, net);
+        }
+        let under_way = self.patrol.errand();
+        let reclaim = self.registrar.lapses_to_make_good().map(|lapses| Errand::Reclaim { lapses });
+        let damage = std::mem::replace(&mut self.damage_seen, self.copies.damage_found);
+        let urgent = (damage != self.damage_seen).then_some(Errand::Urgent);
+        if let Some(errand) = reclaim.or(urgent).filter(|&errand| Some(errand) > under_way) {
+            self.patrol.request(errand);
+        }
+
+        let share = if self.receiver.is_busy() { YIELD_TO_INGEST } else { 1 };
+        let rate = self.config.heal_bytes_per_s / share;
+        let routine_bytes_per_s = self.config.scrub_bytes_per_s / share;
+        let rates = Rates { routine_bytes_per_s, urgent_bytes_per_s: rate };
+        let mut wake = self.patrol.poll(now, rates, &mut self.copies, &mut self.jobs);
+        if self.refusal(now).is_none() {
+            wake = wake.min(self.rebuilder.start_fetches(now, rate, &self.copies));
+        }
+        let map = self.attachment.map();
+        wake.min(self.rebuilder.poll(now, map, &mut self.copies, &mut self.jobs, net))
+    }
+
+    fn tick(&mut self, now: Time, out: &mut Outbox<ServerEffect>) {
+        self.tick_at = now + TICK;
+        self.copies.on_tick(now, &mut self.jobs);
+        if let Some(stream) = self.reads.stuck_stream(now) {
+            self.dismiss(stream, &mut out.net);
+        }
+        let map = self.attachment.map();
+        if map.version != self.saved_map_version && !self.saving_map {
+            (self.saved_map_version, self.saving_map) = (map.version, true);
+            self.jobs.submit(Job::SaveMap(codec::encode(&map.whole()).into()), Purpose::Map);
+        }
+        let Some(standing) = self.registrar.standing() else { return };
+        let me = self.config.location.server;
+        let joining = Some(standing.incarnation);
+        if let Some(seat) = map.seats.iter().find(|it| it.server == me && it.joining == joining) {
+            out.effects.push(ServerEffect::TakeSeat { seat: seat.id, map: map.clone() });
+        }
+    }
+}
+
+impl Core for ServerCore {
+    type Input = JobDone;
+    type Effect = ServerEffect;
+
+    fn on_input(&mut self, now: Time, done: JobDone, out: &mut Outbox<ServerEffect>) {
+        let JobDone { tag, result } = done;
+        match &result {
+            Ok(Done::Kept { mark }) => self.registrar.raise_mark(*mark),
+            Err(failure) => self.on_disk_failure(now, failure),
+            Ok(_) => {}
+        }
+        let Some(purpose) = self.jobs.finish(tag) else { return };
+        match (purpose, result) {
+            (Purpose::Copy(chunk), result) => self.copies.on_done(chunk, result, &mut self.jobs),
+            (Purpose::Read(read), result) => self.on_read(now, read, result, &mut out.net),
+            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
+                self.answer(to, id, Holding::Noted(record), &mut out.net);
+            }
+            (Purpose::Answer { to, id, otherwise }, _) => {
+                self.answer(to, id, otherwise, &mut out.net);
+            }
+            (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
+            (Purpose::Patrol, _) => self.patrol.on_listed(None),
+            (Purpose::Identity, result) => self.registrar.on_saved(now, result.is_ok()),
+            (Purpose::Map, _) => self.saving_map = false,
+        }
+    }
+
+    fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        out: &mut Outbox<ServerEffect>,
+    ) {
+        if let StreamId::Accepted(_) = stream {
+            return self.on_visitor(now, stream, event, &mut out.net);
+        }
+        match self.attachment.on_stream(now, stream, event, &mut out.net) {
+            Heard::Handled => {}
+            Heard::FromVoter(message) => self.on_voter(now, message),
+            Heard::Other(event) => self.rebuilder.on_stream(now, stream, event),
+        }
+    }
+
+    fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+        match control {
+            Control::Ask(id) => self.on_ask(now, from, id),
+            Control::Answer { .. } => {}
+            control => self.receiver.on_control(now, from, control, net),
+        }
+    }
+
+    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
+        self.receiver.on_data(now, from, data, net);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
+        if now >= self.tick_at {
+            self.tick(now, out);
+        }
+        let net = &mut out.net;
+        if let Some(map) = self.attachment.take_new_map() {
+            net.joins = Some(map.joins(self.config.location.server));
+        }
+        while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
+            self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);
+        }
+        while let Some(read) = self.reads.start_next(now) {
+            self.jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
+        }
+        let healing = self.heal(now, net);
+        self.talk_to_log(now, net);
+        let waiting = self.copies.claims.waiting() || self.copies.writers_waiting();
+        let attachment = self.attachment.poll(now, waiting, net);
+
+        for (ticket, stage) in self.copies.reports.drain(..) {
+            self.receiver.report(now, ticket, stage, net);
+        }
+        self.receiver.set_refusal(self.refusal(now));
+        let receiving = self.receiver.poll(now, net);
+        out.effects.extend(self.jobs.drain_new().map(|(tag, job)| ServerEffect::Job { tag, job }));
+        self.tick_at.min(healing).min(attachment).min(receiving)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, ServerId};
+
+    pub fn chunk(index: usize) -> Chunk {
+        Chunk::of(ChunkId::new(&format!("run/{index}")).unwrap(), b"").unwrap()
+    }
+
+    pub fn placement() -> Placement {
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        Placement { generation: 1, holders }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a server answers without the log: reads, `Ask`s, its map, and requests to scrub.
+
+use chunkcast_store::{Done, Failure, Job};
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{
+    ChunkId, Control, Holding, Message, NetOut, Refusal, Reply, Request, Role, Source, StreamEvent,
+    StreamId, Time,
+};
+
+use super::ServerCore;
+use super::copies::Want;
+use super::jobs::Purpose;
+use super::patrol::Errand;
+use super::reads::Read;
+
+/// Further `Ask`s are dropped, and their clients ask again.
+const MAX_OPEN_ANSWERS: usize = 1024;
+const MAX_SCRUB_REQUESTS: usize = 16;
+
+/// A request to scrub, which is answered when a walk with at least this number ends.
+pub struct ScrubRequest {
+    stream: StreamId,
+    number: u64,
+    walk: u64,
+}
+
+impl ServerCore {
+    pub(super) fn on_visitor(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) {
+        match event {
+            StreamEvent::Up { peer } => self.admins.extend((peer == Role::Admin).then_some(stream)),
+            StreamEvent::Message(Message::Request { number, request }) => {
+                if let Some(reply) = self.on_request(stream, number, request) {
+                    net.send(stream, Message::Reply { number, reply });
+                }
+            }
+            StreamEvent::BytesSent(size) => self.reads.release(now, stream, size),
+            StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.dismiss(stream, net),
+        }
+    }
+
+    pub(super) fn dismiss(&mut self, stream: StreamId, net: &mut NetOut) {
+        net.close(stream);
+        self.admins.remove(&stream);
+        self.reads.on_closed(stream);
+        self.scrub_requests.retain(|request| request.stream != stream);
+    }
+
+    /// The reply, unless it comes later.
+    fn on_request(&mut self, stream: StreamId, number: u64, request: Request) -> Option<Reply> {
+        let busy = Reply::Refused(Refusal::Busy);
+        match request {
+            Request::Read(chunk) => {
+                (!self.reads.push(Read { stream, number, chunk })).then_some(busy)
+            }
+            Request::Map => Some(Reply::Map(self.attachment.map().whole())),
+            Request::Scrub if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS => Some(busy),
+            Request::Scrub if self.admins.contains(&stream) => {
+                let walk = self.patrol.request(Errand::Urgent);
+                self.scrub_requests.push(ScrubRequest { stream, number, walk });
+                None
+            }
+            _ => Some(Reply::Refused(Refusal::Denied)),
+        }
+    }
+
+    pub(super) fn answer_scrub_requests(&mut self, walk: u64, net: &mut NetOut) {
+        for request in self.scrub_requests.extract_if(.., |request| request.walk <= walk) {
+            net.send(request.stream, Message::Reply { number: request.number, reply: Reply::Done });
+        }
+    }
+
+    pub(super) fn on_read(
+        &mut self,
+        now: Time,
+        Read { stream, number, chunk }: Read,
+        result: Result<Done, Failure>,
+        net: &mut NetOut,
+    ) {
+        let committed = self.copies.known_committed(&chunk) || planted(Flaw::ServeBeforeCommit);
+        let reply = match result {
+            Ok(Done::Read { bytes, noted }) if noted || committed => Reply::Bytes(bytes),
+            other => {
+                self.reads.release(now, stream, chunk.size as usize);
+                // The reader may have been sent here by the log, which should then know better.
+                if other.is_err() && self.copies.len() < super::MAX_COPIES_IN_PROGRESS {
+                    self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+                }
+                Reply::Refused(Refusal::Unavailable)
+            }
+        };
+        net.send(stream, Message::Reply { number, reply });
+    }
+
+    pub(super) fn on_ask(&mut self, now: Time, from: Source, id: ChunkId) {
+        if self.open_answers >= MAX_OPEN_ANSWERS {
+            return;
+        }
+        self.open_answers += 1;
+        // Judged now, not after the lookup: a copy that is at rest now has its note in the index.
+        let otherwise = match self.copies.note_expected(&id) {
+            Some(true) if self.in_touch(now) => Holding::Expecting,
+            Some(_) => Holding::Undecided,
+            None => Holding::Nothing,
+        };
+        self.jobs.submit(Job::Lookup(id.clone()), Purpose::Answer { to: from, id, otherwise });
+    }
+
+    pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
+        self.open_answers -= 1;
+        let server = self.config.location.server;
+        net.control(to.addr, to.key, Control::Answer { id, server, holding });
+    }
+}
