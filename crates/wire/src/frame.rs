@@ -64,7 +64,7 @@ pub struct Header {
     pub from: Addr,
     pub key: KeyId,
     pub sealer: SealerId,
-    /// Counts what the sealer has sent to `to` under `key`. 48 bits.
+    /// Counts what the sealer has sent to `to` under `key`, bulk and control apart. 48 bits.
     pub count: u64,
     /// The sealer's clock, in microseconds.
     pub stamp: u64,
@@ -162,5 +162,16 @@ mod tests {
         };
         let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));
+    }
+
+    #[test]
+    fn fuzz_header() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let _ = Header::decode(bytes);
+            let datagram = [&[VERSION, bytes.len() as u8 % 7], bytes].concat();
+            if let Ok((header, _)) = Header::decode(&datagram) {
+                assert_eq!(header.encode(), datagram[..HEADER_BYTES]);
+            }
+        });
     }
 }
