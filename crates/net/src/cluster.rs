@@ -1,0 +1,353 @@
+//! `cluster.toml`: what every node and client must know to find the cluster. It holds no secrets.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, REPLICAS, Role, ServerId, VOTERS};
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{self, Credential, KeyError};
+
+const VERSION: u32 = 1;
+/// From the smallest MTU that carries an offer with the longest ID, to the largest IP packet.
+const MTUS: std::ops::RangeInclusive<u16> = 1280..=u16::MAX;
+const REPAIR_AFTER_MAX_S: f64 = 365.0 * 86_400.0;
+
+/// How datagrams travel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase", deny_unknown_fields)]
+pub enum Fabric {
+    /// Real IP multicast.
+    Multicast {
+        /// The name of the device to use. By default, the one that has the node's own address.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        interface: Option<String>,
+        /// One more than the number of routers that a packet may cross.
+        #[serde(default = "default_ttl")]
+        ttl: u8,
+    },
+    /// Userspace switches, which carry streams too. Their order is the same for every node.
+    Relay { addresses: Vec<Addr> },
+    /// A network with no multicast, on which writers send three copies.
+    // Braces make serde refuse unknown keys here too.
+    Unicast {},
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    #[serde(with = "crate::keys::cluster_id_text")]
+    pub id: ClusterId,
+    /// The folder of credentials. In the file it may be relative to the file's own folder.
+    #[serde(default = "default_keys")]
+    pub keys: PathBuf,
+    /// The first multicast address. Groups take the addresses that follow, all with this port.
+    #[serde(default = "default_multicast")]
+    pub multicast: Addr,
+    #[serde(default = "default_mtu")]
+    pub mtu: u16,
+    /// How long a server may be away before its copies are rebuilt.
+    #[serde(default = "default_repair_after_s")]
+    pub repair_after_s: f64,
+    /// Who voted at the founding. The cluster replaces dead voters without a change to this list.
+    pub voters: Vec<ServerId>,
+    pub fabric: Fabric,
+    #[serde(with = "server_tables")]
+    pub servers: Vec<Location>,
+}
+
+fn default_ttl() -> u8 {
+    8
+}
+
+fn default_keys() -> PathBuf {
+    "keys".into()
+}
+
+fn default_multicast() -> Addr {
+    Addr::new([239, 192, 0, 0].into(), 7399)
+}
+
+fn default_mtu() -> u16 {
+    1500
+}
+
+fn default_repair_after_s() -> f64 {
+    600.0
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("cannot read the cluster file {}: {error}; check the path", path.display())]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write the cluster file {}: {error}", path.display())]
+    Write { path: PathBuf, error: io::Error },
+    #[error("the cluster file {} is wrong: {problem}", path.display())]
+    Wrong { path: PathBuf, problem: String },
+}
+
+impl ClusterFile {
+    /// A new cluster with a random ID and default settings, whose voters are spread over racks.
+    pub fn new(servers: Vec<Location>, fabric: Fabric) -> ClusterFile {
+        let mut seen_in_rack = BTreeMap::<u16, usize>::new();
+        let mut voters = Vec::new();
+        for at in &servers {
+            let seen = seen_in_rack.entry(at.rack).or_default();
+            voters.push((*seen, at.server));
+            *seen += 1;
+        }
+        voters.sort_unstable();
+        ClusterFile {
+            id: ClusterId(u64::from_be_bytes(keys::random())),
+            keys: default_keys(),
+            multicast: default_multicast(),
+            mtu: default_mtu(),
+            repair_after_s: default_repair_after_s(),
+            voters: voters.into_iter().take(VOTERS).map(|(_, server)| server).collect(),
+            fabric,
+            servers,
+        }
+    }
+
+    /// Reads and checks the file. `keys` comes back as a path that works from anywhere.
+    pub fn load(path: impl AsRef<Path>) -> Result<ClusterFile, ClusterFileError> {
+        let path = path.as_ref();
+        let unreadable = |error| ClusterFileError::Read { path: path.into(), error };
+        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let mut file = ClusterFile::parse(&text)
+            .map_err(|problem| ClusterFileError::Wrong { path: path.into(), problem })?;
+        file.keys = folder_of(path).map_err(unreadable)?.join(&file.keys);
+        Ok(file)
+    }
+
+    /// Checks the file, and replaces `path` with it in one step.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ClusterFileError> {
+        let path = path.as_ref();
+        let wrong = |problem| ClusterFileError::Wrong { path: path.into(), problem };
+        let unwritable = |error| ClusterFileError::Write { path: path.into(), error };
+        self.check().map_err(wrong)?;
+        let folder = folder_of(path).map_err(unwritable)?;
+        let keys = self.keys.strip_prefix(&folder).unwrap_or(&self.keys).into();
+        let text = toml::to_string(&ClusterFile { keys, ..self.clone() })
+            .map_err(|error| wrong(error.to_string()))?;
+        let draft = path.with_extension(format!("{}.new", std::process::id()));
+        fs::write(&draft, format!("version = {VERSION}\n{text}"))
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, path))
+            .map_err(unwritable)
+    }
+
+    fn parse(text: &str) -> Result<ClusterFile, String> {
+        let mut table = toml::de::DeTable::parse(text).map_err(|error| error.to_string())?;
+        if let Some(version) = table.get_mut().remove("version")
+            && text[version.span()] != VERSION.to_string()
+        {
+            let version = &text[version.span()];
+            return Err(format!("it has version {version}, not {VERSION}; upgrade chunkcast"));
+        }
+        let file =
+            ClusterFile::deserialize(toml::de::Deserializer::from(table)).map_err(|mut error| {
+                error.set_input(Some(text));
+                error.to_string()
+            })?;
+        file.check()?;
+        Ok(file)
+    }
+
+    /// Says what is wrong with the settings, and how to put it right.
+    pub fn check(&self) -> Result<(), String> {
+        self.check_servers()?;
+        self.check_voters()?;
+        let (multicast, mtu) = (self.multicast, self.mtu);
+        if !multicast.ip().is_multicast() || multicast.port() == 0 {
+            return Err(format!("{multicast} is no multicast address; try 239.192.0.0:7399"));
+        }
+        if multicast.ip().octets()[..2] == [224, 0] {
+            return Err(format!("{multicast} is reserved for routers; try 239.192.0.0:7399"));
+        }
+        if !MTUS.contains(&mtu) {
+            return Err(format!("mtu {mtu} is below {}; most networks have 1500", MTUS.start()));
+        }
+        if !(self.repair_after_s > 0.0 && self.repair_after_s <= REPAIR_AFTER_MAX_S) {
+            return Err("repair_after_s must be more than 0 and at most a year".into());
+        }
+        match &self.fabric {
+            Fabric::Relay { addresses } if addresses.is_empty() => {
+                Err("the fabric has no relay; list at least one in `addresses`".into())
+            }
+            Fabric::Relay { addresses } => addresses.iter().try_for_each(check_reachable),
+            Fabric::Multicast { ttl: 0, .. } => {
+                Err("with ttl 0 no packet leaves its machine; use 1 or more".into())
+            }
+            Fabric::Multicast { .. }
+                if self.servers.iter().any(|at| at.addr.port() == multicast.port()) =>
+            {
+                Err(format!("a server has the port of {multicast}; give multicast its own port"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_servers(&self) -> Result<(), String> {
+        if self.servers.len() < REPLICAS {
+            return Err(format!("each chunk needs {REPLICAS} servers; list that many or more"));
+        }
+        let (mut by_id, mut by_addr) = (BTreeMap::new(), BTreeMap::new());
+        for at in &self.servers {
+            check_reachable(&at.addr)?;
+            if by_id.insert(at.server, at).is_some() {
+                return Err(format!("{} is listed twice; give each its own id", at.server));
+            }
+            for addr in [at.addr, at.voter_addr()] {
+                if addr.port() == 0 {
+                    return Err(format!("{} needs the next port too; lower its port", at.server));
+                }
+                if let Some(other) = by_addr.insert(addr, at.server) {
+                    return Err(format!(
+                        "{other} and {} both need {addr}; a server takes its own port and the \
+                         next, so set them two apart",
+                        at.server
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_voters(&self) -> Result<(), String> {
+        if self.voters.is_empty() || self.voters.len() > VOTERS {
+            return Err(format!("list {VOTERS} servers as `voters`, or all of a smaller cluster"));
+        }
+        for (place, &voter) in self.voters.iter().enumerate() {
+            if self.voters[..place].contains(&voter) {
+                return Err(format!("{voter} is in `voters` twice; name another server"));
+            }
+            if self.location(voter).is_none() {
+                return Err(format!("the voter {voter} is not among the servers; add it there"));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn seed_map(&self) -> ClusterMap {
+        ClusterMap::seed(self.multicast, &self.servers, &self.voters)
+    }
+
+    pub fn location(&self, server: ServerId) -> Option<Location> {
+        self.servers.iter().find(|at| at.server == server).copied()
+    }
+
+    pub fn repair_after(&self) -> Duration {
+        Duration::try_from_secs_f64(self.repair_after_s).unwrap_or(Duration::MAX)
+    }
+
+    /// Loads the role's usual credential from the keys folder.
+    pub fn credential(&self, role: Role) -> Result<Credential, KeyError> {
+        Credential::load(keys::path(&self.keys, role))
+    }
+}
+
+fn check_reachable(addr: &Addr) -> Result<(), String> {
+    if addr.ip().is_unspecified() || addr.ip().is_multicast() || addr.port() == 0 {
+        return Err(format!("nobody can connect to {addr}; give a machine's address and a port"));
+    }
+    Ok(())
+}
+
+fn folder_of(file: &Path) -> io::Result<PathBuf> {
+    let mut path = std::path::absolute(file)?;
+    path.pop();
+    Ok(path)
+}
+
+/// `[[servers]]`, with names for people and no unknown keys.
+mod server_tables {
+    use chunkcast_wire::{Addr, Location, ServerId};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Server {
+        id: ServerId,
+        rack: u16,
+        address: Addr,
+    }
+
+    pub fn serialize<S: Serializer>(servers: &[Location], to: S) -> Result<S::Ok, S::Error> {
+        let table = |at: &Location| Server { id: at.server, rack: at.rack, address: at.addr };
+        to.collect_seq(servers.iter().map(table))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Location>, D::Error> {
+        let location = |at: Server| Location { server: at.id, rack: at.rack, addr: at.address };
+        Ok(Vec::deserialize(from)?.into_iter().map(location).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOOD: &str = r#"
+        id = "00000000000000ab"
+        voters = [0, 1, 2]
+        fabric = { kind = "multicast" }
+        servers = [
+            { id = 0, rack = 0, address = "10.0.0.1:7400" },
+            { id = 1, rack = 1, address = "10.0.0.2:7400" },
+            { id = 2, rack = 2, address = "10.0.0.3:7400" },
+        ]
+    "#;
+
+    #[test]
+    fn a_saved_file_loads_and_can_be_moved_with_its_keys() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("cluster.toml");
+        let mut file = ClusterFile::parse(GOOD).unwrap();
+        file.keys = folder.path().join("keys");
+        file.save(&path).unwrap();
+        assert_eq!(ClusterFile::load(&path).unwrap(), file);
+        assert!(fs::read_to_string(&path).unwrap().contains("keys = \"keys\""));
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (right, wrong, complaint) in [
+            ("voters", "mut = 9000\nvoters", "unknown field `mut`"),
+            ("voters", "version = 2\nvoters", "upgrade"),
+            ("voters", "mtu = 100\nvoters", "mtu 100"),
+            ("voters", "repair_after_s = nan\nvoters", "repair_after_s"),
+            ("voters", "multicast = \"10.0.0.0:1\"\nvoters", "no multicast address"),
+            ("voters", "multicast = \"239.0.0.0:7400\"\nvoters", "its own port"),
+            ("rack = 2", "rak = 2", "unknown field `rak`"),
+            ("\"multicast\"", "\"unicast\", ttl = 1", "unknown field `ttl`"),
+            ("\"multicast\"", "\"relay\", addresses = []", "no relay"),
+            ("id = 2", "id = 1", "server:1 is listed twice"),
+            ("10.0.0.3:7400", "10.0.0.2:7401", "two apart"),
+            ("10.0.0.3", "0.0.0.0", "nobody can connect"),
+            ("[0, 1, 2]", "[0, 1, 7]", "server:7 is not among"),
+            ("[0, 1, 2]", "[0, 1, 1]", "twice"),
+            ("000ab", "000xy", "hexadecimal"),
+        ] {
+            let problem = ClusterFile::parse(&GOOD.replace(right, wrong)).unwrap_err();
+            assert!(problem.contains(complaint), "{wrong}: {problem}");
+        }
+    }
+
+    #[test]
+    fn founding_voters_are_spread_over_racks() {
+        let at = |n: u16| Location { server: ServerId(n), rack: n / 4, addr: default_multicast() };
+        let file = ClusterFile::new((0..12).map(at).collect(), Fabric::Unicast {});
+        assert_eq!(file.voters, [0, 4, 8, 1, 5].map(ServerId));
+    }
+
+    #[test]
+    fn fuzz_cluster_file() {
+        bolero::check!().with_type::<(usize, String)>().for_each(|(at, insert)| {
+            let (before, after) = GOOD.split_at(at % GOOD.len());
+            let _ = ClusterFile::parse(&format!("{before}{insert}{after}"));
+        });
+    }
+}

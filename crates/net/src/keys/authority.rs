@@ -1,0 +1,133 @@
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use chunkcast_wire::{ClusterId, KeyId, Role};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
+};
+use serde::{Deserialize, Serialize};
+
+use super::credential::CredentialFile;
+use super::{ANY_SERVER, KeyError, Secret, VERSION, random};
+
+const FILE: &str = "authority.key";
+
+/// Issues a cluster's credentials. No running node needs it, so its file can be kept offline.
+pub struct Authority {
+    folder: PathBuf,
+    file: AuthorityFile,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AuthorityFile {
+    version: u32,
+    #[serde(with = "super::cluster_id_text")]
+    cluster: ClusterId,
+    master: Secret,
+    #[serde(with = "hex")]
+    private_key: Vec<u8>,
+    #[serde(with = "hex")]
+    certificate: Vec<u8>,
+}
+
+impl AuthorityFile {
+    pub(super) fn parse(text: &str) -> Result<(AuthorityFile, KeyPair), String> {
+        let file: AuthorityFile = super::parse_private(text)?;
+        let key = KeyPair::try_from(&file.private_key[..]).map_err(|error| error.to_string())?;
+        Ok((file, key))
+    }
+}
+
+impl Authority {
+    pub(super) fn create(folder: &Path, cluster: ClusterId) -> Result<Authority, KeyError> {
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        made.map_err(|error| KeyError::Write { path: folder.into(), error })?;
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let file = AuthorityFile {
+            version: VERSION,
+            cluster,
+            master: Secret(random()),
+            private_key: key.serialize_der(),
+            certificate: authority_params(cluster).self_signed(&key)?.der().to_vec(),
+        };
+        super::write_private(&folder.join(FILE), &file)?;
+        Ok(Authority::new(folder, file, key))
+    }
+
+    pub fn load(folder: impl AsRef<Path>) -> Result<Authority, KeyError> {
+        let (file, key) = super::read_private(&folder.as_ref().join(FILE), AuthorityFile::parse)?;
+        Ok(Authority::new(folder.as_ref(), file, key))
+    }
+
+    fn new(folder: &Path, file: AuthorityFile, key: KeyPair) -> Authority {
+        let issuer = Issuer::new(authority_params(file.cluster), key);
+        Authority { folder: folder.into(), file, issuer }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.file.cluster
+    }
+
+    /// Writes the role's usual credential, and returns its [`path`](super::path).
+    pub fn issue(&self, role: Role) -> Result<PathBuf, KeyError> {
+        self.issue_named(role, &super::label(role))
+    }
+
+    /// Writes a further credential as `NAME.key`, and returns its path.
+    pub fn issue_named(&self, role: Role, name: &str) -> Result<PathBuf, KeyError> {
+        if name.is_empty() || !name.chars().all(|c| c.is_alphanumeric() || "-_".contains(c)) {
+            return Err(KeyError::Name(name.into()));
+        }
+        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let certificate = holder_params(role, name)?.signed_by(&key, &self.issuer)?;
+        let key_id = match role {
+            Role::Server(_) => None,
+            _ => Some(KeyId::new(u32::from_be_bytes(random()), role.may_write())),
+        };
+        let master = &self.file.master;
+        let file = CredentialFile {
+            version: VERSION,
+            cluster: self.file.cluster,
+            key_id: key_id.map(|id| id.0),
+            secret: key_id.map_or_else(|| master.clone(), |id| master.client_key(id)),
+            private_key: key.serialize_der(),
+            certificate: certificate.der().to_vec(),
+            authority: self.file.certificate.clone(),
+        };
+        let path = self.folder.join(format!("{name}.key"));
+        super::write_private(&path, &file)?;
+        Ok(path)
+    }
+}
+
+fn authority_params(cluster: ClusterId) -> CertificateParams {
+    let mut params = timeless(CertificateParams::default(), &format!("chunkcast {cluster}"));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn holder_params(role: Role, name: &str) -> Result<CertificateParams, rcgen::Error> {
+    let mut names = vec![super::certified_name(role)];
+    let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    if let Role::Server(_) = role {
+        names.push(ANY_SERVER.into());
+        usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+    }
+    let mut params = timeless(CertificateParams::new(names)?, name);
+    params.extended_key_usages = usages;
+    Ok(params)
+}
+
+/// Valid at every date, so that neither a wrong clock nor an anniversary stops the cluster.
+fn timeless(mut params: CertificateParams, name: &str) -> CertificateParams {
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    params.not_after = rcgen::date_time_ymd(9999, 12, 31);
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params
+}

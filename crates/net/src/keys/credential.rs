@@ -1,0 +1,135 @@
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use chunkcast_wire::{ClusterId, KeyId, Role};
+use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+use super::{KeyError, Secret};
+
+/// The version of all that a stream carries, agreed in the handshake.
+const PROTOCOL: &[u8] = b"chunkcast/1";
+
+/// One node's proof of its role. Cheap to clone.
+#[derive(Clone)]
+pub struct Credential {
+    cluster: ClusterId,
+    role: Role,
+    pub(crate) datagrams: DatagramKeys,
+    pub(crate) opening: Arc<ClientConfig>,
+    pub(crate) accepting: Arc<ServerConfig>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum DatagramKeys {
+    Master(Secret),
+    Client(KeyId, Secret),
+}
+
+impl DatagramKeys {
+    pub fn client_key(&self, id: KeyId) -> Option<Secret> {
+        match self {
+            DatagramKeys::Master(master) => Some(master.client_key(id)),
+            DatagramKeys::Client(own, key) => (*own == id).then(|| key.clone()),
+        }
+    }
+}
+
+/// Certificates and the private key are DER.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CredentialFile {
+    pub version: u32,
+    #[serde(with = "super::cluster_id_text")]
+    pub cluster: ClusterId,
+    /// Names `secret`. A server has none, and its `secret` is the master.
+    pub key_id: Option<u32>,
+    pub secret: Secret,
+    #[serde(with = "hex")]
+    pub private_key: Vec<u8>,
+    #[serde(with = "hex")]
+    pub certificate: Vec<u8>,
+    #[serde(with = "hex")]
+    pub authority: Vec<u8>,
+}
+
+impl Credential {
+    pub fn load(path: impl AsRef<Path>) -> Result<Credential, KeyError> {
+        super::read_private(path.as_ref(), Credential::parse)
+    }
+
+    pub(super) fn parse(text: &str) -> Result<Credential, String> {
+        let file: CredentialFile = super::parse_private(text)?;
+        let role = super::role_in(&file.certificate[..].into());
+        let role = role.ok_or("its certificate states no role")?;
+        let datagrams = match (role, file.key_id) {
+            (Role::Server(_), None) => DatagramKeys::Master(file.secret.clone()),
+            (Role::Server(_), Some(_)) | (_, None) => return Err("its parts do not match".into()),
+            (_, Some(id)) => DatagramKeys::Client(KeyId(id), file.secret.clone()),
+        };
+        let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
+        let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
+        Ok(Credential { cluster: file.cluster, role, datagrams, opening, accepting })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// Names a client's own datagram key. A server has none, and gets the default.
+    pub fn key_id(&self) -> KeyId {
+        match self.datagrams {
+            DatagramKeys::Master(_) => KeyId::default(),
+            DatagramKeys::Client(id, _) => id,
+        }
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credential({:?} of {})", self.role, self.cluster)
+    }
+}
+
+/// TLS 1.3 with one suite, certificates on both sides, and no resumption: streams live long.
+fn tls_configs(
+    file: &CredentialFile,
+) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let crypto = Arc::new(CryptoProvider {
+        cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![provider::kx_group::X25519],
+        ..provider::default_provider()
+    });
+    let mut roots = RootCertStore::empty();
+    roots.add(file.authority[..].into())?;
+    let roots = Arc::new(roots);
+    let chain = vec![CertificateDer::from(file.certificate.clone())];
+    let key = PrivatePkcs8KeyDer::from(file.private_key.clone()).into();
+    let identity = Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &crypto)?));
+
+    let mut opening = ClientConfig::builder_with_provider(crypto.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots.clone())
+        .with_client_cert_resolver(identity.clone());
+    opening.alpn_protocols = vec![PROTOCOL.into()];
+    opening.resumption = rustls::client::Resumption::disabled();
+
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, crypto.clone()).build()?;
+    let mut accepting = ServerConfig::builder_with_provider(crypto)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(identity);
+    accepting.alpn_protocols = vec![PROTOCOL.into()];
+    accepting.session_storage = Arc::new(NoServerSessionStorage {});
+    accepting.send_tls13_tickets = 0;
+    Ok((opening, accepting))
+}
