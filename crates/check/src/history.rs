@@ -1,7 +1,9 @@
 //! What a run records, and its file format: one JSON object a line, a header first.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, BufRead, Write};
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -135,6 +137,20 @@ impl FaultKind {
     /// Whether it destroys copies that were durable.
     pub fn destroys(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::BitRot)
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl FromStr for FaultKind {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<FaultKind, Self::Err> {
+        FaultKind::deserialize(serde::de::value::StrDeserializer::new(name))
     }
 }
 

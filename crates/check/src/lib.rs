@@ -1,7 +1,42 @@
 //! Checks a recorded history against the promises.
+//!
+//! This crate knows what clients were promised and nothing of how it is done, and it depends on no
+//! other part of chunkcast. It reports only what is certain: where clocks, or the time that a fault
+//! took to apply, leave the order of two events open, it assumes the order that breaks no promise.
+//!
+//! Almost every promise is about one ID, so the operations are sorted by ID and each ID is judged
+//! by itself. No search is needed, because a chunk changes once, from absent to present.
 
+mod audit;
+mod availability;
+mod faults;
 mod history;
 mod names;
+mod progress;
+mod safety;
+mod story;
+mod violation;
 
 pub use history::*;
 pub use names::*;
+pub use violation::*;
+
+use faults::Faults;
+
+/// Every broken promise, at most once for each rule and ID, in the order of the rules.
+pub fn check(history: &History) -> Vec<Violation> {
+    let faults = Faults::new(history);
+    let mut found = Findings::default();
+    story::for_each(history, |story| {
+        safety::check(story, &faults, &mut found);
+        availability::check(story, history, &faults, &mut found);
+        audit::check(story, history, &faults, &mut found);
+    });
+    progress::check(history, &faults, &mut found);
+    for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {
+        found.add(Rule::RateBound, &peak.host.to_string(), || {
+            format!("sent {} bytes in 100 ms, {:.2} times its bound", peak.bytes, peak.over_bound())
+        });
+    }
+    found.into_violations()
+}

@@ -1,0 +1,72 @@
+//! What must be there at the end: the read-back, the log's records and the disks.
+
+use crate::faults::Faults;
+use crate::story::Story;
+use crate::violation::seconds;
+use crate::{Audit, Findings, History, Host, Outcome, Rule};
+
+pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &mut Findings) {
+    let witness = story.ops.iter().find(|op| op.witnessed().is_some());
+    if let (Some(witness), Some(healed)) = (witness, history.healed_ns) {
+        let mut tries =
+            story.ops.iter().filter(|op| op.host == Host::Conductor && op.invoke_ns >= healed);
+        let read_back = tries.clone().any(|op| matches!(op.outcome, Outcome::Read(_)));
+        if !read_back && !faults.destroyed(story) {
+            found.add(Rule::Survives, story.id, || match tries.next_back() {
+                Some(last) => format!("{} after {}", last.op, witness.op),
+                None => format!("never read back after {}", witness.op),
+            });
+        }
+    }
+    for seen in &story.unsynced {
+        // The acknowledgement may have been overtaken by a rebuilding that freed this copy.
+        let replaced = story.placements.iter().any(|placement| {
+            placement.generation > seen.generation && !placement.holders.contains(&seen.server)
+        });
+        let span = crate::story::Span { from: story.first_sent, to: seen.at_ns };
+        let was_away = || faults.felt(span).any(|blow| blow.disturbs(Host::Server(seen.server)));
+        if !(replaced && was_away() || faults.harmed(seen.server, story, seen.at_ns)) {
+            found.add(Rule::SyncedWhenAcked, story.id, || {
+                format!("server:{} lacked it at {:.6} s", seen.server, seconds(seen.at_ns))
+            });
+        }
+    }
+    let Some(audit) = &history.audit else { return };
+    if let Some(witness) = witness.filter(|_| story.records.is_empty()) {
+        let acked = story.ops.iter().any(|op| matches!(op.outcome, Outcome::Acked(_)));
+        let rule = if acked { Rule::Survives } else { Rule::OnlyCommittedBytes };
+        found.add(rule, story.id, || format!("the log has no record after {}", witness.op));
+    }
+    if !faults.destroyed(story) {
+        disks_match_records(story, audit, found);
+    }
+}
+
+fn disks_match_records(story: &Story, audit: &Audit, found: &mut Findings) {
+    for record in &story.records {
+        if let Some(newer) =
+            story.placements.last().filter(|at| at.generation > record.placement.generation)
+        {
+            let detail = || format!("the log ends with {:?} after {newer:?}", record.placement);
+            found.add(Rule::GenerationsAdvance, story.id, detail);
+        }
+        for &holder in &record.placement.holders {
+            let mut copies = story.copies.iter().filter(|copy| copy.server == holder);
+            let holds = copies.any(|copy| copy.good && copy.content == record.content);
+            if !holds && audit.servers.contains(&holder) {
+                let detail =
+                    || format!("server:{holder} has no good copy in {:?}", record.placement);
+                found.add(Rule::HoldersHold, story.id, detail);
+            }
+        }
+    }
+    for copy in &story.copies {
+        let named = story.records.iter().any(|record| {
+            record.content == copy.content && record.placement.holders.contains(&copy.server)
+        });
+        if !named {
+            let detail = || format!("server:{} still has {:?}", copy.server, copy.content);
+            found.add(Rule::SurplusFreed, story.id, detail);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Writers that nothing stood in the way of, and that still got nowhere.
+//!
+//! Overload may slow writes down without limit, so no single write has a deadline. What is never
+//! allowed is a long silence: a writer waits, could write, and has no write settled at all.
+
+use std::collections::BTreeMap;
+
+use crate::faults::Faults;
+use crate::story::{Span, Timed};
+use crate::violation::seconds;
+use crate::{Findings, History, Host, Nanos, Outcome, Rule, SECOND};
+
+/// The longest silence allowed, unless a writer's link is so slow that its usual write is longer.
+const PATIENCE: Nanos = 4 * SECOND;
+const USUAL_WRITES: Nanos = 3;
+/// How many places in a silence are tried for a stretch that no fault excuses.
+const MAX_STRETCHES: Nanos = 1000;
+
+pub(crate) fn check(history: &History, faults: &Faults, found: &mut Findings) {
+    let mut by_host = BTreeMap::<Host, Vec<Timed>>::new();
+    for op in history.ops.iter().map(|op| Timed::new(op, history)) {
+        if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) {
+            by_host.entry(op.host).or_default().push(op);
+        }
+    }
+    for (host, puts) in by_host {
+        let patience = patience(&puts).saturating_add(puts[0].error.saturating_mul(2));
+        for (silence, ended) in silences(puts) {
+            let Some(last_start) = silence.to.checked_sub(patience) else { continue };
+            let step = (last_start.saturating_sub(silence.from) / MAX_STRETCHES).max(SECOND / 10);
+            let mut starts = (silence.from..=last_start).rev().step_by(step as usize);
+            if starts.any(|from| faults.could_write(host, Span { from, to: from + patience })) {
+                let rule = if ended { Rule::MajorityWrites } else { Rule::WritesSettle };
+                let (from, to) = (seconds(silence.from), seconds(silence.to));
+                let detail = || format!("waited from {from:.3} to {to:.3} s with no write settled");
+                found.add(rule, &host.to_string(), detail);
+            }
+        }
+    }
+}
+
+fn patience(puts: &[Timed]) -> Nanos {
+    let settled = puts.iter().filter(|op| op.outcome.settles());
+    let mut waits: Vec<Nanos> =
+        settled.map(|op| op.return_ns.saturating_sub(op.invoke_ns)).collect();
+    waits.sort_unstable();
+    // The lower quartile: the silences themselves must not make the usual write look long.
+    let usual = waits.get(waits.len() / 4).filter(|_| waits.len() >= 4).copied().unwrap_or(0);
+    PATIENCE.max(usual.saturating_mul(USUAL_WRITES))
+}
+
+/// The times with a write waiting and none settled, and whether a settled write ended each.
+fn silences(mut puts: Vec<Timed>) -> Vec<(Span, bool)> {
+    puts.sort_by(|a, b| (&a.id, a.due_ns, a.invoke_ns).cmp(&(&b.id, b.due_ns, b.invoke_ns)));
+    let mut changes: Vec<(Nanos, i64, bool)> = Vec::new();
+    for attempts in puts.chunk_by(|a, b| a.id == b.id && a.due_ns == b.due_ns) {
+        let (first, last) = (attempts[0], attempts[attempts.len() - 1]);
+        changes.push((first.invoke_ns, 1, false));
+        changes.push((last.return_ns, -1, last.outcome.settles()));
+    }
+    changes.sort_unstable();
+    let (mut silences, mut waiting, mut since) = (Vec::new(), 0, 0);
+    for (at, change, settled) in changes {
+        let ends_silence = settled || waiting + change == 0;
+        if waiting > 0 && ends_silence && at - since >= PATIENCE {
+            silences.push((Span { from: since, to: at }, settled));
+        }
+        if waiting == 0 || settled {
+            since = at;
+        }
+        waiting += change;
+    }
+    silences
+}

@@ -1,0 +1,104 @@
+//! The promises, and the record of one that was broken.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::{Call, Nanos, Op, SECOND};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Rule {
+    /// What was acknowledged or read is there at the end, unless faults destroyed all its copies.
+    Survives,
+    /// When a write is acknowledged, its holders have the bytes on synced disks.
+    SyncedWhenAcked,
+    /// A placement names three distinct servers.
+    ThreeHolders,
+    /// An ID has one content for ever.
+    OneContent,
+    /// Nobody is given bytes that nobody wrote.
+    OnlyWrittenBytes,
+    /// Nobody is given bytes that the log did not commit.
+    OnlyCommittedBytes,
+    /// `conflict` means that other bytes won.
+    ConflictHasWinner,
+    /// Once an ID is known to be committed, it is never `not-found`.
+    StaysFound,
+    /// A generation has one set of holders.
+    OnePlacement,
+    /// A confirmed answer is at least as new as every answer before it.
+    GenerationsAdvance,
+    /// A minority gives no acknowledgement, no `not-found` and nothing as confirmed.
+    MinorityDecidesNothing,
+    /// A minority refuses writes with `no-majority`, within 2 s.
+    MinorityRefuses,
+    /// A holder in reach serves its chunk, on either side of a partition.
+    HolderServes,
+    /// `unavailable` needs a fault that explains it.
+    UnavailableHasCause,
+    /// A call has one of the answers that it was promised.
+    KnownAnswers,
+    /// A writer with a majority and three healthy servers makes progress.
+    MajorityWrites,
+    /// Such a writer is left with no open write.
+    WritesSettle,
+    /// After healing, each holder in a committed record has a whole, good copy.
+    HoldersHold,
+    /// After healing, no other server keeps a copy.
+    SurplusFreed,
+    /// A writer stays within its rate bound.
+    RateBound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    pub rule: Rule,
+    /// A chunk's ID, or for the rules of progress and rate, a host.
+    pub subject: String,
+    pub detail: String,
+}
+
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}: {}", self.rule, self.subject, self.detail)
+    }
+}
+
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.call {
+            Call::Put(content) => write!(f, "{}'s put of {:?}", self.host, content.digest)?,
+            Call::Get => write!(f, "{}'s get", self.host)?,
+            Call::Locate => write!(f, "{}'s locate", self.host)?,
+        }
+        let (from, to) = (seconds(self.invoke_ns), seconds(self.return_ns));
+        write!(f, " ({from:.6} to {to:.6} s, {:?})", self.outcome)
+    }
+}
+
+pub(crate) fn seconds(at: Nanos) -> f64 {
+    at as f64 / SECOND as f64
+}
+
+/// Keeps the first violation of each rule for each subject.
+#[derive(Default)]
+pub(crate) struct Findings(BTreeMap<(Rule, String), String>);
+
+impl Findings {
+    pub fn add(&mut self, rule: Rule, subject: &str, detail: impl FnOnce() -> String) {
+        self.0.entry((rule, subject.into())).or_insert_with(detail);
+    }
+
+    pub fn into_violations(self) -> Vec<Violation> {
+        let violation = |((rule, subject), detail)| Violation { rule, subject, detail };
+        self.0.into_iter().map(violation).collect()
+    }
+}

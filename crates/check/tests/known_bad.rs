@@ -1,0 +1,274 @@
+//! For each rule, a history that breaks it, beside the nearest one that does not.
+
+use chunkcast_check::Host::{Conductor, Reader, Server, Writer};
+use chunkcast_check::Outcome::*;
+use chunkcast_check::*;
+
+const A: Content = Content { digest: Digest([0xaa; 32]), size: 10 };
+const B: Content = Content { digest: Digest([0xbb; 32]), size: 10 };
+
+fn at(generation: u32, holders: [u16; 3]) -> Placement {
+    Placement { generation, holders: holders.to_vec() }
+}
+
+fn op(host: Host, call: Call, (from, to): (u64, u64), outcome: Outcome) -> Op {
+    let (invoke_ns, return_ns) = (from * MILLISECOND, to * MILLISECOND);
+    Op { host, id: "run/1".into(), call, due_ns: invoke_ns, invoke_ns, return_ns, outcome }
+}
+
+fn put(content: Content, ms: (u64, u64), outcome: Outcome) -> Op {
+    op(Writer(0), Call::Put(content), ms, outcome)
+}
+
+fn acked() -> Op {
+    put(A, (0, 10), Acked(at(1, [5, 6, 7])))
+}
+
+fn get(ms: (u64, u64), outcome: Outcome) -> Op {
+    op(Reader(0), Call::Get, ms, outcome)
+}
+
+fn locate(ms: (u64, u64), placement: Placement, confirmed: bool) -> Op {
+    op(Reader(0), Call::Locate, ms, Located { content: A, placement, confirmed })
+}
+
+/// Lasts from 10 s to 30 s. Servers 0 to 4 vote.
+fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
+    let (start_ns, end_ns, targets) = (10 * SECOND, Some(30 * SECOND), targets.to_vec());
+    Fault { kind, targets, start_ns, end_ns, slack_ns: 0, one_way: false, voters: (0..5).collect() }
+}
+
+fn history(ops: &[Op], faults: &[Fault]) -> History {
+    let header = Header { servers: 12, repair_after_ns: 10 * SECOND };
+    History { header, ops: ops.to_vec(), faults: faults.to_vec(), ..History::default() }
+}
+
+fn rules(history: &History) -> Vec<Rule> {
+    check(history).into_iter().map(|violation| violation.rule).collect()
+}
+
+fn calm(ops: &[Op]) -> Vec<Rule> {
+    rules(&history(ops, &[]))
+}
+
+fn cut(targets: &[Host], ops: &[Op]) -> Vec<Rule> {
+    rules(&history(ops, &[fault(FaultKind::Partition, targets)]))
+}
+
+fn audited(holders: &[(u16, bool)]) -> History {
+    let copy = |&(server, good)| DiskCopy { server, id: "run/1".into(), content: A, good };
+    let audit = Audit {
+        servers: (0..12).collect(),
+        records: vec![Record { id: "run/1".into(), content: A, placement: at(1, [5, 6, 7]) }],
+        copies: holders.iter().map(copy).collect(),
+    };
+    let ops = [acked(), op(Conductor, Call::Get, (40_000, 40_001), Read(A))];
+    History { healed_ns: Some(40 * SECOND), audit: Some(audit), ..history(&ops, &[]) }
+}
+
+const WHOLE: [(u16, bool); 3] = [(5, true), (6, true), (7, true)];
+
+#[test]
+fn an_acknowledged_chunk_survives_two_destroyed_holders() {
+    let lost = |servers: &[Host], kind| {
+        let ops = [acked(), op(Conductor, Call::Get, (30_000, 30_001), Unavailable)];
+        rules(&History { healed_ns: Some(30 * SECOND), ..history(&ops, &[fault(kind, servers)]) })
+    };
+    let holders = [5, 6, 7].map(Server);
+    assert!(lost(&holders[..2], FaultKind::Wipe).contains(&Rule::Survives));
+    assert_eq!(lost(&holders, FaultKind::PowerLoss), [Rule::Survives]);
+    assert_eq!(lost(&holders, FaultKind::Rollback), [Rule::Survives], "older than the rollback");
+    assert_eq!(lost(&holders, FaultKind::Wipe), []);
+    assert_eq!(
+        rules(&History { healed_ns: Some(SECOND), ..history(&[acked()], &[]) }),
+        [Rule::Survives]
+    );
+}
+
+#[test]
+fn holders_are_three_and_synced() {
+    assert_eq!(calm(&[put(A, (0, 1), Acked(at(1, [5, 6, 5])))]), [Rule::ThreeHolders]);
+    let seen = Unsynced { at_ns: 10 * MILLISECOND, id: "run/1".into(), generation: 1, server: 6 };
+    let history = History { unsynced: vec![seen], ..history(&[acked()], &[]) };
+    assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
+}
+
+#[test]
+fn an_id_has_one_content_that_somebody_wrote() {
+    let rival = |outcome| put(B, (0, 10), outcome);
+    assert_eq!(calm(&[acked(), rival(Acked(at(1, [5, 6, 7])))]), [Rule::OneContent]);
+    assert_eq!(calm(&[acked(), rival(Busy), get((5, 6), Read(B))]), [Rule::OneContent]);
+    assert_eq!(calm(&[rival(Open), get((5, 6), Read(B))]), []);
+    assert_eq!(calm(&[rival(Open), get((5, 6), Read(A))]), [Rule::OnlyWrittenBytes]);
+    assert_eq!(calm(&[rival(Unsent), get((5, 6), Read(B))]), [Rule::OnlyWrittenBytes]);
+    assert_eq!(calm(&[put(A, (7, 8), Open), get((5, 6), Read(A))]), [Rule::OnlyWrittenBytes]);
+}
+
+#[test]
+fn bytes_that_were_not_committed_are_never_served() {
+    let ops = [put(A, (11_000, 11_500), NoMajority), get((12_000, 12_001), Read(A))];
+    assert_eq!(cut(&[Writer(0), Reader(0), Server(5)], &ops), [Rule::OnlyCommittedBytes]);
+    assert_eq!(cut(&[Reader(0), Server(5)], &ops), []);
+    let unrecorded = History { audit: Some(Audit::default()), ..history(&ops, &[]) };
+    assert_eq!(rules(&unrecorded), [Rule::OnlyCommittedBytes]);
+}
+
+#[test]
+fn a_conflict_needs_other_bytes_that_won() {
+    assert_eq!(calm(&[acked(), put(B, (5, 6), Conflict)]), []);
+    assert_eq!(calm(&[put(B, (5, 6), Conflict)]), [Rule::ConflictHasWinner]);
+    assert_eq!(calm(&[put(B, (5, 6), Conflict), put(A, (7, 8), Open)]), [Rule::ConflictHasWinner]);
+    let against_itself = [acked(), put(B, (0, 1), Open), put(A, (20, 21), Conflict)];
+    assert_eq!(calm(&against_itself), [Rule::ConflictHasWinner]);
+}
+
+#[test]
+fn what_was_found_stays_found() {
+    assert_eq!(calm(&[acked(), get((9, 20), NotFound)]), []);
+    assert_eq!(calm(&[acked(), get((11, 20), NotFound)]), [Rule::StaysFound]);
+    let read_first = [put(A, (0, 99), Open), get((1, 2), Read(A)), get((3, 4), NotFound)];
+    assert_eq!(calm(&read_first), [Rule::StaysFound]);
+}
+
+#[test]
+fn a_doubtful_clock_orders_only_its_own_host() {
+    let mut history = history(&[acked(), get((12, 20), NotFound)], &[]);
+    history.clock_error_ns.insert(Reader(0), 5 * MILLISECOND);
+    assert_eq!(rules(&history), []);
+    history.ops.push(get((10, 11), Read(A)));
+    assert_eq!(rules(&history), [Rule::StaysFound]);
+}
+
+#[test]
+fn generations_have_one_set_and_never_go_back() {
+    assert_eq!(calm(&[acked(), locate((11, 12), at(1, [7, 5, 6]), true)]), []);
+    assert_eq!(calm(&[acked(), locate((11, 12), at(1, [5, 6, 8]), false)]), [Rule::OnePlacement]);
+    let newer = locate((11, 12), at(2, [5, 6, 8]), true);
+    let older = |confirmed| locate((13, 14), at(1, [5, 6, 7]), confirmed);
+    assert_eq!(calm(&[acked(), newer.clone(), older(false)]), []);
+    assert_eq!(calm(&[acked(), newer, older(true)]), [Rule::GenerationsAdvance]);
+}
+
+#[test]
+fn a_minority_decides_nothing() {
+    let minority = [Writer(0), Reader(0), Server(0), Server(1)];
+    let majority = [Writer(0), Reader(0), Server(0), Server(1), Server(2)];
+    let ms = (11_000, 11_010);
+    for ops in [
+        vec![put(A, ms, Acked(at(1, [5, 6, 7])))],
+        vec![get(ms, NotFound)],
+        vec![acked(), locate(ms, at(1, [5, 6, 7]), true)],
+    ] {
+        assert_eq!(cut(&minority, &ops), [Rule::MinorityDecidesNothing]);
+        assert_eq!(cut(&majority[2..], &ops), [Rule::MinorityDecidesNothing]);
+        assert_eq!(cut(&majority, &ops), []);
+    }
+    assert_eq!(cut(&minority, &[get((9_999, 10_010), NotFound)]), []);
+}
+
+#[test]
+fn a_minority_refuses_in_time_and_by_name() {
+    let refusal = |ms, outcome| cut(&[Writer(0)], &[put(A, ms, outcome)]);
+    assert_eq!(refusal((11_000, 12_900), NoMajority), []);
+    assert_eq!(refusal((9_000, 11_900), NoMajority), []);
+    assert_eq!(refusal((11_000, 13_100), NoMajority), [Rule::MinorityRefuses]);
+    assert_eq!(refusal((13_000, 13_100), Unavailable), [Rule::MinorityRefuses]);
+}
+
+#[test]
+fn a_minority_serves_what_it_holds() {
+    let ops = [acked(), get((25_000, 25_100), Unavailable)];
+    assert_eq!(cut(&[Reader(0), Server(6)], &ops), [Rule::HolderServes]);
+    assert_eq!(cut(&[Reader(0), Server(8)], &ops), []);
+}
+
+#[test]
+fn unavailable_needs_a_cause() {
+    let killed = |servers: &[u16], ops: &[Op]| {
+        let targets: Vec<Host> = servers.iter().copied().map(Server).collect();
+        rules(&history(ops, &[fault(FaultKind::Kill, &targets)]))
+    };
+    let absent = [get((11_000, 11_100), Unavailable)];
+    assert_eq!(killed(&[9], &absent), [Rule::UnavailableHasCause]);
+    assert_eq!(killed(&[0, 1, 2], &absent), []);
+    assert_eq!(
+        killed(&[0, 1, 2], &[get((34_000, 34_100), Unavailable)]),
+        [Rule::UnavailableHasCause]
+    );
+    let present = [acked(), absent[0].clone()];
+    assert_eq!(killed(&[5, 6, 9], &present), [Rule::HolderServes]);
+    assert_eq!(killed(&[5, 6, 7], &present), []);
+    assert_eq!(calm(&[put(A, (0, 1), Unavailable)]), [Rule::UnavailableHasCause]);
+    assert_eq!(calm(&[get((0, 1), Failed("denied".into()))]), [Rule::KnownAnswers]);
+}
+
+#[test]
+fn the_majority_writes_and_every_write_settles() {
+    let slow = [put(A, (11_000, 29_000), Acked(at(1, [5, 6, 7])))];
+    assert_eq!(cut(&[Server(0), Server(1)], &slow), [Rule::MajorityWrites]);
+    assert_eq!(cut(&[0, 1, 2].map(Server), &[put(A, (11_000, 11_100), NoMajority)]), []);
+    let no_majority = fault(FaultKind::Kill, &[0, 1, 2].map(Server));
+    assert_eq!(rules(&history(&slow, &[no_majority])), []);
+
+    let refused = |from| Op { due_ns: 0, ..put(A, (from, from + 1), Busy) };
+    assert_eq!(calm(&[refused(0), refused(3_000)]), []);
+    assert_eq!(calm(&[refused(0), refused(3_000), refused(6_000)]), [Rule::WritesSettle]);
+}
+
+#[test]
+fn the_disks_match_the_log() {
+    assert_eq!(rules(&audited(&WHOLE)), []);
+    assert_eq!(rules(&audited(&WHOLE[..2])), [Rule::HoldersHold]);
+    assert_eq!(rules(&audited(&[(5, true), (6, false), (7, true)])), [Rule::HoldersHold]);
+    assert_eq!(rules(&audited(&[&WHOLE[..], &[(8, true)]].concat())), [Rule::SurplusFreed]);
+    let forgotten = History { audit: Some(Audit::default()), ..audited(&[]) };
+    assert_eq!(rules(&forgotten), [Rule::Survives]);
+}
+
+#[test]
+fn a_writer_keeps_to_its_rate() {
+    let sent = |bytes| {
+        let peak = Peak { host: Writer(0), bytes, bound_bits_per_s: 80_000_000 };
+        rules(&History { peaks: vec![peak], ..History::default() })
+    };
+    assert_eq!(sent(1_262_144), []);
+    assert_eq!(sent(1_262_145), [Rule::RateBound]);
+}
+
+#[test]
+fn parts_of_a_history_survive_a_file_and_merge() {
+    let mut whole =
+        History { faults: vec![fault(FaultKind::Pause, &[Server(1)])], ..audited(&WHOLE) };
+    let mut part = History { ops: vec![get((1, 2), NotFound)], ..History::default() };
+    part.clock_error_ns.insert(Reader(0), 7);
+    let mut file = Vec::new();
+    whole.write(&mut file).unwrap();
+    part.write(&mut file).unwrap();
+    whole.merge(part);
+    assert_eq!(History::read(&file[..]).unwrap(), whole);
+    assert!(matches!(History::read(&b""[..]), Err(ReadError::NoHeader)));
+    assert!(matches!(History::read(&b"\n{}"[..]), Err(ReadError::Malformed(2, _))));
+}
+
+#[test]
+fn a_hot_id_needs_no_search() {
+    let mut ops = vec![acked()];
+    ops.extend((0..200_000).map(|ms| locate((ms, ms + 20), at(1, [5, 6, 7]), true)));
+    assert_eq!(calm(&ops), []);
+}
+
+#[test]
+fn fuzz_history_files() {
+    let mut file = Vec::new();
+    let faults = vec![fault(FaultKind::Partition, &[Writer(0)])];
+    History { faults, ..audited(&WHOLE) }.write(&mut file).unwrap();
+    bolero::check!().with_type::<Vec<(u16, u8)>>().for_each(|edits| {
+        let mut file = file.clone();
+        for &(at, byte) in edits.iter().take(4) {
+            file.insert(usize::from(at) % file.len(), byte);
+        }
+        if let Ok(history) = History::read(&file[..]) {
+            check(&history);
+        }
+    });
+}
