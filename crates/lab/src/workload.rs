@@ -283,8 +283,13 @@ impl Workload {
         u64::from(self.cluster.servers) + added.sum::<u64>()
     }
 
-    /// How often a fault fires before the load ends.
-    pub(crate) fn firings(&self, fault: &FaultSpec) -> u64 {
+    /// When a fault is due to fire. None does after the load.
+    pub fn firing_times(&self, fault: &FaultSpec) -> impl Iterator<Item = Nanos> + use<> {
+        let (first, every) = (nanos(fault.at_s), nanos(fault.every_s));
+        (0..self.firings(fault)).map(move |firing| first + firing * every)
+    }
+
+    fn firings(&self, fault: &FaultSpec) -> u64 {
         let left = self.load_end_ns().saturating_sub(nanos(fault.at_s));
         match nanos(fault.every_s) {
             0 => left.min(1),

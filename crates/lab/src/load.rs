@@ -1,0 +1,180 @@
+//! What one writer or reader does during a run, and its record of the answers.
+
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use chunkcast_check::{Call, Content, Op, Outcome};
+use chunkcast_wire::ChunkId;
+
+use self::reader::{Read, Reader};
+use self::writer::{Write, Writer};
+use crate::{Host, Nanos, Payload, SECOND, Workload};
+
+pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A call to make on the host's client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub token: u64,
+    pub id: ChunkId,
+    pub action: Action,
+    /// For a write this outlasts the drain, so a client gives up only when it is refused.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Put(Payload),
+    Get,
+    Locate,
+}
+
+/// One host's load. Call [`next`](Load::next) until it has nothing, after each
+/// [`answer`](Load::answer) and at [`wake_at`](Load::wake_at), until [`is_done`](Load::is_done).
+#[derive(Debug)]
+pub struct Load {
+    host: Host,
+    role: Role,
+    drain_end: Nanos,
+    tokens: u64,
+    open: BTreeMap<u64, (Task, Nanos)>,
+    answered: Vec<Answered>,
+}
+
+#[derive(Debug)]
+enum Role {
+    Writer(Writer),
+    Reader(Reader),
+    Idle,
+}
+
+#[derive(Clone, Debug)]
+enum Task {
+    Write(Write),
+    Read(Read),
+}
+
+#[derive(Debug)]
+struct Answered {
+    task: Task,
+    invoked: Nanos,
+    returned: Nanos,
+    outcome: Outcome,
+}
+
+impl Task {
+    fn parts(&self) -> (&ChunkId, Action, Nanos) {
+        match self {
+            Task::Write(write) => (&write.id, Action::Put(write.payload), write.due),
+            Task::Read(read) => (&read.id, read.action, read.due),
+        }
+    }
+}
+
+impl Load {
+    pub fn new(workload: &Workload, host: Host) -> Load {
+        let role = match host {
+            Host::Writer(number) => Role::Writer(Writer::new(workload, number)),
+            Host::Reader(number) => Role::Reader(Reader::new(workload, number)),
+            Host::Server(_) | Host::Conductor => Role::Idle,
+        };
+        let drain_end = workload.drain_end_ns();
+        Load { host, role, drain_end, tokens: 0, open: BTreeMap::new(), answered: Vec::new() }
+    }
+
+    /// A call that is due. It counts as made at `now`.
+    pub fn next(&mut self, now: Nanos) -> Option<Request> {
+        if now >= self.drain_end {
+            return None;
+        }
+        let (task, timeout) = match &mut self.role {
+            Role::Writer(writer) => (
+                Task::Write(writer.next(now)?),
+                Duration::from_nanos(self.drain_end - now + SECOND),
+            ),
+            Role::Reader(reader) => (Task::Read(reader.next(now)?), READ_TIMEOUT),
+            Role::Idle => return None,
+        };
+        self.tokens += 1;
+        let (id, action, _) = task.parts();
+        let request = Request { token: self.tokens, id: id.clone(), action, timeout };
+        self.open.insert(self.tokens, (task, now));
+        Some(request)
+    }
+
+    /// Records an answer. A write that it does not settle is sent again a little later.
+    pub fn answer(&mut self, now: Nanos, token: u64, outcome: Outcome) {
+        let Some((task, invoked)) = self.open.remove(&token) else { return };
+        match (&mut self.role, &task) {
+            (Role::Writer(writer), Task::Write(write)) => writer.answered(now, write, &outcome),
+            (Role::Reader(reader), Task::Read(read)) => reader.answered(read, &outcome),
+            _ => unreachable!("a host has one role for life"),
+        }
+        self.answered.push(Answered { task, invoked, returned: now, outcome });
+    }
+
+    /// The host's client died, and will answer none of the open calls.
+    pub fn abandon(&mut self, now: Nanos) {
+        while let Some((&token, _)) = self.open.first_key_value() {
+            self.answer(now, token, Outcome::Open);
+        }
+    }
+
+    /// When to call `next` and `is_done` again, if no answer comes first. It may have passed.
+    pub fn wake_at(&self) -> Nanos {
+        self.next_due().map_or(self.drain_end, |due| due.min(self.drain_end))
+    }
+
+    pub fn is_done(&self, now: Nanos) -> bool {
+        now >= self.drain_end || self.open.is_empty() && self.next_due().is_none()
+    }
+
+    fn next_due(&self) -> Option<Nanos> {
+        match &self.role {
+            Role::Writer(writer) => writer.next_due(),
+            Role::Reader(reader) => reader.next_due(),
+            Role::Idle => None,
+        }
+    }
+
+    /// The host's part of the history. Payloads are made and hashed again here, which keeps that
+    /// work out of the measured time and owes nothing to the client's own hashing.
+    pub fn finish(self, now: Nanos) -> Vec<Op> {
+        self.finish_with(now, Payload::content)
+    }
+
+    /// Like [`Load::finish`], for a run that stood in for the bytes.
+    pub fn finish_with(mut self, now: Nanos, content: impl Fn(&Payload) -> Content) -> Vec<Op> {
+        self.abandon(now);
+        if let Role::Writer(writer) = self.role {
+            self.answered.extend(writer.into_unsent(now).into_iter().map(|write| Answered {
+                task: Task::Write(write),
+                invoked: now,
+                returned: now,
+                outcome: Outcome::Unsent,
+            }));
+        }
+        let mut contents = HashMap::new();
+        let op = |Answered { task, invoked, returned, outcome }| {
+            let (id, action, due_ns) = task.parts();
+            let call = match action {
+                Action::Put(Payload { size, .. }) if outcome == Outcome::Unsent => {
+                    Call::Put(Content { digest: Default::default(), size })
+                }
+                Action::Put(payload) => {
+                    Call::Put(*contents.entry(payload).or_insert_with(|| content(&payload)))
+                }
+                Action::Get => Call::Get,
+                Action::Locate => Call::Locate,
+            };
+            let (host, id) = (self.host, id.to_string());
+            Op { host, id, call, due_ns, invoke_ns: invoked, return_ns: returned, outcome }
+        };
+        self.answered.into_iter().map(op).collect()
+    }
+}

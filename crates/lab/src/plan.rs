@@ -1,0 +1,139 @@
+//! Every frame of a run as a pure function of the workload. Hosts may be separate processes, and
+//! this is how a reader knows what to read, and a writer what its neighbour is sending.
+
+use chunkcast_wire::ChunkId;
+
+use crate::{Nanos, Payload, Workload, Writers, mix, nanos, seconds};
+
+/// What a seeded choice is for, so that no two choices share their randomness.
+#[derive(Clone, Copy)]
+enum Choice {
+    Bytes,
+    RivalBytes,
+    Size,
+    Twin,
+    TwinSender,
+    Phase,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    seed: u64,
+    pub writers: Writers,
+    /// Each writer's share of the load.
+    shares: Vec<f64>,
+}
+
+/// A second write of a frame's ID: a retry if the payload is the same, or else a conflict.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Twin {
+    pub payload: Payload,
+    /// The next writer sends it at the same moment. Otherwise its own writer does, afterwards.
+    pub races: bool,
+}
+
+impl Plan {
+    pub fn new(workload: &Workload) -> Plan {
+        let writers = workload.writers.clone();
+        let weights = (1..=writers.count).map(|rank| f64::from(rank).powf(-writers.skew));
+        let total: f64 = weights.clone().sum();
+        let shares = weights.map(|weight| weight / total).collect();
+        Plan { seed: workload.seed, writers, shares }
+    }
+
+    pub fn is_open_loop(&self) -> bool {
+        self.writers.chunks_per_s > 0.0
+    }
+
+    pub fn share(&self, writer: u16) -> f64 {
+        self.shares[usize::from(writer)]
+    }
+
+    /// The writer at `point`, from 0 to 1, when each is as wide as its share.
+    pub fn writer_at(&self, point: f64) -> u16 {
+        weighted(self.shares.iter().copied(), point) as u16
+    }
+
+    pub fn id(&self, writer: u16, frame: u64) -> ChunkId {
+        ChunkId::new(&format!("run{}/{writer}-{frame:07}", self.seed)).expect("a short, plain ID")
+    }
+
+    pub fn payload(&self, writer: u16, frame: u64) -> Payload {
+        let sizes = &self.writers.sizes;
+        let point = self.fraction(Choice::Size, writer, frame);
+        let (size, _) = sizes[weighted(sizes.iter().map(|&(_, weight)| weight), point)];
+        Payload { key: self.bits(Choice::Bytes, writer, frame), size }
+    }
+
+    pub fn twin(&self, writer: u16, frame: u64) -> Option<Twin> {
+        let point = self.fraction(Choice::Twin, writer, frame);
+        if point >= self.writers.retry_share + self.writers.conflict_share {
+            return None;
+        }
+        let mut payload = self.payload(writer, frame);
+        if point >= self.writers.retry_share {
+            let key = self.bits(Choice::RivalBytes, writer, frame);
+            payload = Payload { key, size: payload.size.max(1) };
+        }
+        Some(Twin { payload, races: self.fraction(Choice::TwinSender, writer, frame) < 0.5 })
+    }
+
+    /// When a frame of an open loop is due. Frames are evenly spaced, as a detector's are.
+    pub fn due(&self, writer: u16, frame: u64) -> Nanos {
+        let active = nanos((frame as f64 + self.phase(writer)) / self.rate(writer));
+        match self.bursts() {
+            Some((on, cycle)) => (active / on).saturating_mul(cycle).saturating_add(active % on),
+            None => active,
+        }
+    }
+
+    /// How many of a writer's frames an open loop has made due by `now`.
+    pub fn due_by(&self, writer: u16, now: Nanos) -> u64 {
+        let active =
+            self.bursts().map_or(now, |(on, cycle)| now / cycle * on + on.min(now % cycle));
+        (seconds(active) * self.rate(writer) - self.phase(writer)).ceil() as u64
+    }
+
+    /// `now`, or if that is between bursts, the start of the next.
+    pub fn next_active(&self, now: Nanos) -> Nanos {
+        match self.bursts() {
+            Some((on, cycle)) if now % cycle >= on => now.next_multiple_of(cycle),
+            _ => now,
+        }
+    }
+
+    /// How long a burst lasts, and how often one starts.
+    fn bursts(&self) -> Option<(Nanos, Nanos)> {
+        let (on, off) = (nanos(self.writers.on_ms / 1e3), nanos(self.writers.off_ms / 1e3));
+        (off > 0).then_some((on, on + off))
+    }
+
+    fn rate(&self, writer: u16) -> f64 {
+        self.writers.chunks_per_s * self.share(writer)
+    }
+
+    fn phase(&self, writer: u16) -> f64 {
+        self.fraction(Choice::Phase, writer, 0)
+    }
+
+    fn bits(&self, choice: Choice, writer: u16, frame: u64) -> u64 {
+        mix(&[self.seed, choice as u64, writer.into(), frame])
+    }
+
+    fn fraction(&self, choice: Choice, writer: u16, frame: u64) -> f64 {
+        (self.bits(choice, writer, frame) >> 11) as f64 / (1u64 << 53) as f64
+    }
+}
+
+fn weighted(weights: impl Iterator<Item = f64> + Clone, point: f64) -> usize {
+    let mut left = point * weights.clone().sum::<f64>();
+    let mut chosen = 0;
+    for (index, weight) in weights.enumerate().filter(|&(_, weight)| weight > 0.0) {
+        chosen = index;
+        left -= weight;
+        if left < 0.0 {
+            break;
+        }
+    }
+    chosen
+}
