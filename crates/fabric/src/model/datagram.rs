@@ -12,7 +12,7 @@ use super::port::Pace;
 use super::run::{Arrival, Delivery, Flight, Run};
 use super::topology::{HostIndex, Listener, SPINE, SwitchIndex, UPLINK};
 use super::{Event, Fabric, TOGETHER_NS};
-use crate::FaultId;
+use crate::{Fault, FaultId};
 
 /// What a host queues, in each class, before it drops what it is given.
 const SEND_QUEUE_BYTES: u64 = 16 << 20;
@@ -105,8 +105,10 @@ impl<P, S> Fabric<P, S> {
         if listener.addr == run.from && run.to != run.from {
             return;
         }
-        // Checked here too, so that what a cut stops takes nothing from the link beyond it.
-        match self.blocker(hop.flight.source, listener.host) {
+        // What a cut stops takes nothing from the link beyond it. A burst strikes only at that
+        // link's end: striking here too would lengthen it by the time spent in between.
+        let is_cut = |fault: &Fault| matches!(fault, Fault::Partition { .. });
+        match self.blocker_among(hop.flight.source, listener.host, is_cut) {
             Some(fault) => self.count_lost(run, hop.packets.clone(), Cause::Fault(fault)),
             None => {
                 self.enqueue(hop, self.topology.hosts[listener.host].port, Next::Host(listener))

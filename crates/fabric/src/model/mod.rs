@@ -176,8 +176,19 @@ impl<P, S> Fabric<P, S> {
 
     /// The fault, if any, that stops packets from one host to another.
     fn blocker(&self, from: HostIndex, to: HostIndex) -> Option<FaultId> {
+        self.blocker_among(from, to, |_| true)
+    }
+
+    fn blocker_among(
+        &self,
+        from: HostIndex,
+        to: HostIndex,
+        among: impl Fn(&Fault) -> bool,
+    ) -> Option<FaultId> {
         let blocks = |active: &ActiveFault| {
-            from != to && active.fault.blocks(active.targets(from), active.targets(to))
+            from != to
+                && among(&active.fault)
+                && active.fault.blocks(active.targets(from), active.targets(to))
         };
         self.faults.iter().find(|(_, active)| blocks(active)).map(|(&id, _)| id)
     }
