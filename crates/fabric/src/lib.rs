@@ -13,4 +13,4 @@ pub use config::{ConfigError, FabricConfig};
 pub use counters::{Counters, TICK, Tally, WriterTally};
 pub use fault::{Fault, FaultId, NOMINAL_LINK_MBIT};
 pub use model::{Arrival, Class, Delivery, Fabric, PipeId, Run};
-pub use relay::{Controller, RelayFile};
+pub use relay::{Controller, Relay, RelayFile};
