@@ -147,11 +147,12 @@ impl ClusterFile {
             let version = &text[version.span()];
             return Err(format!("it has version {version}, not {VERSION}; upgrade chunkcast"));
         }
-        let file =
-            ClusterFile::deserialize(toml::de::Deserializer::from(table)).map_err(|mut error| {
+        let file = ClusterFile::deserialize(toml::de::Deserializer::from(table)).map_err(
+            |mut error| {
                 error.set_input(Some(text));
                 error.to_string()
-            })?;
+            },
+        )?;
         file.check()?;
         Ok(file)
     }

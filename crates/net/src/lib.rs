@@ -1,7 +1,22 @@
-//! Sockets, keys and the event loop that drives a core.
+//! Sockets, keys and the event loop that drives a core. Linux only.
+//!
+//! A node loads the [`ClusterFile`] and its [`Credential`], binds an [`Endpoint`], and hands its
+//! [`Core`](chunkcast_wire::Core) to a [`Driver`]. Other threads reach the core by a [`Handle`].
 
+mod clock;
 mod cluster;
+mod counters;
+mod datagram;
+mod driver;
+mod endpoint;
 pub mod keys;
+mod stream;
+#[allow(unsafe_code)]
+mod sys;
 
+pub use clock::now;
 pub use cluster::{ClusterFile, ClusterFileError, Fabric};
+pub use counters::NetCounters;
+pub use driver::{Driver, Handle};
+pub use endpoint::{Endpoint, EndpointConfig, NetError};
 pub use keys::Credential;

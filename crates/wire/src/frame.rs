@@ -4,16 +4,17 @@
 //!
 //! ```text
 //!  0 version   1 kind    2 to (6)     8 from (6)       14 key (4)     18 sealer (12)
-//! 30 count (6)          36 stamp (8) 44 transfer (8)   52 index (4)   56 payload ... seal (16)
+//! 30 count (6)          36 stamp (8) 44 transfer (8)   52 index (4)   56 sent (4)
+//! 60 payload ...       seal (16)
 //! ```
 
 use std::net::Ipv4Addr;
 
-use crate::{Addr, Control, KeyId, TransferId};
+use crate::{Addr, Control, KeyId, Stamp, TransferId};
 
 /// Covers the header and the encoding of [`Control`].
 pub const VERSION: u8 = 1;
-pub const HEADER_BYTES: usize = 56;
+pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
 /// What IPv4 and UDP put in front of a datagram.
 pub const IP_UDP_BYTES: usize = 28;
@@ -66,12 +67,14 @@ pub struct Header {
     pub sealer: SealerId,
     /// Counts what the sealer has sent to `to` under `key`, bulk and control apart. 48 bits.
     pub count: u64,
-    /// The sealer's clock, in microseconds.
+    /// The sealer's clock, in microseconds, by which replays are told from new datagrams.
     pub stamp: u64,
     /// Zero unless the kind is bulk.
     pub transfer: TransferId,
     /// The piece's place in its chunk. Zero unless the kind is bulk.
     pub index: u32,
+    /// The piece's own stamp, as its writer's core gave it. Zero unless the kind is bulk.
+    pub sent: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,7 +91,18 @@ impl Header {
     /// A header with only what a switch looks at.
     pub fn new(kind: Kind, to: Addr, from: Addr) -> Header {
         let (key, sealer, transfer) = (KeyId::default(), SealerId::default(), TransferId(0));
-        Header { kind, to, from, key, sealer, count: 0, stamp: 0, transfer, index: 0 }
+        Header {
+            kind,
+            to,
+            from,
+            key,
+            sealer,
+            count: 0,
+            stamp: 0,
+            transfer,
+            index: 0,
+            sent: Stamp(0),
+        }
     }
 
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
@@ -103,6 +117,7 @@ impl Header {
         bytes[36..44].copy_from_slice(&self.stamp.to_be_bytes());
         bytes[44..52].copy_from_slice(&self.transfer.0.to_be_bytes());
         bytes[52..56].copy_from_slice(&self.index.to_be_bytes());
+        bytes[56..60].copy_from_slice(&self.sent.0.to_be_bytes());
         bytes
     }
 
@@ -125,6 +140,7 @@ impl Header {
             stamp: u64::from_be_bytes(field(datagram, 36)),
             transfer: TransferId(u64::from_be_bytes(field(datagram, 44))),
             index: u32::from_be_bytes(field(datagram, 52)),
+            sent: Stamp(u32::from_be_bytes(field(datagram, 56))),
         };
         Ok((header, &datagram[HEADER_BYTES..datagram.len() - SEAL_BYTES]))
     }
@@ -159,6 +175,7 @@ mod tests {
             stamp: u64::MAX - 1,
             transfer: TransferId(99),
             index: 12,
+            sent: Stamp(34),
         };
         let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));

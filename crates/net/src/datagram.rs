@@ -1,0 +1,241 @@
+//! The datagram half of an endpoint: from a core's [`Transmit`]s to the wire, and back.
+
+mod gate;
+mod outflow;
+mod relays;
+mod seal;
+mod sockets;
+mod window;
+
+use std::io;
+use std::time::Duration;
+
+use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
+use chunkcast_wire::relay::{Notice, Place};
+use chunkcast_wire::{Addr, Body, Core, Data, NetOut, Source, Time, Transmit, codec};
+use mio::Registry;
+use socket2::InterfaceIndexOrAddress;
+
+use self::gate::{Admission, Gate};
+use self::outflow::Outflow;
+use self::relays::Relays;
+use self::seal::Sealer;
+pub use self::sockets::SOCKETS_MAX;
+use self::sockets::Sockets;
+use crate::keys::DatagramKeys;
+use crate::sys::{self, RecvBatch};
+use crate::{ClusterFile, Fabric, NetCounters, NetError, clock};
+
+/// DSCP 46, expedited forwarding, which switches are most often set up to put first.
+pub const CONTROL_TOS: u8 = 46 << 2;
+const JOIN_RETRY: Duration = Duration::from_secs(5);
+
+enum Route {
+    Multicast,
+    Relay(Relays),
+    Unicast,
+}
+
+pub struct Datagrams {
+    /// Where others reach this node.
+    pub addr: Addr,
+    pub socket_bytes: usize,
+    route: Route,
+    sockets: Sockets,
+    /// The socket that was read last. They take turns.
+    last_read: usize,
+    batch: RecvBatch,
+    gate: Gate,
+    sealer: Sealer,
+    outflow: Outflow,
+    /// Groups that the kernel has not let us join yet, and when to try again.
+    pending_joins: Option<(Vec<Addr>, Time)>,
+    /// Chunk bytes received so far.
+    pub bulk_bytes: u64,
+}
+
+impl Datagrams {
+    /// Binds to `listen`, whose port may be 0, and is known to others by `ip`.
+    pub fn bind(
+        cluster: &ClusterFile,
+        keys: &DatagramKeys,
+        (listen, ip): (Addr, std::net::Ipv4Addr),
+        place: Place,
+        registry: &Registry,
+    ) -> Result<Datagrams, NetError> {
+        let mut sockets = Sockets::bind(listen, registry).map_err(NetError::binding(listen))?;
+        let addr = Addr::new(ip, sockets.own().local_addr()?.port());
+        let stamp = clock::stamp(clock::now());
+        let route = match &cluster.fabric {
+            Fabric::Multicast { interface, ttl } => {
+                let device = match interface {
+                    Some(name) => InterfaceIndexOrAddress::Index(
+                        sys::device_index(name).ok_or(NetError::Interface(name.clone()))?,
+                    ),
+                    None => InterfaceIndexOrAddress::Address(ip),
+                };
+                sockets.use_multicast(device, cluster.multicast.port(), *ttl)?;
+                Route::Multicast
+            }
+            Fabric::Relay { addresses } => Route::Relay(Relays::new(place, addresses, stamp)),
+            Fabric::Unicast {} => Route::Unicast,
+        };
+        Ok(Datagrams {
+            addr,
+            socket_bytes: sockets.receive_bytes()?,
+            route,
+            last_read: 0,
+            batch: RecvBatch::new(),
+            gate: Gate::new(keys.clone(), addr, stamp),
+            sealer: Sealer::new(keys.clone()),
+            outflow: Outflow::new(sockets.own()),
+            sockets,
+            pending_joins: None,
+            bulk_bytes: 0,
+        })
+    }
+
+    pub fn on_ready(&mut self, socket: usize) {
+        self.sockets.ports[socket].readable = true;
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.sockets.ports.iter().any(|port| port.readable)
+    }
+
+    /// Hands `core` what has arrived, until the sockets are empty or `budget` bytes are spent.
+    pub fn receive(
+        &mut self,
+        mut budget: usize,
+        core: &mut impl Core,
+        net: &mut NetOut,
+        counters: &mut NetCounters,
+    ) -> io::Result<()> {
+        while budget > 0 && self.has_input() {
+            self.last_read = (self.last_read + 1) % self.sockets.ports.len();
+            let port = &mut self.sockets.ports[self.last_read];
+            if !port.readable {
+                continue;
+            }
+            port.readable = self.batch.receive(&port.socket)?;
+            if let Some(drops) = self.batch.drops {
+                counters.socket_drops += u64::from(drops.wrapping_sub(port.drops));
+                port.drops = drops;
+            }
+            budget = budget.saturating_sub(self.batch.cost());
+            self.deliver(core, net, counters);
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, core: &mut impl Core, net: &mut NetOut, counters: &mut NetCounters) {
+        let now = clock::now();
+        let stamp = clock::stamp(now);
+        for (socket, datagram) in self.batch.datagrams() {
+            if let Route::Relay(relays) = &mut self.route
+                && Notice::is_notice(datagram)
+            {
+                relays.on_notice(now, socket, datagram);
+                continue;
+            }
+            match self.gate.admit(stamp, self.sealer.id(), datagram) {
+                Admission::Fresh(header, payload) => {
+                    let from = Source { addr: header.from, key: header.key };
+                    if header.kind.is_bulk() {
+                        let Header { transfer, index, kind, sent, .. } = header;
+                        let repair = kind == Kind::Repair;
+                        let data = Data { transfer, index, repair, stamp: sent, payload };
+                        self.bulk_bytes += payload.len() as u64;
+                        core.on_data(now, from, data, net);
+                    } else if let Ok(control) = codec::decode(payload) {
+                        core.on_control(now, from, control, net);
+                    } else {
+                        counters.bad_datagrams += 1;
+                        continue;
+                    }
+                    counters.datagrams_received += 1;
+                }
+                Admission::Reply(header, payload) => {
+                    counters.clock_queries += u64::from(header.kind == Kind::ClockQuery);
+                    let (hop, header) = (self.route.hop(header.to), Header { stamp, ..header });
+                    let write = |out: &mut _| self.sealer.seal(header, &payload, out);
+                    self.outflow.push(hop, CONTROL_TOS, false, write);
+                }
+                Admission::Consumed => {}
+                Admission::Bad => counters.bad_datagrams += 1,
+                Admission::Misdirected => counters.misdirected += 1,
+                Admission::Replay => counters.replays += 1,
+            }
+        }
+    }
+
+    pub fn set_joins(&mut self, joins: Vec<Addr>) {
+        self.gate.set_joins(&joins);
+        match &mut self.route {
+            Route::Multicast => self.pending_joins = Some((joins, Time::ZERO)),
+            Route::Relay(relays) => relays.set_joins(&joins),
+            Route::Unicast => {}
+        }
+    }
+
+    /// Keeps up the node's memberships, and returns when to do so again.
+    pub fn poll(&mut self, now: Time, registry: &Registry) -> Time {
+        self.outflow.start_turn();
+        if let Route::Relay(relays) = &mut self.route {
+            return relays.poll(now, |relay, hello| {
+                self.outflow.push(relay, CONTROL_TOS, false, |out| out.extend_from_slice(hello));
+            });
+        }
+        if let Some((joins, _)) = self.pending_joins.take_if(|(_, due)| *due <= now)
+            && let Err(error) = self.sockets.set_joins(&joins, registry)
+        {
+            tracing::error!(%error, "cannot join multicast groups; check the fabric's interface");
+            self.pending_joins = Some((joins, now + JOIN_RETRY));
+        }
+        self.pending_joins.as_ref().map_or(Time::NEVER, |(_, due)| *due)
+    }
+
+    /// Seals and queues. [`Datagrams::flush`] sends the last of it.
+    pub fn send(&mut self, transmit: Transmit, counters: &mut NetCounters) -> Result<(), NetError> {
+        let Transmit { to, key, body } = transmit;
+        if to.ip().is_multicast() && matches!(self.route, Route::Unicast) {
+            return Err(NetError::NoMulticast);
+        }
+        let (stamp, hop) = (clock::stamp(clock::now()), self.route.hop(to));
+        let header = Header { key, stamp, ..Header::new(Kind::Control, to, self.addr) };
+        let mut push = |header: Header, follows, payload: &[u8]| {
+            if self.outflow.is_full(HEADER_BYTES + payload.len() + SEAL_BYTES) {
+                self.outflow.send(self.sockets.own(), counters);
+            }
+            let tos = if header.kind.is_bulk() { 0 } else { CONTROL_TOS };
+            self.outflow.push(hop, tos, follows, |out| self.sealer.seal(header, payload, out));
+        };
+        match body {
+            Body::Control(control) => {
+                let kind = Kind::of_control(&control);
+                push(Header { kind, ..header }, false, &codec::encode(&control));
+            }
+            Body::Burst(burst) => {
+                for Data { transfer, index, repair, stamp: sent, payload } in burst.pieces() {
+                    let kind = Kind::of_data(repair);
+                    let header = Header { kind, transfer, index, sent, ..header };
+                    push(header, index != burst.first_index, payload);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self, counters: &mut NetCounters) {
+        self.outflow.send(self.sockets.own(), counters);
+    }
+}
+
+impl Route {
+    fn hop(&self, to: Addr) -> Addr {
+        match self {
+            Route::Relay(relays) => relays.home(),
+            Route::Multicast | Route::Unicast => to,
+        }
+    }
+}

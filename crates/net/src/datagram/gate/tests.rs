@@ -1,0 +1,1 @@
+//! Replays, as an attacker on the path would try them.

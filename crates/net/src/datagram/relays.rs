@@ -1,0 +1,84 @@
+use chunkcast_wire::relay::{HELLO_REFRESH, HELLO_RETRY, Notice, Place};
+use chunkcast_wire::{Addr, Time};
+
+/// Keeps every relay told of where this node is and what it has joined.
+pub struct Relays {
+    place: Place,
+    joins: Vec<Addr>,
+    revision: u64,
+    links: Vec<Link>,
+}
+
+struct Link {
+    relay: Addr,
+    next_hello: Time,
+    /// Hellos sent since the joins changed, or `None` once the relay has confirmed them.
+    unanswered: Option<u32>,
+}
+
+impl Relays {
+    /// `revision` must differ from those of earlier processes at this address.
+    pub fn new(place: Place, relays: &[Addr], revision: u64) -> Relays {
+        let link = |&relay| Link { relay, next_hello: Time::ZERO, unanswered: Some(0) };
+        Relays { place, joins: Vec::new(), revision, links: relays.iter().map(link).collect() }
+    }
+
+    /// The relay that carries all that this node sends.
+    pub fn home(&self) -> Addr {
+        self.links[self.place.home(self.links.len())].relay
+    }
+
+    pub fn set_joins(&mut self, joins: &[Addr]) {
+        if self.joins != joins {
+            self.joins = joins.into();
+            self.revision += 1;
+            for link in &mut self.links {
+                (link.next_hello, link.unanswered) = (Time::ZERO, Some(0));
+            }
+        }
+    }
+
+    pub fn on_notice(&mut self, now: Time, from: Addr, datagram: &[u8]) {
+        if Notice::decode(datagram) == Ok(Notice::Welcome { revision: self.revision })
+            && let Some(link) = self.links.iter_mut().find(|link| link.relay == from)
+        {
+            (link.next_hello, link.unanswered) = (now + HELLO_REFRESH, None);
+        }
+    }
+
+    /// Sends the hellos that are due, and returns when the next is.
+    pub fn poll(&mut self, now: Time, mut send: impl FnMut(Addr, &[u8])) -> Time {
+        // Refreshes go together, so that an idle node wakes once for all its relays.
+        if self.links.iter().any(|link| link.next_hello <= now) {
+            let (place, revision, joins) = (self.place, self.revision, self.joins.clone());
+            let hello = Notice::Hello { place, revision, joins }.encode();
+            for link in self.links.iter_mut().filter(|link| link.next_hello <= now + HELLO_RETRY) {
+                send(link.relay, &hello);
+                link.unanswered = link.unanswered.map(|count| count.saturating_add(1));
+                // A relay that stays silent for a second is down, and there is no hurry.
+                let hurry = link.unanswered.is_some_and(|count| count < 50);
+                link.next_hello = now + if hurry { HELLO_RETRY } else { HELLO_REFRESH };
+            }
+        }
+        self.links.iter().map(|link| link.next_hello).min().unwrap_or(Time::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hellos_repeat_quickly_until_the_newest_is_welcomed() {
+        let relay = "10.0.0.1:1".parse().unwrap();
+        let mut relays = Relays::new(Place::Anonymous, &[relay], 7);
+        let welcome = |revision| Notice::Welcome { revision }.encode();
+        let next = |relays: &mut Relays| relays.poll(Time::ZERO, |_, _| {}) - Time::ZERO;
+        assert_eq!(next(&mut relays), HELLO_RETRY);
+        relays.on_notice(Time::ZERO, relay, &welcome(7));
+        assert_eq!(next(&mut relays), HELLO_REFRESH);
+        relays.set_joins(&["239.0.0.1:1".parse().unwrap()]);
+        relays.on_notice(Time::ZERO, relay, &welcome(7));
+        assert_eq!(next(&mut relays), HELLO_RETRY);
+    }
+}

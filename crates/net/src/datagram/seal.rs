@@ -1,0 +1,129 @@
+//! The seal on a datagram: AES-GMAC over header and payload, which stay in the clear.
+
+use std::collections::HashMap;
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
+use chunkcast_wire::{Addr, KeyId};
+
+use crate::keys::{self, DatagramKeys};
+
+/// The most destinations whose counts a sealer keeps.
+const FLOWS_MAX: usize = 16_384;
+/// Switches let control overtake a whole queue of data, so the two are counted apart.
+const BULK_COUNTS: u64 = 1 << 47;
+
+/// The key that one sealer uses for one client key. No two processes share one, so each need only
+/// keep its own nonces apart.
+pub struct Subkey(LessSafeKey);
+
+impl Subkey {
+    pub fn derive(keys: &DatagramKeys, key: KeyId, sealer: SealerId) -> Option<Subkey> {
+        let secret = keys.client_key(key)?.derive("chunkcast 1 sealer key", &sealer.0);
+        let key = UnboundKey::new(&AES_128_GCM, &secret.0[..16]).expect("AES-128 takes 16 bytes");
+        Some(Subkey(LessSafeKey::new(key)))
+    }
+
+    /// Whether `datagram`, which starts with `header`, is as a holder of this key made it.
+    pub fn verifies(&self, header: &Header, datagram: &[u8]) -> bool {
+        datagram.split_last_chunk::<SEAL_BYTES>().is_some_and(|(covered, &(mut seal))| {
+            self.0.open_in_place(nonce(header), Aad::from(covered), &mut seal).is_ok()
+        })
+    }
+}
+
+fn nonce(header: &Header) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..6].copy_from_slice(&frame::encode_addr(header.to));
+    nonce[6..].copy_from_slice(&header.count.to_be_bytes()[2..]);
+    Nonce::assume_unique_for_key(nonce)
+}
+
+/// Numbers and seals all that one endpoint sends.
+pub struct Sealer {
+    id: SealerId,
+    keys: DatagramKeys,
+    subkeys: HashMap<KeyId, Subkey>,
+    /// The next count for each key, destination and class.
+    counts: HashMap<(KeyId, Addr, bool), u64>,
+    /// Datagrams sealed so far. No count exceeds it, so a forgotten flow that starts again from
+    /// here repeats no nonce. At ten million a second, 47 bits last five months, so it is checked.
+    total: u64,
+}
+
+impl Sealer {
+    pub fn new(keys: DatagramKeys) -> Sealer {
+        let id = SealerId(keys::random());
+        Sealer { id, keys, subkeys: HashMap::new(), counts: HashMap::new(), total: 0 }
+    }
+
+    pub fn id(&self) -> SealerId {
+        self.id
+    }
+
+    /// Appends the datagram to `out`. Fills in the sealer, the count, and a client's own key.
+    pub fn seal(&mut self, mut header: Header, payload: &[u8], out: &mut Vec<u8>) {
+        if self.total == BULK_COUNTS {
+            *self = Sealer::new(self.keys.clone());
+        }
+        if self.counts.len() > FLOWS_MAX {
+            self.counts.clear();
+            self.subkeys.clear();
+        }
+        if let DatagramKeys::Client(own, _) = self.keys {
+            header.key = own;
+        }
+        let bulk = header.kind.is_bulk();
+        let count = self.counts.entry((header.key, header.to, bulk)).or_insert(self.total);
+        header.sealer = self.id;
+        header.count = *count | if bulk { BULK_COUNTS } else { 0 };
+        *count += 1;
+        self.total += 1;
+
+        let subkey = self.subkeys.entry(header.key).or_insert_with(|| {
+            Subkey::derive(&self.keys, header.key, self.id).expect("the key is ours to use")
+        });
+        let start = out.len();
+        out.extend_from_slice(&header.encode());
+        out.extend_from_slice(payload);
+        let covered = Aad::from(&out[start..]);
+        let seal = subkey.0.seal_in_place_separate_tag(nonce(&header), covered, &mut []);
+        out.extend_from_slice(seal.expect("a datagram is within GCM's limits").as_ref());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use chunkcast_wire::frame::Kind;
+
+    use super::*;
+    use crate::keys::Secret;
+
+    fn seal_to(sealer: &mut Sealer, kind: Kind, port: u16) -> Header {
+        let (to, mut datagram) = (Addr::new([10, 0, 0, 1].into(), port), Vec::new());
+        sealer.seal(Header::new(kind, to, to), b"", &mut datagram);
+        Header::decode(&datagram).unwrap().0
+    }
+
+    #[test]
+    fn no_nonce_repeats_when_flows_are_forgotten() {
+        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        let mut nonces = HashSet::new();
+        for port in (0..FLOWS_MAX as u16).cycle().take(2 * FLOWS_MAX) {
+            for (kind, port) in [(Kind::Data, port), (Kind::Control, port), (Kind::Data, 0)] {
+                assert!(nonces.insert(*nonce(&seal_to(&mut sealer, kind, port)).as_ref()));
+            }
+            assert!(sealer.counts.len() <= FLOWS_MAX + 1);
+        }
+    }
+
+    #[test]
+    fn a_sealer_that_runs_out_of_counts_takes_a_new_name() {
+        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        sealer.total = BULK_COUNTS - 1;
+        let last = seal_to(&mut sealer, Kind::Control, 1);
+        assert_ne!(seal_to(&mut sealer, Kind::Control, 1).sealer, last.sealer);
+    }
+}

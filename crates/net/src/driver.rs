@@ -1,0 +1,230 @@
+//! The event loop: one thread that runs one core.
+//!
+//! A turn takes in what has arrived, polls the core, and carries out what it asks. Each source of
+//! work has a budget for the turn, so that none starves the others.
+
+mod handle;
+mod inflow;
+
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, thread};
+
+use chunkcast_wire::{Core, Outbox, Role, Time};
+use mio::Events;
+
+pub use self::handle::Handle;
+use self::inflow::Inflow;
+use crate::datagram::SOCKETS_MAX;
+use crate::endpoint::{AMPLE_SOCKET_BYTES, WAKER};
+use crate::stream::Direction;
+use crate::{Endpoint, NetCounters, NetError, now, sys};
+
+/// Budgets for one turn. Each stands for a few hundred microseconds.
+const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
+const STREAM_BYTES_PER_TURN: usize = 512 << 10;
+const INPUTS_PER_TURN: usize = 1024;
+const EVENTS_PER_TURN: usize = 1024;
+/// Not having looked at the sockets for this long is a hiccup. What came meanwhile is read before
+/// any timer runs, for up to `CATCH_UP_ROUNDS` budgets, so that it is not taken for silence.
+const HICCUP: Duration = Duration::from_millis(5);
+const CATCH_UP_ROUNDS: usize = 32;
+/// How long dense data is left to gather.
+const NAP: Duration = Duration::from_micros(100);
+const TIMER_SLACK: Duration = Duration::from_micros(5);
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
+
+/// Runs a [`Core`] whose inputs are `I` on an [`Endpoint`].
+pub struct Driver<I> {
+    endpoint: Endpoint,
+    handle: Handle<I>,
+    inputs: mpsc::Receiver<I>,
+    /// The last round left inputs in the queue.
+    inputs_wait: bool,
+    stopping: bool,
+    events: Events,
+    /// When the driver last looked at its sockets. A long sleep counts as a hiccup: from inside, it
+    /// cannot be told from a pause.
+    attentive: Time,
+    inflow: Inflow,
+    counters: NetCounters,
+}
+
+impl<I> Driver<I> {
+    pub fn new(mut endpoint: Endpoint) -> Driver<I> {
+        let (handle, inputs) = Handle::new(endpoint.waker.take().expect("an endpoint has one"));
+        Driver {
+            endpoint,
+            handle,
+            inputs,
+            inputs_wait: false,
+            stopping: false,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            attentive: now(),
+            inflow: Inflow::default(),
+            counters: NetCounters::default(),
+        }
+    }
+
+    pub fn handle(&self) -> Handle<I> {
+        self.handle.clone()
+    }
+
+    /// Runs `core` on this thread until [`Handle::stop`], then closes the sockets and returns it.
+    /// `on_effect` runs on this thread too, and must not block.
+    pub fn run<C: Core<Input = I>>(
+        mut self,
+        mut core: C,
+        mut on_effect: impl FnMut(C::Effect),
+    ) -> Result<C, NetError> {
+        sys::set_timer_slack(TIMER_SLACK);
+        let mut out = Outbox::default();
+        loop {
+            let moment = self.take_in(&mut core, &mut out)?;
+            let mut deadline = core.poll(moment, &mut out);
+            out.effects.drain(..).for_each(&mut on_effect);
+            deadline = deadline.min(self.send_datagrams(&mut out)?);
+            self.apply_stream_ops(&mut out);
+            if self.serve_streams(Direction::Write, &mut core, &mut out) {
+                deadline = Time::ZERO;
+            }
+            self.counters.streams_denied = self.endpoint.streams.denied;
+            self.handle.publish(self.counters);
+            if self.stopping && !self.inputs_wait {
+                return Ok(core);
+            }
+            self.rest(deadline)?;
+        }
+    }
+
+    /// Hands the core what has arrived. Returns the time at which to run its timers.
+    fn take_in<C: Core<Input = I>>(
+        &mut self,
+        core: &mut C,
+        out: &mut Outbox<C::Effect>,
+    ) -> io::Result<Time> {
+        let mut catching_up = false;
+        for _ in 0..CATCH_UP_ROUNDS {
+            let start = now();
+            catching_up |= start - self.attentive > HICCUP;
+            self.attentive = start;
+            let more = self.round(core, out)?;
+            let end = now();
+            let interrupted = end - start > HICCUP;
+            if !(interrupted || catching_up && more) {
+                return Ok(end);
+            }
+        }
+        Ok(now())
+    }
+
+    /// Spends one budget on each source. Returns whether any has more.
+    fn round<C: Core<Input = I>>(
+        &mut self,
+        core: &mut C,
+        out: &mut Outbox<C::Effect>,
+    ) -> io::Result<bool> {
+        let Endpoint { poll, datagrams, streams, .. } = &mut self.endpoint;
+        match poll.poll(&mut self.events, Some(Duration::ZERO)) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in self.events.iter().filter(|event| event.token() != WAKER) {
+            match datagrams {
+                Some(datagrams) if event.token().0 < SOCKETS_MAX => {
+                    datagrams.on_ready(event.token().0);
+                }
+                _ => streams.on_ready(event),
+            }
+        }
+        if let Some(datagrams) = datagrams {
+            datagrams.receive(DATAGRAM_BYTES_PER_TURN, core, &mut out.net, &mut self.counters)?;
+        }
+        streams.poll(now(), poll.registry());
+        self.serve_streams(Direction::Read, core, out);
+
+        self.stopping = self.handle.look();
+        let (moment, inputs) = (now(), self.inputs.try_iter().take(INPUTS_PER_TURN));
+        let taken = inputs.map(|input| core.on_input(moment, input, out)).count();
+        self.inputs_wait = taken == INPUTS_PER_TURN;
+        Ok(self.has_input())
+    }
+
+    fn has_input(&self) -> bool {
+        self.inputs_wait
+            || self.endpoint.datagrams.as_ref().is_some_and(|datagrams| datagrams.has_input())
+            || self.endpoint.streams.has_input()
+    }
+
+    /// Returns whether the core was told anything.
+    fn serve_streams<C: Core>(
+        &mut self,
+        direction: Direction,
+        core: &mut C,
+        out: &mut Outbox<C::Effect>,
+    ) -> bool {
+        let (mut spent, mut told) = (0, false);
+        loop {
+            // Before every event, so that none follows the core's own close.
+            self.apply_stream_ops(out);
+            if let Some((stream, event)) = self.endpoint.streams.next_event() {
+                core.on_stream(now(), stream, event, out);
+                (spent, told) = (spent + 64, true);
+                // A core that reopens a stream whenever it fails at once must not hold the thread.
+                if spent < 4 * STREAM_BYTES_PER_TURN {
+                    continue;
+                }
+            }
+            if spent >= STREAM_BYTES_PER_TURN {
+                return told;
+            }
+            let Some(cost) = self.endpoint.streams.step(direction) else { return told };
+            spent += cost;
+        }
+    }
+
+    fn apply_stream_ops<E>(&mut self, out: &mut Outbox<E>) {
+        for (stream, op) in out.net.stream_ops.drain(..) {
+            self.endpoint.streams.apply(stream, op, self.endpoint.poll.registry());
+        }
+    }
+
+    /// Returns when the datagram half next needs a turn.
+    fn send_datagrams<E>(&mut self, out: &mut Outbox<E>) -> Result<Time, NetError> {
+        let Some(datagrams) = &mut self.endpoint.datagrams else {
+            self.counters.send_drops += out.net.transmits.drain(..).len() as u64;
+            return Ok(Time::NEVER);
+        };
+        if let Some(joins) = out.net.joins.take() {
+            datagrams.set_joins(joins);
+        }
+        let deadline = datagrams.poll(now(), self.endpoint.poll.registry());
+        for transmit in out.net.transmits.drain(..) {
+            match (datagrams.send(transmit, &mut self.counters), self.endpoint.role) {
+                // A server only answers, and no client's mistake may stop it.
+                (Err(_), Role::Server(_)) => self.counters.send_drops += 1,
+                (result, _) => result?,
+            }
+        }
+        datagrams.flush(&mut self.counters);
+        Ok(deadline)
+    }
+
+    /// Waits until there is something to do.
+    fn rest(&mut self, deadline: Time) -> io::Result<()> {
+        let start = now();
+        let dense = self.endpoint.datagrams.as_ref().is_some_and(|datagrams| {
+            datagrams.socket_bytes >= AMPLE_SOCKET_BYTES
+                && self.inflow.is_dense(start, datagrams.bulk_bytes)
+        });
+        let span = SLEEP_MAX.min(deadline.min(self.endpoint.streams.deadline()) - start);
+        if span.is_zero() || self.has_input() {
+            Ok(())
+        } else if dense {
+            thread::sleep(span.min(NAP));
+            Ok(())
+        } else {
+            sys::wait(&self.endpoint.poll, libc::POLLIN, span)
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! A node's sockets, bound and ready for a driver.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
+
+use chunkcast_wire::relay::Place;
+use chunkcast_wire::{Addr, ClusterId, KeyId, Location, Role};
+use mio::{Poll, Token, Waker};
+
+use crate::datagram::Datagrams;
+use crate::stream::{Streams, Urgent};
+use crate::{ClusterFile, Credential, Fabric};
+
+pub(crate) const WAKER: Token = Token(usize::MAX);
+/// With less, a scheduling delay of a millisecond or two loses data at 10 Gb/s.
+pub(crate) const AMPLE_SOCKET_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Debug, Default)]
+pub struct EndpointConfig {
+    /// Where a server takes streams, and datagrams if it has them. A client has none.
+    pub listen: Option<Addr>,
+    pub datagrams: bool,
+    /// Where a client sits in a relay's fabric, such as `writer:0`.
+    pub place: Option<String>,
+    /// Where a server sits in a relay's fabric, if the cluster file does not say.
+    pub rack: Option<u16>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error("the key is of cluster {key}, but the cluster file of {file}; use that cluster's key")]
+    WrongCluster { key: ClusterId, file: ClusterId },
+    #[error("a {0:?} key cannot serve; use the server's own key")]
+    NotAServer(Role),
+    #[error("the cluster file is wrong: {0}")]
+    Cluster(String),
+    #[error("{0}")]
+    Place(String),
+    #[error("{0} is in use; stop the process that has it, or give this server another address")]
+    InUse(Addr),
+    #[error("cannot listen on {addr}: {error}; use an address of this machine")]
+    Bind { addr: Addr, error: io::Error },
+    #[error("this machine has no route to {addr}: {error}; check its network and the cluster file")]
+    NoRoute { addr: Addr, error: io::Error },
+    #[error("this machine has no network device {0:?}; correct the fabric's interface")]
+    Interface(String),
+    #[error("the cluster's fabric has no multicast; use the fanout transport")]
+    NoMulticast,
+    #[error("a system call for the network failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+impl NetError {
+    pub(crate) fn binding(addr: Addr) -> impl Fn(io::Error) -> NetError {
+        move |error| match error.kind() {
+            io::ErrorKind::AddrInUse => NetError::InUse(addr),
+            _ => NetError::Bind { addr, error },
+        }
+    }
+}
+
+pub struct Endpoint {
+    pub(crate) poll: Poll,
+    pub(crate) waker: Option<Waker>,
+    pub(crate) datagrams: Option<Datagrams>,
+    pub(crate) streams: Streams,
+    pub(crate) role: Role,
+    key_id: KeyId,
+    listening: Option<Addr>,
+}
+
+impl Endpoint {
+    pub fn bind(
+        cluster: &ClusterFile,
+        credential: &Credential,
+        config: EndpointConfig,
+    ) -> Result<Endpoint, NetError> {
+        cluster.check().map_err(NetError::Cluster)?;
+        if credential.cluster() != cluster.id {
+            return Err(NetError::WrongCluster { key: credential.cluster(), file: cluster.id });
+        }
+        let role = credential.role();
+        let (place, listed) = match (role, &config.place) {
+            (Role::Server(server), _) => {
+                let listed = cluster.location(server);
+                let rack = config.rack.or(listed.map(|at| at.rack)).unwrap_or_default();
+                (Place::Server { server, rack }, listed)
+            }
+            _ if config.listen.is_some() => return Err(NetError::NotAServer(role)),
+            (_, Some(place)) => (place.parse().map_err(NetError::Place)?, None),
+            (_, None) => (Place::Anonymous, None),
+        };
+        let relay = match &cluster.fabric {
+            Fabric::Relay { addresses } => Some(addresses[place.home(addresses.len())]),
+            _ => None,
+        };
+        let ip = match (config.listen, listed) {
+            (Some(listen), _) if !listen.ip().is_unspecified() => *listen.ip(),
+            (Some(_), Some(listed)) => *listed.addr.ip(),
+            _ => address_toward(relay.unwrap_or(cluster.servers[0].addr))?,
+        };
+
+        let poll = Poll::new()?;
+        let urgent = match config {
+            EndpointConfig { listen: Some(_), datagrams: false, .. } => Urgent::All,
+            _ => Urgent::To(cluster.servers.iter().map(Location::voter_addr).collect()),
+        };
+        let relay = relay.map(|relay| (relay, place));
+        let mut streams = Streams::new(credential.clone(), relay, urgent);
+        let mut local = config.listen.unwrap_or(Addr::new(ip, 0));
+        if config.listen.is_some() {
+            let port = streams.listen(local, poll.registry()).map_err(NetError::binding(local))?;
+            local.set_port(port);
+        }
+        let keys = &credential.datagrams;
+        let bind = || Datagrams::bind(cluster, keys, (local, ip), place, poll.registry());
+        let endpoint = Endpoint {
+            waker: Some(Waker::new(poll.registry(), WAKER)?),
+            datagrams: config.datagrams.then(bind).transpose()?,
+            poll,
+            streams,
+            role,
+            key_id: credential.key_id(),
+            listening: config.listen.map(|_| Addr::new(ip, local.port())),
+        };
+        let bytes = endpoint.socket_bytes();
+        if config.listen.is_some() && config.datagrams && bytes < AMPLE_SOCKET_BYTES {
+            let remedy = "for full speed, run: sysctl net.core.rmem_max=16777216";
+            tracing::warn!(bytes, "the receive buffer is small; {remedy}");
+        }
+        Ok(endpoint)
+    }
+
+    /// The key that a client's datagrams carry.
+    pub fn key_id(&self) -> KeyId {
+        self.key_id
+    }
+
+    /// How many bytes of datagrams may wait for the driver before the kernel drops them.
+    pub fn socket_bytes(&self) -> usize {
+        self.datagrams.as_ref().map_or(0, |datagrams| datagrams.socket_bytes)
+    }
+
+    /// Where others reach this node, unless it only opens streams.
+    pub fn addr(&self) -> Option<Addr> {
+        self.datagrams.as_ref().map(|datagrams| datagrams.addr).or(self.listening)
+    }
+}
+
+/// This machine's address on the way to `addr`. Connecting a UDP socket sends nothing.
+fn address_toward(addr: Addr) -> Result<Ipv4Addr, NetError> {
+    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    probe.connect(addr).map_err(|error| NetError::NoRoute { addr, error })?;
+    match probe.local_addr()?.ip() {
+        IpAddr::V4(ip) => Ok(ip),
+        IpAddr::V6(_) => unreachable!("the socket is IPv4"),
+    }
+}

@@ -1,0 +1,306 @@
+//! The stream half of an endpoint: all its connections, served in turn.
+
+mod connection;
+mod framing;
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use chunkcast_wire::relay::{Place, Preamble};
+use chunkcast_wire::{Addr, StreamEvent, StreamId, StreamOp, Time};
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use self::connection::{Break, Connection, SLICE_BYTES};
+use crate::datagram::{CONTROL_TOS, SOCKETS_MAX};
+use crate::{Credential, clock, sys};
+
+pub const LISTENER: Token = Token(SOCKETS_MAX);
+const FIRST_STREAM: usize = SOCKETS_MAX + 1;
+
+/// With this many streams, a node turns new ones away.
+const STREAMS_MAX: usize = 16_384;
+/// With this many strangers in their handshakes, the oldest makes way for the newest.
+const HANDSHAKES_MAX: usize = 2048;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPTS_PER_TURN: usize = 64;
+/// How long to leave the listener alone when the process is out of descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+/// What a system call and a step of a handshake take from a turn's budget, as bytes.
+const CALL_COST: usize = 4 << 10;
+const HANDSHAKE_COST: usize = 128 << 10;
+
+pub struct Streams {
+    credential: Credential,
+    /// The relay that carries this node's streams.
+    relay: Option<(Addr, Place)>,
+    urgent: Urgent,
+    listener: Option<TcpListener>,
+    /// When to look for new connections.
+    accept_at: Time,
+    accepted: u64,
+    streams: HashMap<StreamId, Stream>,
+    /// Those that are not up yet, oldest first within each kind, with their deadlines.
+    handshakes: [BTreeMap<StreamId, Time>; 2],
+    /// Those that have something to read, or to write. Each is in a line at most once.
+    lines: [VecDeque<StreamId>; 2],
+    scratch: Vec<u8>,
+    next_complaint: Time,
+    /// For the core. The driver takes them after every step.
+    events: VecDeque<(StreamId, StreamEvent)>,
+    pub denied: u64,
+}
+
+/// The streams that switches are asked to put first, so that the log never waits behind data.
+pub enum Urgent {
+    /// All: this is a voter.
+    All,
+    /// Those to these addresses of voters.
+    To(HashSet<Addr>),
+}
+
+struct Stream {
+    connection: Connection,
+    in_line: [bool; 2],
+}
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+const OPENED: usize = 0;
+const ACCEPTED: usize = 1;
+
+fn kind_and_number(id: StreamId) -> (usize, u64) {
+    match id {
+        StreamId::Opened(number) => (OPENED, number),
+        StreamId::Accepted(number) => (ACCEPTED, number),
+    }
+}
+
+fn token_of(id: StreamId) -> Token {
+    let (kind, number) = kind_and_number(id);
+    Token(FIRST_STREAM + 2 * number as usize + kind)
+}
+
+fn stream_of(token: Token) -> StreamId {
+    let (number, kind) = ((token.0 - FIRST_STREAM) as u64 / 2, (token.0 - FIRST_STREAM) % 2);
+    if kind == OPENED { StreamId::Opened(number) } else { StreamId::Accepted(number) }
+}
+
+impl Streams {
+    pub fn new(credential: Credential, relay: Option<(Addr, Place)>, urgent: Urgent) -> Streams {
+        sys::allow_open_files(2 * STREAMS_MAX as u64);
+        Streams {
+            credential,
+            relay,
+            urgent,
+            listener: None,
+            accept_at: Time::NEVER,
+            accepted: 0,
+            streams: HashMap::new(),
+            handshakes: Default::default(),
+            lines: Default::default(),
+            scratch: vec![0; SLICE_BYTES],
+            next_complaint: Time::ZERO,
+            events: VecDeque::new(),
+            denied: 0,
+        }
+    }
+
+    /// Returns the port, which `addr` may leave to the kernel.
+    pub fn listen(&mut self, addr: Addr, registry: &Registry) -> io::Result<u16> {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
+        // A restarted server need not wait for its old connections to fade.
+        socket.set_reuse_address(true)?;
+        if let Urgent::All = self.urgent {
+            // Accepted sockets inherit it.
+            socket.set_tos_v4(CONTROL_TOS.into())?;
+        }
+        socket.bind(&addr.into())?;
+        socket.listen(HANDSHAKES_MAX as _)?;
+        let listener = self.listener.insert(TcpListener::from_std(socket.into()));
+        registry.register(listener, LISTENER, Interest::READABLE)?;
+        Ok(listener.local_addr()?.port())
+    }
+
+    pub fn on_ready(&mut self, event: &Event) {
+        if event.token() == LISTENER {
+            self.accept_at = Time::ZERO;
+            return;
+        }
+        let id = stream_of(event.token());
+        if let Some(Stream { connection, .. }) = self.streams.get_mut(&id) {
+            connection.readable |=
+                event.is_readable() || event.is_read_closed() || event.is_error();
+            connection.writable |= event.is_writable();
+            self.line_up(id);
+        }
+    }
+
+    pub fn apply(&mut self, id: StreamId, op: StreamOp, registry: &Registry) {
+        match op {
+            StreamOp::Open(to) => {
+                let hop = self.relay.map_or(to, |(relay, _)| relay);
+                let preamble = self.relay.map(|(_, from)| Preamble { from, to });
+                let opened = Connection::open(&self.credential, hop, preamble).and_then(|opened| {
+                    if !matches!(&self.urgent, Urgent::To(voters) if !voters.contains(&to)) {
+                        SockRef::from(&opened.socket).set_tos_v4(CONTROL_TOS.into())?;
+                    }
+                    Ok(opened)
+                });
+                self.add(id, opened, registry);
+            }
+            StreamOp::Send(message) => {
+                let Some(stream) = self.streams.get_mut(&id) else { return };
+                match stream.connection.queue.push(message) {
+                    Ok(()) => self.line_up(id),
+                    Err(error) => self.fail(id, error.into()),
+                }
+            }
+            StreamOp::Close => {
+                self.remove(id);
+                self.events.retain(|(stream, _)| *stream != id);
+            }
+        }
+    }
+
+    pub fn next_event(&mut self) -> Option<(StreamId, StreamEvent)> {
+        self.events.pop_front()
+    }
+
+    /// Takes new connections, and ends handshakes that have lasted too long.
+    pub fn poll(&mut self, now: Time, registry: &Registry) {
+        for kind in [OPENED, ACCEPTED] {
+            while let Some((&id, &deadline)) = self.handshakes[kind].first_key_value()
+                && deadline <= now
+            {
+                self.fail(id, io::Error::from(io::ErrorKind::TimedOut).into());
+            }
+        }
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(listener) = self.listener.as_ref().filter(|_| self.accept_at <= now) else {
+                return;
+            };
+            match listener.accept() {
+                Ok((socket, _)) if self.streams.len() < STREAMS_MAX => {
+                    if self.handshakes[ACCEPTED].len() >= HANDSHAKES_MAX
+                        && let Some((oldest, _)) = self.handshakes[ACCEPTED].pop_first()
+                    {
+                        self.remove(oldest);
+                    }
+                    self.accepted += 1;
+                    let connection = Connection::accept(&self.credential, socket);
+                    self.add(StreamId::Accepted(self.accepted), connection, registry);
+                }
+                Ok(_) => self.complain(&"too many streams"),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.accept_at = Time::NEVER;
+                }
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    self.complain(&error);
+                    self.accept_at = now + ACCEPT_PAUSE;
+                }
+            }
+        }
+    }
+
+    pub fn has_input(&self) -> bool {
+        !self.events.is_empty() || !self.lines[Direction::Read as usize].is_empty()
+    }
+
+    /// When there is work that no socket will announce.
+    pub fn deadline(&self) -> Time {
+        if self.has_input() || !self.lines[Direction::Write as usize].is_empty() {
+            return Time::ZERO;
+        }
+        let handshakes = self.handshakes.iter().filter_map(|kind| kind.values().next());
+        handshakes.copied().fold(self.accept_at, Time::min)
+    }
+
+    /// Lets the next stream in line read or write once. Returns the cost, or `None` if none waits.
+    pub fn step(&mut self, direction: Direction) -> Option<usize> {
+        let id = self.lines[direction as usize].pop_front()?;
+        let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else {
+            return Some(0);
+        };
+        in_line[direction as usize] = false;
+        let was_up = connection.is_up();
+        let mut emit = |event| self.events.push_back((id, event));
+        let result = match direction {
+            Direction::Read => connection.read(&mut self.scratch, &mut emit),
+            Direction::Write => connection.write(&mut emit),
+        };
+        if !was_up && connection.is_up() {
+            self.handshakes[kind_and_number(id).0].remove(&id);
+        }
+        let cost = match (direction, &result) {
+            (Direction::Read, Ok(1..) | Err(_)) if !was_up => HANDSHAKE_COST,
+            (_, Ok(bytes)) => CALL_COST + bytes,
+            (_, Err(_)) => CALL_COST,
+        };
+        match result {
+            Ok(_) => self.line_up(id),
+            Err(reason) => self.fail(id, reason),
+        }
+        Some(cost)
+    }
+
+    fn line_up(&mut self, id: StreamId) {
+        let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else { return };
+        for (line, ready) in [connection.readable, connection.can_write()].into_iter().enumerate() {
+            if ready && !std::mem::replace(&mut in_line[line], true) {
+                self.lines[line].push_back(id);
+            }
+        }
+    }
+
+    fn add(&mut self, id: StreamId, connection: Result<Connection, Break>, registry: &Registry) {
+        let registered = connection.and_then(|mut connection| {
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            registry.register(&mut connection.socket, token_of(id), interest)?;
+            Ok(connection)
+        });
+        match registered {
+            Ok(connection) => {
+                self.streams.insert(id, Stream { connection, in_line: [false; 2] });
+                self.handshakes[kind_and_number(id).0].insert(id, clock::now() + HANDSHAKE_TIMEOUT);
+            }
+            Err(reason) => self.fail(id, reason),
+        }
+    }
+
+    fn remove(&mut self, id: StreamId) -> Option<Stream> {
+        self.handshakes[kind_and_number(id).0].remove(&id);
+        self.streams.remove(&id)
+    }
+
+    fn fail(&mut self, id: StreamId, reason: Break) {
+        let was_up = self.remove(id).is_some_and(|stream| stream.connection.is_up());
+        let denied = reason.is_denial();
+        self.denied += u64::from(denied);
+        match reason {
+            Break::Io(error) => tracing::debug!(?id, %error, "a stream ended"),
+            reason => self.complain(&reason),
+        }
+        // The core has not heard of a stranger that never finished its handshake.
+        if was_up || matches!(id, StreamId::Opened(_)) {
+            self.events.push_back((id, StreamEvent::Closed { denied }));
+        }
+    }
+
+    /// Strangers can cause these at will, so they must not fill the log.
+    fn complain(&mut self, reason: &dyn std::fmt::Display) {
+        if clock::now() >= self.next_complaint {
+            self.next_complaint = clock::now() + COMPLAINT_PAUSE;
+            tracing::warn!(%reason, "dropped a stream");
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! One TCP connection, its TLS state and its frames.
+
+use std::io::{self, BufRead, Read, Write};
+use std::time::Duration;
+
+use chunkcast_wire::relay::Preamble;
+use chunkcast_wire::{Addr, Role, StreamEvent};
+use mio::net::TcpStream;
+use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
+use socket2::{SockRef, TcpKeepalive};
+
+use super::framing::{Allowance, Deframer, FrameError, SendQueue};
+use crate::keys::{self, Credential};
+
+/// The most that one stream reads, or encrypts, before the next has its turn.
+pub const SLICE_BYTES: usize = 256 << 10;
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
+/// How long a peer may take no bytes and answer no probes. Cores give up sooner when they wait
+/// for something; this frees the streams that nobody waits on.
+const DEAD_AFTER: Duration = Duration::from_secs(30);
+
+/// Why a stream ended.
+#[derive(Debug, thiserror::Error)]
+pub enum Break {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+    #[error("the peer's certificate states no role")]
+    NoRole,
+}
+
+impl Break {
+    /// Whether either side refused the other's key.
+    pub fn is_denial(&self) -> bool {
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+        matches!(
+            self,
+            Break::NoRole
+                | Break::Tls(InvalidCertificate(_) | NoCertificatesPresented)
+                | Break::Tls(AlertReceived(
+                    Alert::UnknownCA
+                        | Alert::BadCertificate
+                        | Alert::UnsupportedCertificate
+                        | Alert::CertificateUnknown
+                        | Alert::CertificateRequired
+                        | Alert::DecryptError
+                        | Alert::AccessDenied
+                ))
+        )
+    }
+}
+
+pub struct Connection {
+    pub socket: TcpStream,
+    tls: rustls::Connection,
+    /// What a relay must get before the handshake.
+    preamble: Vec<u8>,
+    /// Made when the handshake has told who the peer is.
+    deframer: Option<Deframer>,
+    pub queue: SendQueue,
+    /// Epoll reports only changes, so these are set until the socket would block.
+    pub readable: bool,
+    pub writable: bool,
+}
+
+impl Connection {
+    pub fn open(
+        credential: &Credential,
+        hop: Addr,
+        preamble: Option<Preamble>,
+    ) -> Result<Connection, Break> {
+        let name = keys::ANY_SERVER.try_into().expect("it is a well-formed name");
+        let tls = ClientConnection::new(credential.opening.clone(), name)?;
+        let own = Allowance { role: credential.role(), accepted: false };
+        let mut connection = Connection::new(TcpStream::connect(hop.into())?, tls.into(), own)?;
+        connection.preamble.extend(preamble.iter().flat_map(Preamble::encode));
+        Ok(connection)
+    }
+
+    pub fn accept(credential: &Credential, socket: TcpStream) -> Result<Connection, Break> {
+        let tls = ServerConnection::new(credential.accepting.clone())?;
+        Connection::new(socket, tls.into(), Allowance { role: credential.role(), accepted: true })
+    }
+
+    fn new(
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+        own: Allowance,
+    ) -> Result<Connection, Break> {
+        let options = SockRef::from(&socket);
+        options.set_tcp_nodelay(true)?;
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
+        options.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_IDLE / 3))?;
+        options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        tls.set_buffer_limit(Some(SLICE_BYTES));
+        let (preamble, queue) = (Vec::new(), SendQueue::new(own));
+        let (readable, writable) = (false, false);
+        Ok(Connection { socket, tls, preamble, deframer: None, queue, readable, writable })
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.deframer.is_some()
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.writable && (self.tls.wants_write() || self.is_up() && !self.queue.is_empty())
+    }
+
+    /// Reads once, and returns how many bytes.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        emit: &mut impl FnMut(StreamEvent),
+    ) -> Result<usize, Break> {
+        // Left to itself, rustls would make a system call for every 4 KiB.
+        let len = match self.socket.read(scratch) {
+            Ok(0) => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+            Ok(len) => len,
+            Err(error) => return retry_later(error, &mut self.readable),
+        };
+        let mut input = &scratch[..len];
+        while !input.is_empty() {
+            if self.tls.read_tls(&mut input)? == 0 {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            }
+            if let Err(error) = self.tls.process_new_packets() {
+                // The alert tells the peer why, if the socket has room for it.
+                let _ = self.tls.write_tls(&mut self.socket);
+                return Err(error.into());
+            }
+            if !self.is_up() && !self.tls.is_handshaking() {
+                let role = self.peer_role().ok_or(Break::NoRole)?;
+                let accepted = matches!(self.tls, rustls::Connection::Client(_));
+                self.deframer = Some(Deframer::new(Allowance { role, accepted }));
+                emit(StreamEvent::Up { peer: role });
+            }
+            let Some(deframer) = &mut self.deframer else { continue };
+            let mut reader = self.tls.reader();
+            while let Ok(mut plain @ [_, ..]) = reader.fill_buf() {
+                let plain_len = plain.len();
+                while let Some(message) = deframer.next(&mut plain)? {
+                    emit(StreamEvent::Message(message));
+                }
+                reader.consume(plain_len);
+            }
+        }
+        Ok(len)
+    }
+
+    fn peer_role(&self) -> Option<Role> {
+        keys::role_in(self.tls.peer_certificates()?.first()?)
+    }
+
+    /// Encrypts up to a slice, writes once, and returns how many bytes.
+    pub fn write(&mut self, emit: &mut impl FnMut(StreamEvent)) -> Result<usize, Break> {
+        while self.is_up()
+            && let Some(front) = self.queue.front()
+        {
+            let (len, taken) = (front.len(), self.tls.writer().write(front)?);
+            if let Some(size) = self.queue.advance(taken) {
+                emit(StreamEvent::BytesSent(size));
+            }
+            if taken < len {
+                break;
+            }
+        }
+        let written = if self.preamble.is_empty() {
+            self.tls.write_tls(&mut self.socket)
+        } else {
+            self.socket.write(&self.preamble).inspect(|&len| drop(self.preamble.drain(..len)))
+        };
+        written.or_else(|error| retry_later(error, &mut self.writable))
+    }
+}
+
+fn retry_later(error: io::Error, ready: &mut bool) -> Result<usize, Break> {
+    match error.kind() {
+        io::ErrorKind::WouldBlock => *ready = false,
+        io::ErrorKind::Interrupted => {}
+        _ => return Err(error.into()),
+    }
+    Ok(0)
+}

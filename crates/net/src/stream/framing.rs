@@ -1,0 +1,250 @@
+//! Messages as bytes within TLS. The handshake has agreed on the version.
+//!
+//! A frame is a form (1 byte), the length of its body (4 bytes, big-endian), and the body. A bulk
+//! reply has a form of its own, so that its bytes are neither encoded nor copied to be decoded.
+
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
+use chunkcast_wire::codec::{self, DecodeError};
+use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role};
+
+const HEAD_BYTES: usize = 5;
+/// The body is an encoded [`Message`].
+const ENCODED: u8 = 0;
+/// The body is a request's number (8 bytes), and the bytes of a [`Reply::Bytes`].
+const BULK: u8 = 1;
+
+const CLIENT_MESSAGE_BYTES_MAX: usize = 64 << 10;
+const SERVER_MESSAGE_BYTES_MAX: usize = 16 << 20;
+/// What may wait to be sent on one stream. Bulk replies are the core's memory, which it bounds
+/// more tightly itself.
+const QUEUED_MESSAGE_BYTES_MAX: usize = 64 << 20;
+const QUEUED_BULK_BYTES_MAX: usize = 1 << 30;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("a message of form {form} and {len} bytes is not allowed from its sender")]
+    Forbidden { form: u8, len: usize },
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the peer reads too slowly, and the send queue is full")]
+    Overflow,
+}
+
+/// What one end of a stream may send.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub role: Role,
+    /// It accepted the stream, so it is a server that was asked.
+    pub accepted: bool,
+}
+
+impl Allowance {
+    fn check(self, form: u8, len: usize) -> Result<(), FrameError> {
+        let allowed = match (form, self.role) {
+            (ENCODED, Role::Server(_)) => len <= SERVER_MESSAGE_BYTES_MAX,
+            (ENCODED, _) => len <= CLIENT_MESSAGE_BYTES_MAX,
+            (BULK, Role::Server(_)) => self.accepted && (8..=8 + MAX_CHUNK_BYTES).contains(&len),
+            _ => false,
+        };
+        if allowed { Ok(()) } else { Err(FrameError::Forbidden { form, len }) }
+    }
+}
+
+/// Puts messages together from bytes as they come.
+pub struct Deframer {
+    peer: Allowance,
+    /// The unfinished frame, head and all.
+    frame: Vec<u8>,
+}
+
+impl Deframer {
+    pub fn new(peer: Allowance) -> Deframer {
+        Deframer { peer, frame: Vec::new() }
+    }
+
+    /// Consumes `input` up to the end of the next message, or all of it.
+    pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
+        self.fill(HEAD_BYTES, input);
+        let Some(&[form, ref len @ ..]) = self.frame.first_chunk::<HEAD_BYTES>() else {
+            return Ok(None);
+        };
+        let len = u32::from_be_bytes(*len) as usize;
+        self.peer.check(form, len)?;
+        self.fill(HEAD_BYTES + len, input);
+        if self.frame.len() < HEAD_BYTES + len {
+            return Ok(None);
+        }
+        let frame = std::mem::take(&mut self.frame);
+        if form == ENCODED {
+            return Ok(Some(codec::decode(&frame[HEAD_BYTES..])?));
+        }
+        let mut body = Bytes::from(frame).split_off(HEAD_BYTES);
+        Ok(Some(Message::Reply { number: body.get_u64(), reply: Reply::Bytes(body) }))
+    }
+
+    /// Grows by doubling, never by what the head promises: a peer pays for memory with bytes.
+    fn fill(&mut self, target: usize, input: &mut &[u8]) {
+        let (len, missing) = (self.frame.len(), target.saturating_sub(self.frame.len()));
+        let (taken, rest) = input.split_at(missing.min(input.len()));
+        if len + taken.len() > self.frame.capacity() {
+            self.frame.reserve_exact(missing.min(len.max(taken.len())));
+        }
+        self.frame.extend_from_slice(taken);
+        *input = rest;
+    }
+}
+
+/// Frames that wait to be encrypted.
+pub struct SendQueue {
+    own: Allowance,
+    parts: VecDeque<Part>,
+    message_bytes: usize,
+    bulk_bytes: usize,
+}
+
+enum Part {
+    /// Any number of small frames, so that they share TLS records.
+    Frames(BytesMut),
+    Bulk {
+        rest: Bytes,
+        size: usize,
+    },
+}
+
+impl SendQueue {
+    pub fn new(own: Allowance) -> SendQueue {
+        SendQueue { own, parts: VecDeque::new(), message_bytes: 0, bulk_bytes: 0 }
+    }
+
+    pub fn push(&mut self, message: Message) -> Result<(), FrameError> {
+        if let Message::Reply { number, reply: Reply::Bytes(rest) } = message {
+            self.push_frame(BULK, 8 + rest.len(), &number.to_be_bytes())?;
+            self.bulk_bytes += rest.len();
+            self.parts.push_back(Part::Bulk { size: rest.len(), rest });
+        } else {
+            let body = codec::encode(&message);
+            self.push_frame(ENCODED, body.len(), &body)?;
+        }
+        let full = self.message_bytes > QUEUED_MESSAGE_BYTES_MAX
+            || self.bulk_bytes > QUEUED_BULK_BYTES_MAX;
+        if full { Err(FrameError::Overflow) } else { Ok(()) }
+    }
+
+    fn push_frame(&mut self, form: u8, len: usize, start: &[u8]) -> Result<(), FrameError> {
+        self.own.check(form, len)?;
+        let mut frames = match self.parts.pop_back() {
+            Some(Part::Frames(frames)) => frames,
+            bulk => {
+                self.parts.extend(bulk);
+                BytesMut::new()
+            }
+        };
+        frames.extend_from_slice(&[form]);
+        frames.extend_from_slice(&(len as u32).to_be_bytes());
+        frames.extend_from_slice(start);
+        self.parts.push_back(Part::Frames(frames));
+        self.message_bytes += HEAD_BYTES + start.len();
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    pub fn front(&self) -> Option<&[u8]> {
+        self.parts.front().map(|part| match part {
+            Part::Frames(frames) => &frames[..],
+            Part::Bulk { rest, .. } => &rest[..],
+        })
+    }
+
+    /// Drops `bytes` of the front. If that ends a bulk reply, returns the reply's size.
+    pub fn advance(&mut self, bytes: usize) -> Option<usize> {
+        let (left, bulk) = match self.parts.front_mut()? {
+            Part::Frames(frames) => {
+                self.message_bytes -= bytes;
+                frames.advance(bytes);
+                (frames.len(), None)
+            }
+            Part::Bulk { rest, size } => {
+                self.bulk_bytes -= bytes;
+                rest.advance(bytes);
+                (rest.len(), Some(*size))
+            }
+        };
+        if left > 0 {
+            return None;
+        }
+        self.parts.pop_front();
+        bulk
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::ServerId;
+
+    use super::*;
+
+    const SERVER: Allowance = Allowance { role: Role::Server(ServerId(0)), accepted: true };
+
+    fn bulk(bytes: &'static [u8]) -> Message {
+        Message::Reply { number: 9, reply: Reply::Bytes(bytes.into()) }
+    }
+
+    #[test]
+    fn messages_survive_being_cut_anywhere() {
+        let messages = [Message::Ping, bulk(b"frame"), bulk(b""), Message::Council("x".into())];
+        let (mut queue, mut deframer) = (SendQueue::new(SERVER), Deframer::new(SERVER));
+        messages.iter().for_each(|message| queue.push(message.clone()).unwrap());
+        let (mut received, mut sizes) = (Vec::new(), Vec::new());
+        while let Some(front) = queue.front() {
+            let len = front.len().min(1);
+            received.extend(deframer.next(&mut &front[..len]).unwrap());
+            sizes.extend(queue.advance(len));
+        }
+        assert_eq!((received, sizes), (messages.into(), vec![5, 0]));
+    }
+
+    #[test]
+    fn sizes_are_bounded_by_role_and_cost_nothing_until_sent() {
+        let head = |form, len: u32| [&[form][..], &len.to_be_bytes(), b"start"].concat();
+        let writer = Allowance { role: Role::Writer, accepted: false };
+        let opener = Allowance { accepted: false, ..SERVER };
+        for (peer, form, len, allowed) in [
+            (writer, ENCODED, 1 << 16, true),
+            (writer, ENCODED, 1 << 17, false),
+            (writer, BULK, 100, false),
+            (opener, BULK, 100, false),
+            (SERVER, ENCODED, 1 << 26, false),
+            (SERVER, BULK, 8 + (1 << 26), true),
+            (SERVER, BULK, 9 + (1 << 26), false),
+        ] {
+            let mut deframer = Deframer::new(peer);
+            assert_eq!(deframer.next(&mut &head(form, len)[..]).is_ok(), allowed);
+            assert!(deframer.frame.capacity() <= 20);
+        }
+    }
+
+    #[test]
+    fn a_queue_that_nobody_reads_overflows() {
+        let (mut queue, message) =
+            (SendQueue::new(SERVER), Message::Council(vec![0; 1 << 23].into()));
+        let results: Vec<_> = (0..8).map(|_| queue.push(message.clone())).collect();
+        assert_eq!(results[6..], [Ok(()), Err(FrameError::Overflow)]);
+    }
+
+    #[test]
+    fn fuzz_frames_and_messages() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let head = |form| [&[form][..], &(bytes.len() as u32).to_be_bytes(), bytes].concat();
+            for stream in [bytes.to_vec(), head(ENCODED), head(BULK)] {
+                let (mut deframer, mut input) = (Deframer::new(SERVER), &stream[..]);
+                while let Ok(Some(_)) = deframer.next(&mut input) {}
+                assert!(deframer.frame.capacity() <= 2 * stream.len());
+            }
+        });
+    }
+}

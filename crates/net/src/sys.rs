@@ -1,0 +1,76 @@
+//! The system calls that `std`, `mio` and `socket2` lack. All of the crate's `unsafe` is here.
+
+mod batch;
+
+use std::ffi::CString;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+use std::{io, ptr};
+
+use libc::c_int;
+
+pub use batch::{Outgoing, RecvBatch, send_batch};
+
+fn checked(result: c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+pub fn set_option(
+    socket: &impl AsRawFd,
+    level: c_int,
+    name: c_int,
+    value: c_int,
+) -> io::Result<()> {
+    let (value, size) = (ptr::from_ref(&value).cast(), size_of::<c_int>() as _);
+    // SAFETY: `value` points to `size` bytes for the length of the call.
+    checked(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) }).map(drop)
+}
+
+/// Makes the socket's multicast leave by the device with this index.
+pub fn set_multicast_device(socket: &impl AsRawFd, index: u32) -> io::Result<()> {
+    let any = libc::in_addr { s_addr: 0 };
+    let request = libc::ip_mreqn { imr_multiaddr: any, imr_address: any, imr_ifindex: index as _ };
+    let (value, size) = (ptr::from_ref(&request).cast(), size_of_val(&request) as _);
+    let (level, name) = (libc::IPPROTO_IP, libc::IP_MULTICAST_IF);
+    // SAFETY: `value` points to `size` bytes for the length of the call.
+    checked(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, value, size) }).map(drop)
+}
+
+pub fn device_index(name: &str) -> Option<u32> {
+    let name = CString::new(name).ok()?;
+    // SAFETY: `name` ends in a zero byte.
+    Some(unsafe { libc::if_nametoindex(name.as_ptr()) }).filter(|&index| index != 0)
+}
+
+/// Sleeps until `fd` has one of `events`, a signal comes, or `timeout` has passed.
+///
+/// `epoll_wait` rounds up to milliseconds, and pacing needs better, so the driver waits on its
+/// epoll descriptor with this.
+pub fn wait(fd: &impl AsRawFd, events: i16, timeout: Duration) -> io::Result<()> {
+    let mut watched = libc::pollfd { fd: fd.as_raw_fd(), events, revents: 0 };
+    let timeout =
+        libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
+    // SAFETY: both pointers are to live values, and there is one `pollfd`.
+    match checked(unsafe { libc::ppoll(&mut watched, 1, &timeout, ptr::null()) }) {
+        Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Lets this thread's timers be late by `slack`, where the kernel's default is 50 µs.
+pub fn set_timer_slack(slack: Duration) {
+    // SAFETY: takes no pointers.
+    unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, slack.as_nanos() as libc::c_ulong) };
+}
+
+/// Raises the limit on open files, often 1,024, as far toward `wanted` as is allowed.
+pub fn allow_open_files(wanted: u64) {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls get a pointer to a live `rlimit`.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 && limit.rlim_cur < wanted {
+            limit.rlim_cur = wanted.min(limit.rlim_max);
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
