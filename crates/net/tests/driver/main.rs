@@ -1,0 +1,6 @@
+//! Real drivers on real sockets.
+
+mod datagrams;
+mod multicast;
+mod puppet;
+mod streams;

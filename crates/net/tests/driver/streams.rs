@@ -1,0 +1,104 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use chunkcast_net::{Endpoint, Fabric, NetError, keys};
+use chunkcast_wire::StreamEvent::{BytesSent, Closed, Up};
+use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role, ServerId, StreamEvent, StreamId};
+
+use crate::puppet::*;
+
+const PING: StreamEvent = StreamEvent::Message(Message::Ping);
+
+/// Returns the stream's name at the client and at the server.
+fn connect(client: &Node, role: Role, server: &Node) -> (StreamId, StreamId) {
+    let to = server.addr;
+    let opened = client.order(move |net| {
+        let stream = net.open(to);
+        net.send(stream, Message::Ping);
+        stream
+    });
+    assert_eq!(client.hear_stream(), (opened, Up { peer: Role::Server(ServerId(0)) }));
+    let (accepted, up) = server.hear_stream();
+    assert_eq!(up, Up { peer: role });
+    assert_eq!(server.hear_stream(), (accepted, PING));
+    (opened, accepted)
+}
+
+#[test]
+fn the_largest_reply_arrives_whole_and_in_order() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let (server, reader) = (cluster.server(0), cluster.client(Role::Reader));
+    let (opened, accepted) = connect(&reader, Role::Reader, &server);
+    let reply = Message::Reply { number: 3, reply: Reply::Bytes(pattern(MAX_CHUNK_BYTES)) };
+    let messages = [reply.clone(), Message::Ping];
+    server.order(move |net| messages.map(|message| net.send(accepted, message)));
+    assert!(reader.hear_stream() == (opened, StreamEvent::Message(reply)));
+    assert_eq!(reader.hear_stream(), (opened, PING));
+    assert_eq!(server.hear_stream(), (accepted, BytesSent(MAX_CHUNK_BYTES)));
+    reader.order(move |net| net.close(opened));
+    assert_eq!(server.hear_stream(), (accepted, Closed { denied: false }));
+}
+
+#[test]
+fn a_key_of_another_cluster_is_denied() {
+    let (ours, theirs) = (Cluster::new(Fabric::Unicast {}), Cluster::new(Fabric::Unicast {}));
+    let (server, stranger) = (ours.server(0), theirs.client(Role::Admin));
+    let to = server.addr;
+    let stream = stranger.order(move |net| {
+        net.control(to, Default::default(), ask("let me in"));
+        net.open(to)
+    });
+    assert_eq!(stranger.hear_stream(), (stream, Closed { denied: true }));
+    eventually(|| server.handle.counters().bad_datagrams == 1);
+    connect(&ours.client(Role::Admin), Role::Admin, &server);
+
+    let key = theirs.file.credential(Role::Admin).unwrap();
+    let bound = Endpoint::bind(&ours.file, &key, Default::default());
+    assert!(matches!(bound, Err(NetError::WrongCluster { .. })));
+}
+
+/// The stranger trusts our servers, so here it is the server that must refuse.
+#[test]
+fn a_certificate_from_another_authority_is_denied_by_the_server() {
+    let (ours, theirs) = (Cluster::new(Fabric::Unicast {}), Cluster::new(Fabric::Unicast {}));
+    let path = |cluster: &Cluster| keys::path(&cluster.file.keys, Role::Admin);
+    let read = |cluster| std::fs::read_to_string(path(cluster)).unwrap().parse::<toml::Table>();
+    let mut forged = read(&theirs).unwrap();
+    forged["authority"] = read(&ours).unwrap()["authority"].clone();
+    std::fs::write(path(&theirs), forged.to_string()).unwrap();
+
+    let (server, stranger) = (ours.server(0), theirs.client(Role::Admin));
+    let to = server.addr;
+    let stream = stranger.order(move |net| net.open(to));
+    // In TLS 1.3 the opener finishes before its own certificate is judged.
+    assert!(matches!(stranger.hear_stream(), (_, Up { .. })));
+    assert_eq!(stranger.hear_stream(), (stream, Closed { denied: true }));
+    connect(&ours.client(Role::Reader), Role::Reader, &server);
+}
+
+#[test]
+fn noise_and_silence_on_the_port_do_not_reach_the_core() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let server = cluster.server(0);
+    let [_silent, mut noisy] = [(); 2].map(|()| TcpStream::connect(server.addr).unwrap());
+    noisy.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    let _ = noisy.read_to_end(&mut Vec::new());
+    connect(&cluster.client(Role::Writer), Role::Writer, &server);
+}
+
+#[test]
+fn only_a_server_listens_and_only_one_at_an_address() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let server = cluster.server(0);
+    let bind = |role| cluster.bind(role, Some(server.addr));
+    assert!(matches!(bind(Role::Admin), Err(NetError::NotAServer(_))));
+    assert!(matches!(bind(Role::Server(ServerId(0))), Err(NetError::InUse(_))));
+}
+
+#[test]
+fn a_stream_to_nobody_closes() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let (reader, nobody) = (cluster.client(Role::Reader), cluster.file.servers[0].addr);
+    let stream = reader.order(move |net| net.open(nobody));
+    assert_eq!(reader.hear_stream(), (stream, Closed { denied: false }));
+}
