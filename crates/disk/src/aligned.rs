@@ -8,6 +8,7 @@ pub fn is_aligned(bytes: &[u8]) -> bool {
 }
 
 /// Whole blocks of memory that start on a block boundary, as direct I/O needs.
+#[derive(Default)]
 pub struct Aligned {
     memory: Box<[u8]>,
     start: usize,

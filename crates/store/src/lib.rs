@@ -1,5 +1,37 @@
 //! Chunks on one server's disk.
+//!
+//! Bytes go into *segments*. Once they are synced, the *journal* records where they are, and that
+//! is the moment at which a copy exists. The *index* is the journal's outcome, checkpointed into a
+//! table so that a restart replays only a short tail. `docs/storage.md` has the formats.
 
+mod audit;
+mod buffer;
+mod config;
+mod index;
 mod job;
+mod journal;
+mod label;
+mod pool;
+mod record;
+#[cfg(feature = "faults")]
+mod rot;
+mod segments;
+mod store;
+mod workers;
 
+use std::sync::{Mutex, MutexGuard};
+
+pub use audit::{Audit, Audited, audit};
+pub use buffer::assembler;
+pub use config::{Meter, OpenError, StoreConfig};
 pub use job::*;
+#[cfg(feature = "faults")]
+pub use rot::rot;
+pub use store::Store;
+pub use workers::Workers;
+
+const BLOCK: u64 = chunkcast_disk::BLOCK_BYTES as u64;
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("another of the store's threads panicked")
+}

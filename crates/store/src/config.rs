@@ -1,0 +1,64 @@
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use chunkcast_wire::{ClusterId, ServerId};
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub cluster: ClusterId,
+    pub server: ServerId,
+    /// A segment takes no more records once it is this long.
+    pub segment_bytes: u32,
+    /// Chunks are refused when less than this is free, which leaves room for notes and frees.
+    pub reserve_bytes: u64,
+    /// The index is checkpointed after so many changes. It bounds memory and restart time.
+    pub checkpoint_changes: usize,
+    pub index_memory_bytes: u64,
+    /// How many threads of [`crate::Workers`] may hash and write at once, each to its own segment.
+    pub write_lanes: usize,
+}
+
+impl StoreConfig {
+    pub fn new(cluster: ClusterId, server: ServerId) -> StoreConfig {
+        StoreConfig {
+            cluster,
+            server,
+            segment_bytes: 1 << 30,
+            reserve_bytes: 128 << 20,
+            checkpoint_changes: 16_384,
+            index_memory_bytes: 32 << 20,
+            write_lanes: 3,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the data folder is of cluster {found}, not {wanted}; use another folder or empty it")]
+    OtherCluster { found: ClusterId, wanted: ClusterId },
+    #[error("the data folder is {found}'s, not {wanted}'s; correct the ID or use another folder")]
+    OtherServer { found: ServerId, wanted: ServerId },
+    #[error("the data folder has format {0}, which this build cannot read; run a newer chunkcast")]
+    UnknownVersion(u32),
+    #[error("the data folder is damaged ({0}); empty it, and the cluster rebuilds its copies")]
+    Damaged(&'static str),
+    #[error("the data folder cannot be used ({0}); check the disk and its free space")]
+    Io(#[from] io::Error),
+}
+
+/// Counts what a store has written since it was opened. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    /// To segments and the journal, padding included.
+    pub fn bytes_written(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub(crate) fn add(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+}

@@ -1,0 +1,99 @@
+//! The index as rows of a table. A key's first byte says what kind of row it is.
+
+use std::io;
+
+use chunkcast_wire::{Chunk, ChunkId, Digest, Placement, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+use crate::record::Extent;
+
+/// A chunk, and its [`Slot`].
+pub(super) const COPY: u8 = b'c';
+/// The only row with a [`Head`].
+pub(super) const HEAD: u8 = b'h';
+/// A segment's number, and its [`Usage`].
+pub(super) const SEGMENT: u8 = b's';
+/// A chunk with no note, and nothing. A restart finds these without reading every copy's row.
+pub(super) const UNDECIDED: u8 = b'u';
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub extent: Extent,
+    pub noted: Option<Placement>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Head {
+    /// The first page of the journal that is not applied.
+    pub next_page: u64,
+    /// No entry has ever named this segment or a higher one.
+    pub unused_segment: u32,
+    pub identity: Identity,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    pub copies: u64,
+    /// No copy reaches past this byte.
+    pub end: u64,
+}
+
+pub(super) fn id_prefix(kind: u8, id: &ChunkId) -> Vec<u8> {
+    [&[kind], id.as_str().as_bytes(), &[0]].concat()
+}
+
+/// Keys sort as their chunks do.
+pub(super) fn key(kind: u8, chunk: &Chunk) -> Vec<u8> {
+    [&[kind], chunk.id.as_str().as_bytes(), &[0], &chunk.digest.0, &chunk.size.to_be_bytes()]
+        .concat()
+}
+
+pub(super) fn segment_key(segment: u32) -> Vec<u8> {
+    [&[SEGMENT][..], &segment.to_be_bytes()].concat()
+}
+
+fn malformed() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the index has a malformed row")
+}
+
+pub(super) fn chunk_of(key: &[u8]) -> io::Result<Chunk> {
+    let parse = || {
+        let (rest, size) = key.get(1..)?.split_last_chunk()?;
+        let (rest, digest) = rest.split_last_chunk()?;
+        let id = ChunkId::new(str::from_utf8(rest.strip_suffix(&[0])?).ok()?).ok()?;
+        Some(Chunk { id, digest: Digest(*digest), size: u32::from_be_bytes(*size) })
+    };
+    parse().ok_or_else(malformed)
+}
+
+pub(super) fn segment_of(key: &[u8]) -> io::Result<u32> {
+    match *key {
+        [SEGMENT, a, b, c, d] => Ok(u32::from_be_bytes([a, b, c, d])),
+        _ => Err(malformed()),
+    }
+}
+
+pub(super) fn value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
+    codec::decode(bytes).map_err(|_| malformed())
+}
+
+pub(super) fn slot(bytes: &[u8]) -> io::Result<Slot> {
+    Some(value::<Slot>(bytes)?).filter(|slot| slot.extent.is_possible()).ok_or_else(malformed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_index_row() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            if let Ok(chunk) = chunk_of(bytes) {
+                assert_eq!(key(bytes[0], &chunk), bytes);
+            }
+            let _ = (segment_of(bytes), value::<Head>(bytes), value::<Usage>(bytes));
+            let _ = slot(bytes).map(|slot| slot.extent.own_blocks());
+        });
+    }
+}

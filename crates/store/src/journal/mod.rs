@@ -1,0 +1,134 @@
+//! The order and the durability of every change to the index.
+//!
+//! Pages are numbered from the founding of the store, and the number of the next is the store's
+//! mark. Each is written twice, side by side, in space that held zeros.
+
+mod page;
+mod tail;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use chunkcast_disk::{Access, Aligned, BLOCK_BYTES, Disk, File};
+
+pub(crate) use self::page::{Entry, Page};
+pub(crate) use self::tail::Tail;
+use crate::Meter;
+
+const PAIR_BYTES: usize = 2 * BLOCK_BYTES;
+const FILE_PAGES: u64 = 1024;
+/// Files grow by this much, and at least this much stays allocated ahead. That is what notes and
+/// frees live on when something else has filled the disk.
+const SPARE_PAGES: u64 = 64;
+
+fn file_name(file: u64) -> String {
+    format!("journal-{file:012}")
+}
+
+fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let number = |name: &String| name.strip_prefix("journal-")?.parse().ok();
+    Ok(disk.list()?.iter().filter_map(number).filter(|n| *n < u64::MAX / FILE_PAGES).collect())
+}
+
+/// Creates the first file. From then on, the file of the next page always exists.
+pub(crate) fn found(disk: &dyn Disk) -> io::Result<()> {
+    disk.open(&file_name(0), Access::Direct)?;
+    disk.sync_names()
+}
+
+/// Removes the files that lie wholly below `page`.
+pub(crate) fn trim(disk: &dyn Disk, page: u64) -> io::Result<()> {
+    let mut spent = list(disk)?.into_iter().filter(|file| *file < page / FILE_PAGES);
+    spent.try_for_each(|file| disk.remove(&file_name(file)))
+}
+
+/// Why a batch is not durable.
+pub(crate) enum AppendError {
+    /// Nothing was written.
+    Full,
+    /// The batch may or may not come back after a restart, so nothing may follow it.
+    Failed(io::Error),
+}
+
+pub(crate) struct Journal {
+    disk: Arc<dyn Disk>,
+    meter: Meter,
+    files: BTreeMap<u64, Arc<dyn File>>,
+    next_page: u64,
+    /// Pages below this have space.
+    allocated: u64,
+}
+
+impl Journal {
+    /// Makes `tail` durable, and continues after it.
+    pub fn resume(disk: Arc<dyn Disk>, meter: Meter, tail: &Tail) -> io::Result<Journal> {
+        let next_page = tail.next_page;
+        let files = BTreeMap::new();
+        let mut journal = Journal { disk, meter, files, next_page, allocated: next_page };
+        journal.write(&tail.shaky)?;
+        Ok(journal)
+    }
+
+    pub fn next_page(&self) -> u64 {
+        self.next_page
+    }
+
+    pub fn append(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<(), AppendError> {
+        let pages = Page::pack(self.next_page, entries);
+        let end = self.next_page + pages.len() as u64;
+        match self.allocate(end + SPARE_PAGES) {
+            Ok(()) => {}
+            Err(error) if !crate::store::is_full(&error) => return Err(AppendError::Failed(error)),
+            Err(_) if end >= self.allocated => return Err(AppendError::Full),
+            Err(_) => {}
+        }
+        self.write(&pages).map_err(AppendError::Failed)?;
+        self.next_page = end;
+        self.files.retain(|file, _| *file >= end / FILE_PAGES);
+        Ok(())
+    }
+
+    /// Puts empty pages in place of lost ones, once the loss has been dealt with.
+    pub fn write_off(&mut self, lost: &[u64]) -> io::Result<()> {
+        let empty = |&number: &u64| Page { number, synced: number, entries: Vec::new() };
+        self.write(&Vec::from_iter(lost.iter().map(empty)))
+    }
+
+    fn allocate(&mut self, end: u64) -> io::Result<()> {
+        while self.allocated < end {
+            let file = self.allocated / FILE_PAGES;
+            let goal = (self.allocated + 1).next_multiple_of(SPARE_PAGES);
+            self.file(file)?.allocate((goal - file * FILE_PAGES) * PAIR_BYTES as u64)?;
+            if self.allocated.is_multiple_of(FILE_PAGES) {
+                self.disk.sync_names()?;
+            }
+            self.allocated = goal;
+        }
+        Ok(())
+    }
+
+    fn file(&mut self, file: u64) -> io::Result<Arc<dyn File>> {
+        if !self.files.contains_key(&file) {
+            self.files.insert(file, self.disk.open(&file_name(file), Access::Direct)?);
+        }
+        Ok(self.files[&file].clone())
+    }
+
+    fn write(&mut self, pages: &[Page]) -> io::Result<()> {
+        let adjoin =
+            |a: &Page, b: &Page| b.number == a.number + 1 && !b.number.is_multiple_of(FILE_PAGES);
+        for run in pages.chunk_by(adjoin) {
+            let mut pairs = Aligned::zeroed(run.len() * PAIR_BYTES);
+            for (page, pair) in run.iter().zip(pairs.chunks_mut(PAIR_BYTES)) {
+                pair[..BLOCK_BYTES].copy_from_slice(&page.encode());
+                pair.copy_within(..BLOCK_BYTES, BLOCK_BYTES);
+            }
+            let file = self.file(run[0].number / FILE_PAGES)?;
+            file.write_at(run[0].number % FILE_PAGES * PAIR_BYTES as u64, &[&pairs])?;
+            self.meter.add(pairs.len() as u64);
+            file.sync()?;
+        }
+        Ok(())
+    }
+}

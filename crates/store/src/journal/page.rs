@@ -1,0 +1,101 @@
+//! The journal's unit: one block that stands alone, so that damage to one hides no other.
+//!
+//! A page is a CRC-32C of the rest of the block, the length of its body (u16), and the body.
+
+use chunkcast_disk::BLOCK_BYTES;
+use chunkcast_wire::{Chunk, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+use crate::index::Slot;
+
+/// What is left of a block after the checksum, the length and the page's own fields.
+const ENTRY_ROOM_BYTES: usize = BLOCK_BYTES - 32;
+
+/// Each entry is a whole new state, which needs no earlier entry to make sense.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Copy(Chunk, Option<Slot>),
+    Identity(Identity),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    pub number: u64,
+    /// All pages below this one were synced before this page was written.
+    pub synced: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl Page {
+    /// One batch of pages, numbered from `first`.
+    pub fn pack(first: u64, entries: impl IntoIterator<Item = Entry>) -> Vec<Page> {
+        let mut pages: Vec<Page> = Vec::new();
+        let (mut room, mut encoded) = (0, Vec::new());
+        for entry in entries {
+            encoded.clear();
+            codec::encode_into(&entry, &mut encoded);
+            match pages.last_mut() {
+                Some(page) if encoded.len() <= room => page.entries.push(entry),
+                _ => {
+                    let number = first + pages.len() as u64;
+                    pages.push(Page { number, synced: first, entries: vec![entry] });
+                    room = ENTRY_ROOM_BYTES;
+                }
+            }
+            room -= encoded.len();
+        }
+        pages
+    }
+
+    pub fn encode(&self) -> [u8; BLOCK_BYTES] {
+        seal(&codec::encode(self))
+    }
+
+    pub fn decode(number: u64, block: &[u8]) -> Option<Page> {
+        let (sum, rest) = block.split_first_chunk()?;
+        if u32::from_le_bytes(*sum) != crc32c::crc32c(rest) {
+            return None;
+        }
+        let (len, rest) = rest.split_first_chunk()?;
+        let page: Page = codec::decode(rest.get(..usize::from(u16::from_le_bytes(*len)))?).ok()?;
+        let possible = page.entries.iter().all(|entry| match entry {
+            Entry::Copy(_, Some(slot)) => slot.extent.is_possible(),
+            _ => true,
+        });
+        (possible && page.number == number && page.synced <= number).then_some(page)
+    }
+}
+
+fn seal(body: &[u8]) -> [u8; BLOCK_BYTES] {
+    let mut block = [0; BLOCK_BYTES];
+    block[4..6].copy_from_slice(&(body.len() as u16).to_le_bytes());
+    block[6..6 + body.len()].copy_from_slice(body);
+    let sum = crc32c::crc32c(&block[4..]);
+    block[..4].copy_from_slice(&sum.to_le_bytes());
+    block
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_fills_pages_that_decode_only_in_their_place() {
+        let entries = vec![Entry::Identity(Identity::default()); 3000];
+        let pages = Page::pack(u64::MAX - 9, entries);
+        assert_eq!(pages.len(), 3);
+        for page in pages {
+            assert_eq!(Page::decode(page.number + 1, &page.encode()), None);
+            assert_eq!(Page::decode(page.number, &page.encode()), Some(page));
+        }
+    }
+
+    #[test]
+    fn fuzz_journal_page() {
+        bolero::check!().with_max_len(ENTRY_ROOM_BYTES).for_each(|bytes: &[u8]| {
+            Page::decode(0, bytes);
+            Page::decode(0, &seal(bytes));
+        });
+    }
+}

@@ -1,0 +1,120 @@
+//! Small files that are replaced whole: the label, which says whose folder this is, and the map.
+//!
+//! Each is two equal halves, a CRC-32C and then the content, so one flipped bit loses nothing.
+
+use std::io;
+
+use chunkcast_disk::{Access, Disk};
+use chunkcast_wire::{ClusterId, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{OpenError, StoreConfig};
+
+/// Covers every format in the folder. It is the first four bytes of the label's content.
+const VERSION: u32 = 1;
+const LABEL_FILE: &str = "label";
+pub(crate) const MAP_FILE: &str = "map";
+const MAX_FILE_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub cluster: ClusterId,
+    pub server: ServerId,
+}
+
+impl Label {
+    pub fn load(disk: &dyn Disk) -> Result<Option<Label>, OpenError> {
+        read(disk, LABEL_FILE)?.map(|file| Label::decode(&file)).transpose()
+    }
+
+    fn decode(file: &[u8]) -> Result<Label, OpenError> {
+        let damaged = || OpenError::Damaged("its label is unreadable");
+        let (version, rest) =
+            unseal(file).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
+        match u32::from_le_bytes(*version) {
+            VERSION => codec::decode(rest).map_err(|_| damaged()),
+            other => Err(OpenError::UnknownVersion(other)),
+        }
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
+        replace(disk, LABEL_FILE, &[&VERSION.to_le_bytes()[..], &codec::encode(self)].concat())
+    }
+
+    pub fn check(&self, config: &StoreConfig) -> Result<(), OpenError> {
+        if self.cluster != config.cluster {
+            return Err(OpenError::OtherCluster { found: self.cluster, wanted: config.cluster });
+        }
+        if self.server != config.server {
+            return Err(OpenError::OtherServer { found: self.server, wanted: config.server });
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
+    if !disk.list()?.iter().any(|listed| listed == name) {
+        return Ok(None);
+    }
+    let file = disk.open(name, Access::Buffered)?;
+    let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(Some(bytes))
+}
+
+pub(crate) fn replace(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
+    let draft = format!("{name}.draft");
+    match disk.remove(&draft) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    let file = disk.open(&draft, Access::Buffered)?;
+    file.write_at(0, &[&seal(content)])?;
+    file.sync()?;
+    disk.rename(&draft, name)?;
+    disk.sync_names()
+}
+
+/// Starts from 1, so that a run of zeros is not valid.
+fn checksum(content: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(1, content).to_le_bytes()
+}
+
+fn seal(content: &[u8]) -> Vec<u8> {
+    [&checksum(content), content].concat().repeat(2)
+}
+
+pub(crate) fn unseal(file: &[u8]) -> Option<&[u8]> {
+    <[&[u8]; 2]>::from(file.split_at(file.len() / 2)).into_iter().find_map(|half| {
+        let (sum, content) = half.split_first_chunk()?;
+        (*sum == checksum(content)).then_some(content)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_label_of_another_version_is_refused() {
+        let error = Label::decode(&seal(&[2, 0, 0, 0, 9, 9, 9]));
+        assert!(matches!(error, Err(OpenError::UnknownVersion(2))));
+    }
+
+    #[test]
+    fn any_one_byte_may_rot() {
+        for place in 0..seal(b"map").len() {
+            let mut file = seal(b"map");
+            file[place] ^= 1;
+            assert_eq!(unseal(&file), Some(&b"map"[..]));
+        }
+    }
+
+    #[test]
+    fn fuzz_label() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let _ = Label::decode(bytes);
+            let _ = Label::decode(&seal(&[&VERSION.to_le_bytes(), bytes].concat()));
+        });
+    }
+}

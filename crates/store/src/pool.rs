@@ -1,0 +1,122 @@
+//! A queue with threads of its own, which start when there is work for them and sleep without it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::{self, JoinHandle};
+
+use crate::lock;
+
+/// A push waits at this length. The server admits far less, so this is only a backstop.
+const MAX_QUEUED: usize = 1 << 16;
+const POISONED: &str = "another of the store's threads panicked";
+
+pub(crate) struct Pool<T> {
+    name: &'static str,
+    max_threads: usize,
+    /// A thread takes queued items together while their weights stay within this.
+    batch_weight: usize,
+    work: Box<dyn Fn(Vec<T>) + Send + Sync>,
+    queue: Mutex<Queue<T>>,
+    has_work: Condvar,
+    has_room: Condvar,
+}
+
+struct Queue<T> {
+    items: VecDeque<(usize, T)>,
+    weight: usize,
+    threads: Vec<JoinHandle<()>>,
+    /// Threads that will look at the queue before they do anything else.
+    idle: usize,
+    closed: bool,
+}
+
+impl<T: Send + 'static> Pool<T> {
+    pub fn new(
+        name: &'static str,
+        max_threads: usize,
+        batch_weight: usize,
+        work: impl Fn(Vec<T>) + Send + Sync + 'static,
+    ) -> Arc<Pool<T>> {
+        let (items, threads, has_work, has_room) = Default::default();
+        let queue = Mutex::new(Queue { items, weight: 0, threads, idle: 0, closed: false });
+        let (max_threads, work) = (max_threads.max(1), Box::new(work));
+        Arc::new(Pool { name, max_threads, batch_weight, work, queue, has_work, has_room })
+    }
+
+    /// Queues items with their weights.
+    pub fn push(self: &Arc<Self>, items: impl IntoIterator<Item = (usize, T)>) {
+        let full = |queue: &mut Queue<T>| queue.items.len() >= MAX_QUEUED;
+        let mut queue = self.has_room.wait_while(lock(&self.queue), full).expect(POISONED);
+        for (weight, item) in items {
+            queue.weight += weight;
+            queue.items.push_back((weight, item));
+        }
+        if queue.weight > queue.idle * self.batch_weight && queue.threads.len() < self.max_threads {
+            let pool = self.clone();
+            let thread = thread::Builder::new().name(self.name.into()).spawn(move || pool.serve());
+            match thread {
+                Ok(thread) => {
+                    queue.threads.push(thread);
+                    queue.idle += 1;
+                }
+                Err(error) => assert!(!queue.threads.is_empty(), "cannot start a thread: {error}"),
+            }
+        }
+        let wake = queue.idle > 0 && !queue.items.is_empty();
+        drop(queue);
+        if wake {
+            self.has_work.notify_one();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.queue).items.is_empty()
+    }
+
+    /// Finishes what is queued, and ends the threads. Nothing may be pushed afterwards.
+    pub fn close(&self) {
+        let mut queue = lock(&self.queue);
+        queue.closed = true;
+        let threads = std::mem::take(&mut queue.threads);
+        drop(queue);
+        self.has_work.notify_all();
+        for thread in threads {
+            // A thread that panicked has said so itself.
+            let _ = thread.join();
+        }
+    }
+
+    fn serve(&self) {
+        let mut queue = lock(&self.queue);
+        loop {
+            let nothing = |queue: &mut Queue<T>| queue.items.is_empty() && !queue.closed;
+            queue = self.has_work.wait_while(queue, nothing).expect(POISONED);
+            if queue.items.len() >= MAX_QUEUED {
+                self.has_room.notify_all();
+            }
+            let batch = queue.take(self.batch_weight);
+            if batch.is_empty() {
+                return;
+            }
+            queue.idle -= 1;
+            drop(queue);
+            (self.work)(batch);
+            queue = lock(&self.queue);
+            queue.idle += 1;
+        }
+    }
+}
+
+impl<T> Queue<T> {
+    fn take(&mut self, limit: usize) -> Vec<T> {
+        let (mut batch, mut taken) = (Vec::new(), 0);
+        while let Some((weight, item)) =
+            self.items.pop_front_if(|(weight, _)| batch.is_empty() || taken + *weight <= limit)
+        {
+            taken += weight;
+            batch.push(item);
+        }
+        self.weight -= taken;
+        batch
+    }
+}

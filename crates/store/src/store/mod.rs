@@ -1,0 +1,173 @@
+//! The store itself. It has no threads and reads no clock; any number of threads may call it.
+
+mod commit;
+mod open;
+mod tidy;
+
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use bytes::Bytes;
+use chunkcast_disk::Disk;
+use chunkcast_wire::{Chunk, ChunkId, Mark, Record};
+
+pub(crate) use self::commit::{Change, Staged};
+use crate::index::{Index, Slot};
+use crate::journal::Journal;
+use crate::label::{self, MAP_FILE};
+use crate::segments::Segments;
+use crate::{Copy, Done, Failure, Job, Meter, StoreConfig};
+
+pub(crate) type Outcome = Result<Done, Failure>;
+
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    pub(crate) config: StoreConfig,
+    meter: Meter,
+    index: Index,
+    journal: Mutex<Journal>,
+    segments: Segments,
+    /// The first error that left the disk in doubt. Nothing is written after it.
+    failure: OnceLock<Failure>,
+    tidying: Mutex<()>,
+}
+
+/// Jobs by what they wait for.
+pub(crate) enum Task {
+    Keep(Chunk, Bytes),
+    Change(Change),
+    Errand(Errand),
+}
+
+/// A job that shares nothing with others.
+pub(crate) enum Errand {
+    Verify(Chunk),
+    Read(Chunk),
+    Lookup(ChunkId),
+    List { after: Option<Chunk>, limit: usize },
+    SaveMap(Bytes),
+}
+
+impl From<Job> for Task {
+    fn from(job: Job) -> Task {
+        match job {
+            Job::Keep { chunk, bytes } => Task::Keep(chunk, bytes),
+            Job::Note(record) => Task::Change(Change::Note(record)),
+            Job::Free(chunk) => Task::Change(Change::Free(chunk)),
+            Job::SaveIdentity(identity) => Task::Change(Change::Identity(identity)),
+            Job::Verify(chunk) => Task::Errand(Errand::Verify(chunk)),
+            Job::Read(chunk) => Task::Errand(Errand::Read(chunk)),
+            Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
+            Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
+            Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
+        }
+    }
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+impl Store {
+    /// Carries out `jobs` with one sync for their bytes and one for the journal, and gives the
+    /// outcomes in the same order. Reads see the changes of the same call.
+    pub fn run(&self, jobs: Vec<Job>) -> Vec<Result<Done, Failure>> {
+        let mut keeps = (Vec::new(), Vec::new());
+        let mut changes = (Vec::new(), Vec::new());
+        let mut errands = Vec::new();
+        for (place, job) in jobs.into_iter().enumerate() {
+            match job.into() {
+                Task::Keep(chunk, bytes) => keeps.extend([(place, (chunk, bytes))]),
+                Task::Change(change) => changes.extend([(place, change)]),
+                Task::Errand(errand) => errands.push((place, errand)),
+            }
+        }
+        let mut outcomes: Vec<(usize, Outcome)> = Vec::new();
+        for (place, staged) in keeps.0.into_iter().zip(self.stage(&keeps.1)) {
+            match staged {
+                Staged::Finished(outcome) => outcomes.push((place, outcome)),
+                Staged::Written(change) => changes.extend([(place, change)]),
+            }
+        }
+        outcomes.extend(changes.0.into_iter().zip(self.commit(changes.1)));
+        outcomes.extend(errands.into_iter().map(|(place, errand)| (place, self.perform(errand))));
+        if self.is_untidy() {
+            self.tidy();
+        }
+        outcomes.sort_by_key(|(place, _)| *place);
+        outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+    }
+
+    pub fn meter(&self) -> Meter {
+        self.meter.clone()
+    }
+
+    pub(crate) fn perform(&self, errand: Errand) -> Outcome {
+        match errand {
+            Errand::Verify(chunk) => self.verify(&chunk),
+            Errand::Read(chunk) => {
+                let (bytes, slot) = self.read(&chunk)?;
+                Ok(Done::Read { bytes, noted: slot.noted.is_some() })
+            }
+            Errand::Lookup(id) => {
+                let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
+                let record =
+                    |(chunk, slot): (_, Slot)| Some(Record { chunk, placement: slot.noted? });
+                Ok(Done::Found(rivals.into_iter().find_map(record)))
+            }
+            Errand::List { after, limit } => {
+                let copies = self.index.list(after.as_ref(), limit).map_err(|e| self.fail(e))?;
+                let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
+                Ok(Done::Listed(copies.into_iter().map(copy).collect()))
+            }
+            Errand::SaveMap(map) => {
+                self.check_writable()?;
+                label::replace(&*self.disk, MAP_FILE, &map)
+                    .map_err(|e| self.fail_unless_full(e))?;
+                Ok(Done::Saved)
+            }
+        }
+    }
+
+    fn verify(&self, chunk: &Chunk) -> Outcome {
+        self.read(chunk).map(|_| Done::Kept { mark: self.mark() })
+    }
+
+    fn read(&self, chunk: &Chunk) -> Result<(Bytes, Slot), Failure> {
+        let mut tried = None;
+        // A record's space goes only after the index has let go of it. So a bad read is damage
+        // only if the index still points there afterwards.
+        loop {
+            let slot = self.slot(chunk)?.ok_or(Failure::Missing)?;
+            if tried.replace(slot.extent) == Some(slot.extent) {
+                return Err(Failure::Damaged);
+            }
+            match self.segments.read(slot.extent) {
+                Ok(bytes) if chunk.matches(&bytes) => return Ok((bytes, slot)),
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%error, id = %chunk.id, "could not read a copy"),
+            }
+        }
+    }
+
+    fn slot(&self, chunk: &Chunk) -> Result<Option<Slot>, Failure> {
+        self.index.get(chunk).map_err(|error| self.fail(error))
+    }
+
+    fn mark(&self) -> Mark {
+        let head = self.index.head();
+        Mark { session: head.identity.session, writes: head.next_page }
+    }
+
+    fn check_writable(&self) -> Result<(), Failure> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn fail(&self, error: io::Error) -> Failure {
+        self.failure.get_or_init(|| Failure::Failed(error.to_string())).clone()
+    }
+
+    fn fail_unless_full(&self, error: io::Error) -> Failure {
+        if is_full(&error) { Failure::Full } else { self.fail(error) }
+    }
+}

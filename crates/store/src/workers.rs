@@ -1,0 +1,111 @@
+//! Runs a store's jobs on threads, with a queue for each kind of wait, so that a note or a lookup
+//! never stands behind megabytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chunkcast_disk::BLOCK_BYTES;
+use chunkcast_wire::Chunk;
+
+use crate::pool::Pool;
+use crate::store::{Change, Errand, Outcome, Staged, Task};
+use crate::{Done, Failure, Job, Meter, Store};
+
+/// Chunks that are waiting share one write and one sync up to this size.
+const MAX_WRITE_BYTES: usize = 4 << 20;
+const MAX_CHANGES_PER_SYNC: usize = 4096;
+const READ_THREADS: usize = 4;
+
+type Report = Arc<dyn Fn(u64, Outcome) + Send + Sync>;
+
+/// Dropping it finishes the jobs that were submitted, and closes the store.
+pub struct Workers {
+    meter: Meter,
+    writes: Arc<Pool<(u64, (Chunk, Bytes))>>,
+    changes: Arc<Pool<(u64, Change)>>,
+    reads: Arc<Pool<(u64, Errand)>>,
+    lookups: Arc<Pool<(u64, Errand)>>,
+    tidying: Arc<Pool<()>>,
+}
+
+impl Workers {
+    /// `on_done` is called once for each job, with its tag, on any of the threads. Threads start
+    /// as they are needed.
+    pub fn spawn(
+        store: Store,
+        on_done: impl Fn(u64, Result<Done, Failure>) + Send + Sync + 'static,
+    ) -> Workers {
+        let (store, report): (_, Report) = (Arc::new(store), Arc::new(on_done));
+        let tidying = Pool::new("store-tidy", 1, 1, {
+            let store = store.clone();
+            move |_| store.tidy()
+        });
+        let changes = Pool::new("store-journal", 1, MAX_CHANGES_PER_SYNC, {
+            let (store, report, tidying) = (store.clone(), report.clone(), tidying.clone());
+            move |batch| {
+                let (tags, changes): (Vec<u64>, Vec<Change>) = batch.into_iter().unzip();
+                tags.into_iter().zip(store.commit(changes)).for_each(|(tag, o)| report(tag, o));
+                if store.is_untidy() && tidying.is_empty() {
+                    tidying.push([(1, ())]);
+                }
+            }
+        });
+        let writes = Pool::new("store-write", store.config.write_lanes, MAX_WRITE_BYTES, {
+            let (store, report, changes) = (store.clone(), report.clone(), changes.clone());
+            move |batch| changes.push(write(&store, &report, batch))
+        });
+        let errands = |name, threads| {
+            let (store, report) = (store.clone(), report.clone());
+            Pool::new(name, threads, 1, move |batch| {
+                batch.into_iter().for_each(|(tag, errand)| report(tag, store.perform(errand)));
+            })
+        };
+        let (reads, lookups) = (errands("store-read", READ_THREADS), errands("store-lookup", 1));
+        Workers { meter: store.meter(), writes, changes, reads, lookups, tidying }
+    }
+
+    pub fn submit(&self, tag: u64, job: Job) {
+        match job.into() {
+            Task::Keep(chunk, bytes) => {
+                self.writes.push([(bytes.len().max(BLOCK_BYTES), (tag, (chunk, bytes)))]);
+            }
+            Task::Change(change) => self.changes.push([(1, (tag, change))]),
+            Task::Errand(errand @ (Errand::Lookup(_) | Errand::List { .. })) => {
+                self.lookups.push([(1, (tag, errand))]);
+            }
+            Task::Errand(errand) => self.reads.push([(1, (tag, errand))]),
+        }
+    }
+
+    pub fn meter(&self) -> Meter {
+        self.meter.clone()
+    }
+}
+
+/// Gives what is left for the journal, each with its weight there.
+fn write(
+    store: &Store,
+    report: &Report,
+    batch: Vec<(u64, (Chunk, Bytes))>,
+) -> Vec<(usize, (u64, Change))> {
+    let (tags, keeps): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let mut written = Vec::new();
+    for (tag, staged) in tags.into_iter().zip(store.stage(&keeps)) {
+        match staged {
+            Staged::Finished(outcome) => report(tag, outcome),
+            Staged::Written(change) => written.push((1, (tag, change))),
+        }
+    }
+    written
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        // Each before those that it feeds.
+        self.writes.close();
+        self.changes.close();
+        self.reads.close();
+        self.lookups.close();
+        self.tidying.close();
+    }
+}

@@ -1,0 +1,76 @@
+use chunkcast_disk::Disk;
+use chunkcast_store::{OpenError, audit, rot};
+
+use crate::*;
+
+const JOURNAL: &str = "journal-000000000000";
+
+/// An identity in page 0 of the journal, and a copy in each of the next three.
+fn short_history() -> (SimDisk, [Frame; 3]) {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    let frames = [1, 2, 3].map(|n| Frame::new(n, 100));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
+    disk.kill();
+    (disk, frames)
+}
+
+#[test]
+fn rot_in_one_block_of_a_page_is_mended() {
+    let (disk, _) = short_history();
+    let (_, before) = open(&disk);
+    for block in 0..12 {
+        assert!(disk.flip_bit(JOURNAL, block * 4096 + 9, 0));
+        assert_eq!(open(&disk).1, before);
+    }
+}
+
+#[test]
+fn a_destroyed_page_costs_the_identity_and_hides_no_other_copy() {
+    for page in 1..4 {
+        for operations in 0..12 {
+            let (disk, frames) = short_history();
+            disk.flip_bit(JOURNAL, page * 8192, 0);
+            disk.flip_bit(JOURNAL, page * 8192 + 4096, 0);
+            disk.lose_power_after(operations);
+            drop(Store::open(disk.shared(), config()));
+            disk.power_loss();
+
+            let (store, recovered) = open(&disk);
+            assert_eq!((recovered.identity, recovered.mark.session), (Identity::default(), 0));
+            for (number, frame) in (1..).zip(&frames) {
+                assert_eq!(frame.read(&store).is_ok(), number != page);
+            }
+            one(&store, Job::SaveIdentity(identity(2))).unwrap();
+            assert_eq!(open(&disk).1.identity, identity(2));
+        }
+    }
+}
+
+#[test]
+fn a_missing_journal_is_an_error_and_costs_no_segment() {
+    let (disk, _) = short_history();
+    disk.remove(JOURNAL).unwrap();
+    assert!(matches!(Store::open(disk.shared(), config()), Err(OpenError::Damaged(_))));
+    assert!(disk.list().unwrap().iter().any(|name| name.starts_with("segment")));
+}
+
+#[test]
+fn rotten_copies_are_found_and_replaced_with_their_notes() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let frames = Vec::from_iter((0..50).map(|n| Frame::new(n, [1, 9000, 300_000][n as usize % 3])));
+    for some in frames.chunks(7) {
+        store.run(some.iter().map(Frame::keep).collect());
+        store.run(some.iter().map(|frame| frame.note(1)).collect());
+    }
+    let hit = rot(&disk, 7).unwrap();
+    assert_eq!(hit.len(), 5);
+    assert!(audit(&disk).unwrap().copies.iter().all(|c| c.sound != hit.contains(&c.chunk)));
+    for frame in frames.iter().filter(|frame| hit.contains(&frame.chunk)) {
+        assert_eq!(frame.read(&store), Err(Failure::Damaged));
+        one(&store, frame.keep()).unwrap();
+        assert_eq!(frame.read(&store), Ok(true));
+    }
+}

@@ -1,0 +1,107 @@
+use chunkcast_disk::Disk;
+use chunkcast_store::{OpenError, audit};
+
+use crate::*;
+
+#[test]
+fn jobs_keep_their_contract() {
+    let disk = SimDisk::new(0);
+    let (store, recovered) = open(&disk);
+    assert_eq!(recovered, Recovered::default());
+    let (frame, rival) = (Frame::new(1, 5000), Frame::new(1, 6000));
+    let lookup = || one(&store, Job::Lookup(frame.chunk.id.clone()));
+
+    let wrong = Job::Keep { chunk: frame.chunk.clone(), bytes: rival.bytes.slice(1000..) };
+    let outcomes = store.run(vec![wrong, frame.note(1), frame.free()]);
+    assert_eq!(outcomes, [Err(Failure::WrongBytes), Err(Failure::Missing), Ok(Done::Saved)]);
+
+    assert!(store.run(vec![frame.keep(), rival.keep()]).iter().all(Result::is_ok));
+    assert_eq!(lookup(), Ok(Done::Found(None)));
+    one(&store, frame.note(2)).unwrap();
+    let written = store.meter().bytes_written();
+    one(&store, frame.note(1)).unwrap();
+    one(&store, frame.keep()).unwrap();
+    assert_eq!(store.meter().bytes_written(), written);
+    let record = Record { chunk: frame.chunk.clone(), placement: placement(2) };
+    assert_eq!(lookup(), Ok(Done::Found(Some(record))));
+
+    one(&store, Job::SaveMap("a long map".into())).unwrap();
+    one(&store, Job::SaveMap("a map".into())).unwrap();
+    disk.drop_unsynced();
+    let (_, recovered) = open(&disk);
+    assert_eq!((recovered.map, recovered.undecided), (Some("a map".into()), vec![rival.chunk]));
+}
+
+#[test]
+fn a_folder_opens_only_for_its_own_server() {
+    let disk = SimDisk::new(0);
+    open(&disk);
+    let error = |config| Store::open(disk.shared(), config).err().unwrap();
+    let other = error(StoreConfig { cluster: ClusterId(9), ..config() });
+    assert!(matches!(other, OpenError::OtherCluster { .. }));
+    let other = error(StoreConfig { server: ServerId(9), ..config() });
+    assert!(matches!(other, OpenError::OtherServer { .. }));
+}
+
+#[test]
+fn writes_share_syncs_and_add_little() {
+    let disk = SimDisk::new(0);
+    let (store, _) =
+        Store::open(disk.shared(), StoreConfig::new(ClusterId(1), ServerId(2))).unwrap();
+    let large = Frame::new(1, 4_000_000);
+    one(&store, large.keep()).unwrap();
+    one(&store, large.note(1)).unwrap();
+    assert!(store.meter().bytes_written() < 4_030_000);
+
+    let before = disk.counters();
+    store.run((2..102).map(|n| Frame::new(n, 8000).keep()).collect());
+    assert_eq!(disk.counters().syncs - before.syncs, 2);
+    assert!(disk.counters().bytes_written - before.bytes_written < 830_000);
+}
+
+#[test]
+fn freed_space_comes_back_and_the_journal_stays_short() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let frames = Vec::from_iter((0..1200).map(|n| Frame::new(n, 20_000)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
+    let full = audit(&disk).unwrap().bytes_on_disk;
+    store.run(frames.iter().step_by(2).map(Frame::free).collect());
+    assert!(audit(&disk).unwrap().bytes_on_disk < full * 2 / 3);
+    store.run(frames.iter().map(Frame::free).collect());
+    open(&disk);
+    assert_eq!(disk.list().unwrap(), ["journal-000000000001", "label"]);
+}
+
+#[test]
+fn a_full_disk_refuses_chunks_takes_notes_restarts_and_recovers() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let frames = Vec::from_iter((0..30).map(|n| Frame::new(n, 100)));
+    store.run(frames.iter().map(Frame::keep).collect());
+    disk.set_full(true);
+    let late = Frame::new(99, 100);
+    assert_eq!(one(&store, late.keep()), Err(Failure::Full));
+    frames.iter().for_each(|frame| assert_eq!(one(&store, frame.note(1)), Ok(Done::Saved)));
+
+    disk.power_loss();
+    let (store, _) = open(&disk);
+    assert_eq!(frames[0].read(&store), Ok(true));
+    let refused = (2..999).find_map(|generation| one(&store, frames[0].note(generation)).err());
+    assert_eq!(refused, Some(Failure::Full));
+    disk.set_full(false);
+    one(&store, late.keep()).unwrap();
+}
+
+#[test]
+fn a_failed_sync_ends_writing_but_not_reading() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let (first, second) = (Frame::new(1, 100), Frame::new(2, 100));
+    one(&store, first.keep()).unwrap();
+    disk.fail_next_sync();
+    for job in [second.keep(), second.keep(), first.note(1)] {
+        assert!(matches!(one(&store, job), Err(Failure::Failed(_))));
+    }
+    assert_eq!((first.read(&store), second.read(&store)), (Ok(false), Err(Failure::Missing)));
+}
