@@ -1,1 +1,26 @@
-//! A Raft log that tolerates old disks.
+//! A Raft log of opaque commands that tolerates old disks.
+//!
+//! raft-rs decides who leads and what is committed. Around it, [`Replica`] keeps the timers, the
+//! wire format, reads, and the rules for a voter that may have forgotten its promises. It does no
+//! I/O once open: [`LogWriter`] does the writing, on whatever thread suits the caller.
+//! `docs/consensus.md` gives the reasoning.
+
+mod api;
+mod ballot;
+mod folder;
+mod log;
+mod message;
+mod reads;
+mod replica;
+mod seats;
+mod segments;
+mod survey;
+mod timing;
+mod writes;
+
+pub use api::*;
+pub use folder::{found, join, seat_on};
+pub use message::PeerMessage;
+pub use replica::Replica;
+pub use seats::Seats;
+pub use segments::{LogWriter, Work, Worked};

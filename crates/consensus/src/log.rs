@@ -1,0 +1,201 @@
+//! The log in memory, which is all that raft-rs ever reads.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use chunkcast_wire::codec;
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use serde::{Deserialize, Serialize};
+
+use crate::Seats;
+
+/// What an entry costs beside its command, so that empty ones count against the bounds too.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+/// Names an entry. The order is Raft's "at least as up to date".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogId {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub term: u64,
+    pub command: Bytes,
+    /// The seats from here on. Whole sets, not changes, so that a report can quote one.
+    pub seats: Option<Seats>,
+}
+
+impl Entry {
+    pub fn to_raft(&self, index: u64) -> eraftpb::Entry {
+        let data = self.command.clone();
+        let mut entry = eraftpb::Entry { term: self.term, index, data, ..Default::default() };
+        if let Some(seats) = &self.seats {
+            entry.entry_type = eraftpb::EntryType::EntryConfChange;
+            entry.context = codec::encode(seats).into();
+        }
+        entry
+    }
+
+    pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
+        let seats = (!entry.context.is_empty())
+            .then(|| codec::decode(&entry.context).expect("`to_raft` encoded it"));
+        Entry { term: entry.term, command: entry.data.clone(), seats }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Log {
+    /// The entry before the first that is kept.
+    base: LogId,
+    base_bytes: u64,
+    /// Each with the running total of bytes up to its end.
+    entries: VecDeque<(Entry, u64)>,
+}
+
+impl Log {
+    pub fn starting_after(base: LogId) -> Log {
+        Log { base, ..Log::default() }
+    }
+
+    pub fn base(&self) -> LogId {
+        self.base
+    }
+
+    pub fn last(&self) -> LogId {
+        let term = self.entries.back().map_or(self.base.term, |(entry, _)| entry.term);
+        LogId { term, index: self.base.index + self.entries.len() as u64 }
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Entry> {
+        let place = index.checked_sub(self.base.index + 1)?;
+        self.entries.get(place as usize).map(|(entry, _)| entry)
+    }
+
+    pub fn id(&self, index: u64) -> Option<LogId> {
+        if index == self.base.index {
+            return Some(self.base);
+        }
+        self.get(index).map(|entry| LogId { term: entry.term, index })
+    }
+
+    pub fn holds(&self, id: LogId) -> bool {
+        self.id(id.index) == Some(id)
+    }
+
+    pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.count_through(index)..).map(|(entry, _)| entry)
+    }
+
+    /// Replaces all that follows `index`.
+    pub fn splice(&mut self, index: u64, entries: impl IntoIterator<Item = Entry>) {
+        self.entries.truncate(self.count_through(index));
+        let mut total = self.bytes_through(index);
+        self.entries.extend(entries.into_iter().map(|entry| {
+            total += entry.command.len() as u64 + ENTRY_OVERHEAD_BYTES;
+            (entry, total)
+        }));
+    }
+
+    /// Forgets the entries up to `index`.
+    pub fn trim(&mut self, index: u64) {
+        if let Some(base) = self.id(index) {
+            self.base_bytes = self.bytes_through(index);
+            self.entries.drain(..self.count_through(index));
+            self.base = base;
+        }
+    }
+
+    /// The size of the kept entries after `from`, up to `to`.
+    pub fn bytes_between(&self, from: u64, to: u64) -> u64 {
+        self.bytes_through(to).saturating_sub(self.bytes_through(from))
+    }
+
+    pub fn bytes_after(&self, index: u64) -> u64 {
+        self.bytes_between(index, u64::MAX)
+    }
+
+    /// The highest index that can be trimmed and still leave `bytes` up to `index`.
+    pub fn reach_back(&self, index: u64, bytes: u64) -> u64 {
+        let limit = self.bytes_through(index).saturating_sub(bytes);
+        self.base.index + self.entries.partition_point(|(_, total)| *total <= limit) as u64
+    }
+
+    fn count_through(&self, index: u64) -> usize {
+        index.saturating_sub(self.base.index).min(self.entries.len() as u64) as usize
+    }
+
+    fn bytes_through(&self, index: u64) -> u64 {
+        self.count_through(index).checked_sub(1).map_or(self.base_bytes, |at| self.entries[at].1)
+    }
+}
+
+/// The log and what raft-rs starts from.
+pub(crate) struct RaftStore {
+    pub log: Log,
+    pub initial: RaftState,
+}
+
+impl raft::Storage for RaftStore {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.log.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        let fits = |index| index == low || self.log.bytes_between(low - 1, index) <= max_bytes;
+        let entries = (low..high).take_while(|index| fits(*index));
+        let entries = entries.zip(self.log.entries_after(low - 1));
+        Ok(entries.map(|(index, entry)| entry.to_raft(index)).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.log.id(index) {
+            Some(id) => Ok(id.term),
+            None if index < self.log.base.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.log.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.log.last().index)
+    }
+
+    /// Snapshots pass raft-rs by: to it, a peer that needs one is only slow.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes_follow_splices_and_trims() {
+        let entry = |term| Entry { term, command: vec![0; 872].into(), seats: None };
+        let mut log = Log::starting_after(LogId { term: 1, index: 10 });
+        log.splice(10, vec![entry(1); 5]);
+        log.splice(13, [entry(2)]);
+        assert_eq!(log.last(), LogId { term: 2, index: 14 });
+        assert_eq!(log.reach_back(14, 1500), 12);
+        log.trim(12);
+        assert_eq!((log.bytes_after(0), log.bytes_between(12, 13)), (2000, 1000));
+        assert!(log.holds(LogId { term: 1, index: 12 }) && log.id(11).is_none());
+        assert_eq!(log.reach_back(14, u64::MAX), 12);
+    }
+}

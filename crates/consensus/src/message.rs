@@ -1,0 +1,155 @@
+//! What voters say to each other. raft-rs's protobuf never touches the network.
+
+use bytes::Bytes;
+use chunkcast_wire::SeatId;
+use serde::{Deserialize, Serialize};
+
+use crate::Seats;
+use crate::log::{Entry, LogId};
+
+/// Names one run of one voter. It is random, as a counter on disk would roll back with the disk.
+pub(crate) type Boot = u64;
+
+/// One message between voters. Whatever frames it carries the version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMessage {
+    pub(crate) from: SeatId,
+    pub(crate) to: SeatId,
+    pub(crate) boot: Boot,
+    /// The sender's term or, for a pre-vote and its grant, the term that is sought.
+    pub(crate) term: u64,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The leader draws a new `epoch` whenever the follower's boot changes, and counts only the
+    /// replies that echo it.
+    Append {
+        epoch: u64,
+        after: LogId,
+        entries: Vec<Entry>,
+        commit: u64,
+    },
+    Appended {
+        epoch: u64,
+        index: u64,
+        commit: u64,
+    },
+    AppendRefused {
+        epoch: u64,
+        index: u64,
+        hint: LogId,
+        commit: u64,
+    },
+    /// `commit` rests on what boot `to_boot` acknowledged, and means nothing to another.
+    Heartbeat {
+        round: u64,
+        commit: u64,
+        to_boot: Option<Boot>,
+        in_touch: bool,
+    },
+    HeartbeatReply {
+        round: u64,
+        commit: u64,
+        whole: bool,
+    },
+    /// The leader has stepped down: there is no need to wait for a timeout.
+    Resigned,
+    /// The leader hands over to the receiver.
+    StandNow,
+
+    AskVote {
+        kind: VoteKind,
+        last: LogId,
+        commit: LogId,
+    },
+    Vote {
+        pre: bool,
+        granted: bool,
+        commit: LogId,
+    },
+    /// See [`Ballot`](crate::ballot::Ballot).
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
+
+    /// See [`Survey`](crate::survey::Survey). The receiver first raises its term to `promise`.
+    Survey {
+        nonce: u64,
+        promise: u64,
+    },
+    Report {
+        nonce: u64,
+        report: Box<Report>,
+    },
+    /// The receiver's seat was removed by a committed entry.
+    Removed,
+
+    AskRead {
+        batch: u64,
+    },
+    ReadAt {
+        to_boot: Boot,
+        batch: u64,
+        index: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum VoteKind {
+    Pre,
+    Real,
+    /// At the leader's wish, so that hearing from it is no reason to refuse.
+    HandOver,
+}
+
+/// What a voter tells one that has restarted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub term: u64,
+    pub last: LogId,
+    pub leading: bool,
+    /// It is in touch with a leader.
+    pub led: bool,
+    /// Its own log is known to be as new as it must be.
+    pub whole: bool,
+    pub seats: Seats,
+    /// Seats in the part of its log that it does not know to be committed.
+    pub pending: Vec<Seats>,
+}
+
+/// No term or index gets this far, so arithmetic on those that are accepted cannot overflow.
+const MAX_NUMBER: u64 = 1 << 62;
+
+impl PeerMessage {
+    /// The bytes of commands that it carries, for callers that account for queues.
+    pub fn command_bytes(&self) -> usize {
+        match &self.body {
+            Body::Append { entries, .. } => {
+                entries.iter().map(|entry| &entry.command).map(Bytes::len).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    /// Whether a voter could have sent this. raft-rs panics on some that none could.
+    pub(crate) fn is_sane(&self) -> bool {
+        let body = match &self.body {
+            Body::Append { after, entries, .. } => {
+                let terms = entries.iter().map(|entry| entry.term);
+                (1..MAX_NUMBER).contains(&after.index)
+                    && [1, after.term].into_iter().chain(terms).chain([self.term]).is_sorted()
+                    && entries.iter().filter_map(|entry| entry.seats.as_ref()).all(Seats::is_sane)
+            }
+            Body::AppendRefused { hint, .. } => hint.index < MAX_NUMBER,
+            Body::Survey { promise, .. } => *promise < MAX_NUMBER,
+            Body::Report { report, .. } => report.term < MAX_NUMBER,
+            _ => true,
+        };
+        body && self.from.0 != 0 && self.from != self.to && (1..MAX_NUMBER).contains(&self.term)
+    }
+}

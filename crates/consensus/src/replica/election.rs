@@ -1,0 +1,229 @@
+//! When to stand, and whom to vote for.
+
+use std::time::Duration;
+
+use chunkcast_wire::{SeatId, ServerId, Time};
+use raft::StateRole;
+use raft::eraftpb::MessageType;
+use rand::Rng;
+
+use super::Replica;
+use super::engine::{Echo, raft_message};
+use super::inbox::Sender;
+use super::recovery::Standing;
+use crate::ballot::Ballot;
+use crate::log::LogId;
+use crate::message::{Body, VoteKind};
+
+/// Each election that fails doubles the time that the next is given, this often at most.
+const MAX_DOUBLINGS: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Election {
+    stand_at: Time,
+    /// Until then the leader is taken to be alive, and candidates are ignored.
+    lease_until: Time,
+    pub in_touch_until: Time,
+    /// Votes cast since a leader was last heard.
+    fruitless: u32,
+    ballot: Ballot,
+}
+
+impl Replica {
+    /// The stream from `server` was reset. If it led, the others need not wait out its silence.
+    /// A false alarm is harmless: they still hear the leader, and ignore the pre-vote.
+    pub fn on_peer_lost(&mut self, now: Time, server: ServerId) {
+        self.clock.advance(now);
+        match self.leader_seat() {
+            Some(leader) if leader == self.me => self.on_follower_lost(server),
+            Some(leader) if self.leader() == Some(server) => self.on_leader_gone(leader),
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_leader_gone(&mut self, leader: SeatId) {
+        self.election.lease_until = Time::ZERO;
+        self.stand_in_turn(leader);
+    }
+
+    /// Stands soon, in the order of the seats, so that the vote is not split.
+    fn stand_in_turn(&mut self, absent: SeatId) {
+        let ahead = self.seats.voters.range(..self.me).filter(|(seat, _)| **seat != absent);
+        let wait = self.timing.stagger * ahead.count() as u32 + self.timing.stagger / 4;
+        self.election.stand_at = self.election.stand_at.min(self.now() + wait);
+    }
+
+    pub(super) fn on_leader_heard(&mut self, from: Sender, in_touch: Option<bool>) {
+        if from.term != self.raft.term {
+            return;
+        }
+        let now = self.now();
+        self.election.fruitless = 0;
+        self.election.lease_until = now + self.timing.lease;
+        if let Some(in_touch) = in_touch {
+            self.election.in_touch_until = if in_touch { now + self.timing.touch } else { now };
+        }
+        self.restart_election_timer();
+        self.postpone_second_survey();
+    }
+
+    pub(super) fn on_elected(&mut self) {
+        self.election = Election::default();
+    }
+
+    pub(super) fn restart_election_timer(&mut self) {
+        let mut wait = self.rng.random_range(self.timing.min_election..self.timing.max_election);
+        if let Some(failed) = self.election.fruitless.checked_sub(1) {
+            // An election is under way, and each voter has up to two writes to wait for.
+            let disks = (self.writes.latency() * 2).min(self.timing.long_grace);
+            wait = wait * (1 << failed.min(MAX_DOUBLINGS)) + disks;
+        }
+        self.election.stand_at = self.now() + wait;
+    }
+
+    /// The time that an election is given runs from when this voter's part in it is durable.
+    pub(super) fn on_vote_written(&mut self) {
+        if self.election.fruitless > 0 {
+            self.restart_election_timer();
+        }
+    }
+
+    pub(super) fn poll_election(&mut self) -> Time {
+        let now = self.now();
+        if self.leading.is_none() && now >= self.election.stand_at {
+            self.restart_election_timer();
+            self.stand();
+        }
+        self.ask_for_confirmations();
+        match self.election.in_touch_until {
+            _ if self.leading.is_some() => Time::NEVER,
+            until if until > now => until.min(self.election.stand_at),
+            _ => self.election.stand_at,
+        }
+    }
+
+    fn stand(&mut self) {
+        if self.may_stand() {
+            let voting = self.election.fruitless > 0;
+            if !voting || self.writes.vote_is_durable(self.hard_state()) {
+                self.step_as_candidate(raft_message(MessageType::MsgHup, self.me, 0));
+            }
+            return;
+        }
+        self.raft.leader_id = raft::INVALID_ID;
+        if !self.is_recovering() {
+            // A learner that hears no leader may have been removed. Any message finds out.
+            for seat in self.seats.voters.clone().into_keys() {
+                self.send(seat, Body::Survey { nonce: 0, promise: 0 });
+            }
+        }
+    }
+
+    fn may_stand(&self) -> bool {
+        // A sole voter wins at once, and raft-rs insists that a new leader's log is durable.
+        let ready = self.seats.voters.len() > 1 || self.log_is_durable();
+        ready && !self.is_recovering() && self.seats.votes(self.me)
+    }
+
+    fn log_is_durable(&self) -> bool {
+        self.raft.raft_log.persisted == self.last_index()
+    }
+
+    /// Steps a message that may start a real election.
+    fn step_as_candidate(&mut self, message: raft::eraftpb::Message) {
+        self.step(message, Echo::default());
+        if self.raft.state == StateRole::Candidate && self.election.ballot.term() != self.raft.term
+        {
+            self.election.ballot = Ballot::new(self.raft.term);
+            self.on_vote_cast();
+        }
+    }
+
+    fn on_vote_cast(&mut self) {
+        self.election.fruitless += 1;
+        self.restart_election_timer();
+    }
+
+    pub(super) fn on_stand_now(&mut self, from: Sender) {
+        if self.may_stand() {
+            self.step_as_candidate(raft_message(MessageType::MsgTimeoutNow, from.seat, from.term));
+        }
+    }
+
+    pub(super) fn on_ask_vote(&mut self, from: Sender, kind: VoteKind, last: LogId, commit: LogId) {
+        if matches!(self.standing, Standing::Below { floor, .. } if last < floor) {
+            return;
+        }
+        let mut ask = raft_message(MessageType::MsgRequestVote, from.seat, from.term);
+        match kind {
+            VoteKind::Pre => ask.msg_type = MessageType::MsgRequestPreVote,
+            VoteKind::Real => {}
+            VoteKind::HandOver => ask.context = raft::CAMPAIGN_TRANSFER.into(),
+        }
+        (ask.index, ask.log_term) = (last.index, last.term);
+        (ask.commit, ask.commit_term) = (commit.index, commit.term);
+        let leased = self.leading.is_some() || self.now() < self.election.lease_until;
+        self.raft.election_elapsed = if leased { 0 } else { self.raft.election_timeout() };
+        let before = (self.raft.term, self.raft.vote);
+        self.step(ask, Echo::default());
+        if self.raft.vote == from.seat.0 && before != (self.raft.term, self.raft.vote) {
+            self.on_vote_cast();
+        } else if kind == VoteKind::Pre && from.term > self.raft.term && last >= self.log().last() {
+            // Let it finish. Not for a whole timeout: it may be one that can send but not hear.
+            self.give_way(self.timing.retry);
+        }
+    }
+
+    fn give_way(&mut self, span: Duration) {
+        self.election.stand_at = self.election.stand_at.max(self.now() + span);
+    }
+
+    pub(super) fn on_vote(&mut self, from: Sender, pre: bool, granted: bool, commit: LogId) {
+        if granted && !pre {
+            if from.term == self.election.ballot.term() && self.seats.votes(from.seat) {
+                self.election.ballot.grant(from.seat, from.boot);
+            }
+            return;
+        }
+        let kind = match pre {
+            true => MessageType::MsgRequestPreVoteResponse,
+            false => MessageType::MsgRequestVoteResponse,
+        };
+        let mut vote = raft_message(kind, from.seat, from.term);
+        (vote.reject, vote.commit, vote.commit_term) = (!granted, commit.index, commit.term);
+        self.step_as_candidate(vote);
+    }
+
+    fn is_counting_votes(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+            && self.election.ballot.term() == self.raft.term
+            && self.writes.vote_is_durable(self.hard_state())
+            && self.log_is_durable()
+    }
+
+    fn ask_for_confirmations(&mut self) {
+        if self.is_counting_votes()
+            && let Some((round, voters)) = self.election.ballot.next_round(self.me, &self.seats)
+        {
+            voters.into_iter().for_each(|seat| self.send(seat, Body::Confirm { round }));
+        }
+    }
+
+    pub(super) fn on_confirm(&mut self, from: Sender, round: u64) {
+        if self.raft.vote == from.seat.0 {
+            self.send(from.seat, Body::Confirmed { round });
+        }
+    }
+
+    pub(super) fn on_confirmed(&mut self, from: Sender, round: u64) {
+        if !self.is_counting_votes() {
+            return;
+        }
+        let ballot = &mut self.election.ballot;
+        let voters = ballot.confirm((from.seat, from.boot), round, self.me, &self.seats);
+        for seat in voters.unwrap_or_default() {
+            let vote = raft_message(MessageType::MsgRequestVoteResponse, seat, from.term);
+            self.step(vote, Echo::default());
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Who is heard, and what a follower does with the leader's messages.
+
+use chunkcast_wire::{SeatId, ServerId, Time};
+use raft::eraftpb::MessageType;
+
+use super::engine::{Echo, raft_message};
+use super::recovery::Standing;
+use super::{Contact, Replica};
+use crate::Output;
+use crate::message::{Body, Boot, PeerMessage};
+use crate::reads::Question;
+
+/// Beyond this, those that have no known seat are forgotten.
+const MAX_CONTACTS: usize = 64;
+
+/// Who sent a message, and in which term.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub seat: SeatId,
+    pub boot: Boot,
+    pub term: u64,
+}
+
+impl Replica {
+    /// `from` is the authenticated sender. What no voter could have sent is dropped.
+    pub fn on_message(&mut self, now: Time, from: ServerId, message: PeerMessage) {
+        self.clock.advance(now);
+        let impostor = self.seats.server(message.from).is_some_and(|server| server != from);
+        if self.stopped || message.to != self.me || impostor || !message.is_sane() {
+            return;
+        }
+        if message.body == Body::Removed {
+            return self.stop(Output::Unseated);
+        }
+        if self.seats.was_removed(message.from) {
+            return self.send_to(message.from, from, Body::Removed);
+        }
+        let sender = Sender { seat: message.from, boot: message.boot, term: message.term };
+        self.note_contact(sender, from);
+        match (message.body, &self.standing) {
+            (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
+            (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
+            // A joiner, or a very old disk, may know of no present voter but this one.
+            (Body::Heartbeat { .. }, Standing::Asking(survey)) => {
+                self.send(sender.seat, survey.question());
+            }
+            (_, Standing::Asking(_)) => {}
+            (body, _) => self.dispatch(sender, body),
+        }
+    }
+
+    fn note_contact(&mut self, sender: Sender, server: ServerId) {
+        if self.contacts.get(&sender.seat).is_some_and(|contact| contact.boot == sender.boot) {
+            return;
+        }
+        if self.contacts.len() >= MAX_CONTACTS {
+            self.contacts.retain(|seat, _| self.seats.server(*seat).is_some());
+        }
+        self.epochs += 1;
+        let contact = Contact { server, boot: sender.boot, epoch: self.epochs };
+        self.contacts.insert(sender.seat, contact);
+        self.forget_progress(sender.seat);
+    }
+
+    fn dispatch(&mut self, from: Sender, body: Body) {
+        let current = from.term == self.raft.term;
+        match body {
+            // Only a voter that broke its word could lead this term too.
+            Body::Append { .. } | Body::Heartbeat { .. } if current && self.is_leader() => {}
+            Body::Append { epoch, after, entries, commit } => {
+                let mut append = raft_message(MessageType::MsgAppend, from.seat, from.term);
+                (append.index, append.log_term, append.commit) = (after.index, after.term, commit);
+                // Without its entries it is an empty append, and the leader finds the gap later.
+                if !self.is_backlogged() {
+                    let entries = entries.iter().zip(after.index + 1..);
+                    append.entries = entries.map(|(entry, index)| entry.to_raft(index)).collect();
+                }
+                self.step(append, Echo { epoch, round: 0 });
+                self.on_leader_heard(from, None);
+            }
+            Body::Heartbeat { round, commit, to_boot, in_touch } => {
+                let mut beat = raft_message(MessageType::MsgHeartbeat, from.seat, from.term);
+                if to_boot == Some(self.boot) && commit <= self.last_index() {
+                    beat.commit = commit;
+                }
+                self.step(beat, Echo { epoch: 0, round });
+                self.on_leader_heard(from, Some(in_touch));
+            }
+            Body::Appended { .. } | Body::AppendRefused { .. } | Body::HeartbeatReply { .. } => {
+                self.on_follower_reply(from, body);
+            }
+            Body::Resigned if current && self.leader_seat() == Some(from.seat) => {
+                self.on_leader_gone(from.seat);
+            }
+            Body::StandNow if current => self.on_stand_now(from),
+            Body::AskVote { kind, last, commit } => self.on_ask_vote(from, kind, last, commit),
+            Body::Vote { pre, granted, commit } => self.on_vote(from, pre, granted, commit),
+            Body::Confirm { round } if current => self.on_confirm(from, round),
+            Body::Confirmed { round } if current => self.on_confirmed(from, round),
+            Body::AskRead { batch } => {
+                if let Some(leading) = &mut self.leading {
+                    leading.rounds.ask(Question { from: from.seat, boot: from.boot, batch });
+                }
+            }
+            Body::ReadAt { to_boot, batch, index } if to_boot == self.boot => {
+                self.reads.on_index(batch, index);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,346 @@
+//! What only the leader does.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use chunkcast_wire::{SeatId, ServerId, Time};
+use raft::eraftpb::MessageType;
+use raft::{Progress, StateRole};
+
+use super::Replica;
+use super::engine::{Echo, MAX_APPEND_BYTES, MAX_APPENDS_IN_FLIGHT, raft_message};
+use super::inbox::Sender;
+use crate::log::Entry;
+use crate::message::Body;
+use crate::reads::Rounds;
+use crate::{MAX_COMMAND_BYTES, Output, PeerStatus, Refused, SeatChange, Seats};
+
+/// A follower that is far behind gets full appends, so it gets few at a time: about 8 MiB.
+const CATCH_UP_APPENDS: usize = 32;
+const CATCH_UP_BYTES: u64 = CATCH_UP_APPENDS as u64 * MAX_APPEND_BYTES;
+
+/// Lives for one term.
+pub(super) struct Leading {
+    term: u64,
+    pub rounds: Rounds,
+    followers: BTreeMap<SeatId, Follower>,
+    beat_at: Time,
+    /// Entries were proposed since the last poll.
+    unsent: bool,
+    abandon_hand_over_at: Time,
+}
+
+#[derive(Default)]
+struct Follower {
+    heard: Time,
+    round: u64,
+    whole: bool,
+    /// When its next heartbeat reply may make raft-rs probe it. Reads cause many more replies.
+    probe_at: Time,
+    /// When it may next be found to need a snapshot: never, while one is being sent.
+    snapshot_at: Time,
+    /// The least index that its snapshot can have.
+    snapshot_index: u64,
+}
+
+impl Leading {
+    pub fn track(&mut self, seats: &Seats, me: SeatId, now: Time) {
+        self.followers.retain(|seat, _| seats.server(*seat).is_some());
+        for (seat, _) in seats.all().filter(|(seat, _)| *seat != me) {
+            self.followers.entry(seat).or_insert(Follower { heard: now, ..Follower::default() });
+        }
+    }
+
+    /// The highest value that a majority has reached, given that the leader has reached `own`.
+    fn reached_by_majority<T: Ord + Copy>(
+        &self,
+        seats: &Seats,
+        own: T,
+        value: impl Fn(&Follower) -> T,
+    ) -> T {
+        let values = seats.voters.keys().map(|seat| self.followers.get(seat).map_or(own, &value));
+        let mut values: Vec<T> = values.collect();
+        values.sort();
+        values[values.len() - seats.majority()]
+    }
+}
+
+impl Replica {
+    /// Appends a command, and returns its index. It leaves with the next poll.
+    pub fn propose(&mut self, command: Bytes) -> Result<u64, Refused> {
+        if command.is_empty() {
+            return Err(Refused::Invalid("a command cannot be empty"));
+        }
+        self.append(command, None)
+    }
+
+    /// Proposes one change of the seats, with a command that is applied at the same index.
+    pub fn change_seats(&mut self, change: SeatChange, command: Bytes) -> Result<u64, Refused> {
+        if !self.is_leader() {
+            return Err(Refused::NotLeader);
+        }
+        if self.raft.has_pending_conf() || !self.raft.commit_to_current_term() {
+            return Err(Refused::Busy);
+        }
+        let seats = self.seats.after(change)?;
+        match change {
+            SeatChange::Promote(seat) if !self.is_caught_up(seat) => Err(Refused::NotCaughtUp),
+            SeatChange::Remove(seat) if seat == self.me => {
+                Err(Refused::Invalid("the leader cannot remove itself; hand over first"))
+            }
+            _ => {
+                self.raft.pending_conf_index = self.append(command, Some(seats))?;
+                Ok(self.raft.pending_conf_index)
+            }
+        }
+    }
+
+    fn append(&mut self, command: Bytes, seats: Option<Seats>) -> Result<u64, Refused> {
+        let busy = self.uncommitted_bytes() > self.config.max_backlog_bytes || self.is_backlogged();
+        let leading = self.leading.as_mut().filter(|_| self.raft.lead_transferee.is_none());
+        let leading = leading.ok_or(Refused::NotLeader)?;
+        if command.len() > MAX_COMMAND_BYTES {
+            return Err(Refused::Invalid("a command is at most 1 MiB; split it"));
+        }
+        // raft-rs fills in the term and the index.
+        if busy || !self.raft.append_entry(&mut [Entry { term: 0, command, seats }.to_raft(0)]) {
+            return Err(Refused::Busy);
+        }
+        leading.unsent = true;
+        self.settle();
+        Ok(self.last_index())
+    }
+
+    /// Starts to pass the lead to the voter that is furthest along. Returns whether there is one.
+    pub fn hand_over(&mut self, now: Time) -> bool {
+        self.clock.advance(now);
+        self.start_hand_over()
+    }
+
+    fn start_hand_over(&mut self) -> bool {
+        let fit = self.seats.voters.keys().copied().filter(|seat| self.is_caught_up(*seat));
+        let heir = fit.max_by_key(|seat| self.matched(*seat));
+        let deadline = self.now() + self.timing.grace;
+        let (Some(heir), Some(leading)) = (heir, &mut self.leading) else { return false };
+        if self.raft.lead_transferee.is_none() {
+            leading.abandon_hand_over_at = deadline;
+            self.step(raft_message(MessageType::MsgTransferLeader, heir, 0), Echo::default());
+        }
+        true
+    }
+
+    /// The snapshot for `to` was sent, or could not be. If it is still needed, it is asked for again.
+    pub fn snapshot_ended(&mut self, now: Time, to: ServerId) {
+        self.clock.advance(now);
+        let again = self.now() + self.timing.patience;
+        if let Some(follower) = self.seat_of(to).and_then(|seat| self.follower(seat)) {
+            follower.snapshot_at = again;
+        }
+    }
+
+    /// The other seats, if this one leads.
+    pub fn peers(&self) -> Vec<PeerStatus> {
+        let status = |(seat, server)| {
+            let silent_for = self.now() - self.leading.as_ref()?.followers.get(&seat)?.heard;
+            Some(PeerStatus { seat, server, silent_for, caught_up: self.is_caught_up(seat) })
+        };
+        self.seats.all().filter_map(status).collect()
+    }
+
+    /// Keeps `leading` in step with raft-rs.
+    pub(super) fn follow_role(&mut self) {
+        let term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
+        if self.stopped || term == self.leading.as_ref().map(|leading| leading.term) {
+            return;
+        }
+        let now = self.now();
+        self.leading = term.map(|term| Leading {
+            term,
+            rounds: Rounds::default(),
+            followers: BTreeMap::new(),
+            beat_at: now,
+            unsent: false,
+            abandon_hand_over_at: Time::NEVER,
+        });
+        tracing::info!(seat = self.me.0, term = self.raft.term, leads = term.is_some(), "new role");
+        match &mut self.leading {
+            Some(leading) => {
+                leading.track(&self.seats, self.me, now);
+                self.on_elected();
+            }
+            None => self.restart_election_timer(),
+        }
+    }
+
+    pub(super) fn poll_leading(&mut self) -> Time {
+        let now = self.now();
+        let Some(leading) = &mut self.leading else { return Time::NEVER };
+        let heard = leading.reached_by_majority(&self.seats, now, |follower| follower.heard);
+        if now - heard >= self.timing.quorum {
+            self.resign();
+            self.settle();
+            return now;
+        }
+        if now >= leading.abandon_hand_over_at {
+            leading.abandon_hand_over_at = Time::NEVER;
+            self.raft.abort_leader_transfer();
+        }
+        if std::mem::take(&mut leading.unsent) {
+            self.raft.bcast_append();
+        }
+        let confirmed = |leading: &Leading| {
+            leading.reached_by_majority(&self.seats, leading.rounds.current(), |f| f.round)
+        };
+        if now >= leading.beat_at || leading.rounds.is_wanted(confirmed(leading)) {
+            leading.rounds.begin();
+            leading.beat_at = now + self.timing.heartbeat;
+            self.raft.ping();
+        }
+        let (confirmed, wake) =
+            (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
+        self.settle();
+        self.answer_reads(confirmed);
+        if self.is_backlogged() {
+            // Its own disk is what holds the log up, and another's may not.
+            self.start_hand_over();
+        }
+        wake
+    }
+
+    fn answer_reads(&mut self, confirmed: u64) {
+        // Until then, this leader may not know of all that its predecessors committed.
+        if !self.raft.commit_to_current_term() {
+            return;
+        }
+        let index = self.commit_index();
+        while let Some(asked) =
+            self.leading.as_mut().and_then(|l| l.rounds.next_confirmed(confirmed))
+        {
+            let (to_boot, batch) = (asked.boot, asked.batch);
+            match asked.from == self.me {
+                true => self.reads.on_index(batch, index),
+                false => self.send(asked.from, Body::ReadAt { to_boot, batch, index }),
+            }
+        }
+    }
+
+    /// Steps down and says so, in case the others can still hear it.
+    pub(super) fn resign(&mut self) {
+        if self.is_leader() {
+            let others = self.seats.all().map(|(seat, _)| seat).filter(|seat| *seat != self.me);
+            for seat in others.collect::<Vec<_>>() {
+                self.send(seat, Body::Resigned);
+            }
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    pub(super) fn on_follower_reply(&mut self, from: Sender, body: Body) {
+        let mut reply = raft_message(MessageType::MsgAppendResponse, from.seat, from.term);
+        if from.term > self.raft.term {
+            return self.step(reply, Echo::default());
+        }
+        if from.term < self.raft.term || self.follower(from.seat).is_none() {
+            return;
+        }
+        let expected = self.contacts.get(&from.seat).map(|contact| contact.epoch);
+        match body {
+            Body::HeartbeatReply { round, commit, whole } => {
+                return self.on_heartbeat_reply(from, round, commit, whole);
+            }
+            Body::Appended { epoch, index, commit } if Some(epoch) == expected => {
+                (reply.index, reply.commit) = (index, commit);
+                let far = self.log().bytes_after(index) > CATCH_UP_BYTES;
+                let window = if far { CATCH_UP_APPENDS } else { MAX_APPENDS_IN_FLIGHT };
+                self.raft.adjust_max_inflight_msgs(from.seat.0, window);
+            }
+            Body::AppendRefused { epoch, index, hint, commit } if Some(epoch) == expected => {
+                (reply.index, reply.commit, reply.reject) = (index, commit, true);
+                (reply.reject_hint, reply.log_term) = (hint.index, hint.term);
+            }
+            _ => return,
+        }
+        if reply.index <= self.last_index() {
+            self.step(reply, Echo::default());
+        }
+    }
+
+    fn on_heartbeat_reply(&mut self, from: Sender, round: u64, commit: u64, whole: bool) {
+        let (now, base, last) = (self.now(), self.log().base().index, self.last_index());
+        let follower = self.leading.as_mut().and_then(|l| l.followers.get_mut(&from.seat));
+        let progress = self.raft.mut_prs().get_mut(from.seat.0);
+        let (Some(follower), Some(progress)) = (follower, progress) else { return };
+        (follower.heard, follower.round, follower.whole) = (now, follower.round.max(round), whole);
+        if progress.next_idx <= base {
+            if commit >= base {
+                // It has installed a snapshot, or has more than it acknowledged to this leader.
+                progress.become_probe();
+                progress.next_idx = commit.min(last) + 1;
+            } else if now >= follower.snapshot_at {
+                (follower.snapshot_at, follower.snapshot_index) = (Time::NEVER, self.checkpoint);
+                let to = self.seats.server(from.seat);
+                self.outputs.extend(to.map(|to| Output::SnapshotNeeded { to }));
+            }
+        }
+        if now >= follower.probe_at {
+            follower.probe_at = now + self.timing.heartbeat / 2;
+            let mut reply = raft_message(MessageType::MsgHeartbeatResponse, from.seat, from.term);
+            reply.commit = commit;
+            self.step(reply, Echo::default());
+        }
+    }
+
+    /// A new boot may have lost what the last acknowledged.
+    pub(super) fn forget_progress(&mut self, seat: SeatId) {
+        let next = self.last_index() + 1;
+        let Some(follower) = self.follower(seat) else { return };
+        follower.whole = false;
+        if let Some(progress) = self.raft.mut_prs().get_mut(seat.0) {
+            *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
+        }
+    }
+
+    /// Stops streaming to a follower until it answers again.
+    pub(super) fn on_follower_lost(&mut self, server: ServerId) {
+        if let Some(seat) = self.seat_of(server).filter(|seat| *seat != self.me) {
+            self.step(raft_message(MessageType::MsgUnreachable, seat, 0), Echo::default());
+        }
+    }
+
+    /// The index after which some live follower still needs the log.
+    pub(super) fn oldest_index_needed(&self) -> u64 {
+        let followers = self.leading.iter().flat_map(|leading| &leading.followers);
+        followers
+            .filter(|(_, follower)| self.now() - follower.heard < self.timing.absence)
+            .map(|(seat, follower)| self.matched(*seat).max(follower.snapshot_index))
+            .filter(|index| *index >= self.log().base().index)
+            .min()
+            .unwrap_or(u64::MAX)
+    }
+
+    pub(super) fn hears(&self, seat: SeatId) -> bool {
+        let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&seat));
+        follower.is_some_and(|follower| self.now() - follower.heard < self.timing.quorum)
+    }
+
+    fn is_caught_up(&self, seat: SeatId) -> bool {
+        let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&seat));
+        let matched = self.matched(seat);
+        follower.is_some_and(|follower| follower.whole)
+            && self.hears(seat)
+            && matched >= self.log().base().index
+            && self.log().bytes_between(matched, self.commit_index()) <= CATCH_UP_BYTES
+    }
+
+    fn matched(&self, seat: SeatId) -> u64 {
+        self.raft.prs().get(seat.0).map_or(0, |progress| progress.matched)
+    }
+
+    fn follower(&mut self, seat: SeatId) -> Option<&mut Follower> {
+        self.leading.as_mut()?.followers.get_mut(&seat)
+    }
+
+    fn seat_of(&self, server: ServerId) -> Option<SeatId> {
+        self.seats.all().find(|(_, other)| *other == server).map(|(seat, _)| seat)
+    }
+}

@@ -1,0 +1,121 @@
+//! The old-disk rule, from both sides: asking after a restart, and answering.
+
+use chunkcast_wire::Time;
+use rand::Rng;
+
+use super::Replica;
+use super::inbox::Sender;
+use crate::log::LogId;
+use crate::message::{Body, Report};
+use crate::survey::{Finding, Survey};
+
+pub(super) enum Standing {
+    /// Takes no part, but answers the surveys of others.
+    Asking(Survey),
+    /// Follows, and votes only for logs that reach `floor`. If no leader is heard by `doubt_at`,
+    /// it measures the floor again.
+    Below {
+        floor: LogId,
+        doubt_at: Time,
+        again: Option<Survey>,
+    },
+    Whole,
+}
+
+impl Standing {
+    fn survey(&mut self) -> Option<&mut Survey> {
+        match self {
+            Standing::Asking(survey) => Some(survey),
+            Standing::Below { again, .. } => again.as_mut(),
+            Standing::Whole => None,
+        }
+    }
+}
+
+impl Replica {
+    fn report(&self) -> Report {
+        let uncommitted = self.log().entries_after(self.commit_index());
+        Report {
+            term: self.raft.term,
+            last: self.log().last(),
+            leading: self.is_leader(),
+            led: self.leader_in_touch().is_some(),
+            whole: !self.is_recovering(),
+            seats: self.seats.clone(),
+            pending: uncommitted.filter_map(|entry| entry.seats.clone()).collect(),
+        }
+    }
+
+    pub(super) fn on_survey(&mut self, from: Sender, nonce: u64, promise: u64) {
+        if promise > self.raft.term {
+            self.raft.become_follower(promise, raft::INVALID_ID);
+            self.settle();
+        }
+        let report = Body::Report { nonce, report: Box::new(self.report()) };
+        let is_promise = !self.writes.vote_is_durable(self.hard_state());
+        self.post(self.message(from.seat, report), is_promise);
+    }
+
+    pub(super) fn on_report(&mut self, from: Sender, nonce: u64, report: Report) {
+        let now = self.now();
+        if let Some(survey) = self.standing.survey() {
+            survey.on_report(now, from.seat, nonce, report);
+        }
+    }
+
+    pub(super) fn poll_recovery(&mut self) -> Time {
+        let now = self.now();
+        match &mut self.standing {
+            Standing::Whole => return Time::NEVER,
+            Standing::Below { doubt_at, again: None, .. } if now < *doubt_at => return *doubt_at,
+            Standing::Below { again: again @ None, .. } => {
+                *again = Some(Survey::again(self.me, self.rng.random(), now, self.raft.term));
+            }
+            Standing::Asking(_) | Standing::Below { .. } => {}
+        }
+        let own = self.report();
+        let Some(survey) = self.standing.survey() else { return Time::NEVER };
+        if let Some(finding) = survey.conclude(now, &own, &self.timing) {
+            self.adopt_finding(finding);
+            return now + self.timing.patience;
+        }
+        let voters = survey.due(now, &own, &self.timing);
+        let (question, wake) = (survey.question(), survey.ask_at());
+        for (seat, server) in voters {
+            self.send_to(seat, server, question.clone());
+        }
+        wake
+    }
+
+    fn adopt_finding(&mut self, Finding { term, mut floor }: Finding) {
+        tracing::info!(seat = self.me.0, term, ?floor, "learnt how new term and log must be");
+        match self.standing {
+            // Each floor is safe by itself.
+            Standing::Below { floor: earlier, .. } => floor = floor.min(earlier),
+            _ => {
+                if term > self.raft.term {
+                    self.raft.become_follower(term, raft::INVALID_ID);
+                }
+                // Whatever the disk says, the vote in this term may have gone to another.
+                self.raft.vote = self.me.0;
+                self.restart_election_timer();
+            }
+        }
+        let doubt_at = self.now() + self.timing.patience;
+        self.standing = Standing::Below { floor, doubt_at, again: None };
+        self.settle();
+    }
+
+    pub(super) fn postpone_second_survey(&mut self) {
+        let later = self.now() + self.timing.patience;
+        if let Standing::Below { doubt_at, again, .. } = &mut self.standing {
+            (*doubt_at, *again) = (later, None);
+        }
+    }
+
+    pub(super) fn check_floor(&mut self) {
+        if matches!(self.standing, Standing::Below { floor, .. } if self.log().last() >= floor) {
+            self.standing = Standing::Whole;
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! The log on disk: numbered records in files named `log-<first number>`.
+//!
+//! Each record is synced before the next is written, so a crash can tear only the newest. A bad
+//! record with a later one behind it is therefore damage. Each record also stands alone: it has
+//! the term, the vote and the entry that it follows, so old files can simply be removed.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use chunkcast_disk::{Access, Disk, File};
+use chunkcast_wire::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::OpenError;
+use crate::log::{Entry, Log, LogId};
+
+const MAGIC: [u8; 4] = *b"ccl1";
+/// Magic, number, the body's length and checksum, and the checksum of these.
+const HEADER_BYTES: usize = 24;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HardState {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// Replaces all that follows `after`. If the log does not hold `after`, it starts again there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub state: HardState,
+    pub after: LogId,
+    pub entries: Vec<Entry>,
+}
+
+impl Record {
+    pub fn last(&self) -> LogId {
+        let term = self.entries.last().map_or(self.after.term, |entry| entry.term);
+        LogId { term, index: self.after.index + self.entries.len() as u64 }
+    }
+}
+
+/// One write and one fsync.
+#[derive(Debug)]
+pub struct Work {
+    pub(crate) record: Record,
+    /// Entries up to here are covered by a durable checkpoint, and no longer wanted.
+    pub(crate) trim: u64,
+}
+
+#[derive(Debug)]
+pub struct Worked(pub(crate) Result<(), String>);
+
+/// Carries out a replica's [`Work`].
+#[derive(Clone)]
+pub struct LogWriter(Arc<Mutex<Segments>>);
+
+struct Segments {
+    disk: Arc<dyn Disk>,
+    salt: u32,
+    segment_bytes: u64,
+    next_number: u64,
+    /// Each file's name and the highest index ever written to it, oldest first.
+    files: VecDeque<(String, u64)>,
+    /// The newest file and its size. No file is reopened, so nothing follows a torn record.
+    tail: Option<(Arc<dyn File>, u64)>,
+}
+
+impl LogWriter {
+    /// Blocks until the work is durable.
+    pub fn run(&self, work: Work) -> Worked {
+        let mut segments = self.0.lock().expect("no write panics");
+        let result = segments.append(&work.record).and_then(|()| segments.trim(work.trim));
+        Worked(result.map_err(|error| {
+            format!("the voter's log cannot be written ({error}); check its disk, then restart")
+        }))
+    }
+
+    pub(crate) fn recover(
+        disk: Arc<dyn Disk>,
+        salt: u32,
+        segment_bytes: u64,
+    ) -> Result<(LogWriter, HardState, Log), OpenError> {
+        let names = disk.list()?;
+        let mut replay = Replay::default();
+        let mut files = VecDeque::new();
+        let mut newest = None;
+        for (first, name) in names.iter().filter_map(|name| Some((first_number(name)?, name))) {
+            let file = disk.open(name, Access::Buffered)?;
+            let mut bytes = vec![0; file.size()? as usize];
+            file.read_at(0, &mut bytes)?;
+            let damaged = |what| OpenError::Damaged(format!("{name}: {what}"));
+            match replay.segment(first, &bytes, salt).map_err(damaged)? {
+                Some(end) => {
+                    files.push_back((name.clone(), end.highest_index));
+                    newest = Some((file, end.offset, bytes[end.offset..][..end.len].to_vec()));
+                }
+                None => disk.remove(name)?,
+            }
+        }
+        // The newest record may be only in the page cache, and after a failed fsync only writing
+        // it again gets it to the disk.
+        if let Some((file, offset, record)) = newest {
+            file.write_at(offset as u64, &[&record])?;
+            file.sync()?;
+        }
+        disk.sync_names()?;
+        let next_number = replay.next_number.unwrap_or(0);
+        let segments = Segments { disk, salt, segment_bytes, next_number, files, tail: None };
+        Ok((LogWriter(Arc::new(Mutex::new(segments))), replay.state, replay.log))
+    }
+}
+
+impl Segments {
+    fn append(&mut self, record: &Record) -> io::Result<()> {
+        let (file, size) = match self.tail.take() {
+            Some((file, size)) if size < self.segment_bytes => (file, size),
+            _ => {
+                let name = format!("log-{:016x}", self.next_number);
+                let file = self.disk.open(&name, Access::Buffered)?;
+                self.files.push_back((name, 0));
+                (file, 0)
+            }
+        };
+        let body = codec::encode(record);
+        file.write_at(size, &[&header(self.next_number, &body, self.salt), &body])?;
+        file.sync()?;
+        if size == 0 {
+            self.disk.sync_names()?;
+        }
+        self.next_number += 1;
+        self.tail = Some((file, size + (HEADER_BYTES + body.len()) as u64));
+        let (_, highest) = self.files.back_mut().expect("the tail is listed");
+        *highest = record.last().index.max(*highest);
+        Ok(())
+    }
+
+    fn trim(&mut self, index: u64) -> io::Result<()> {
+        while self.files.len() > 1 && self.files[0].1 <= index {
+            self.disk.remove(&self.files[0].0)?;
+            // One at a time, or a crash could leave a gap, which looks like damage.
+            self.disk.sync_names()?;
+            self.files.pop_front();
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn first_number(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.strip_prefix("log-")?, 16).ok()
+}
+
+fn header(number: u64, body: &[u8], salt: u32) -> [u8; HEADER_BYTES] {
+    let len = u32::try_from(body.len()).expect("the backlog is bounded");
+    let mut header = [0; HEADER_BYTES];
+    header[..4].copy_from_slice(&MAGIC);
+    header[4..12].copy_from_slice(&number.to_le_bytes());
+    header[12..16].copy_from_slice(&len.to_le_bytes());
+    header[16..20].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+    let sum = crc32c::crc32c_append(salt, &header[..20]);
+    header[20..].copy_from_slice(&sum.to_le_bytes());
+    header
+}
+
+/// The number and body of the intact record at the start of `bytes`, if there is one.
+fn intact(bytes: &[u8], salt: u32) -> Option<(u64, &[u8])> {
+    let (found, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    if found[..4] != MAGIC || found[20..] != crc32c::crc32c_append(salt, &found[..20]).to_le_bytes()
+    {
+        return None;
+    }
+    let number = u64::from_le_bytes(found[4..12].try_into().ok()?);
+    let body = rest.get(..u32::from_le_bytes(found[12..16].try_into().ok()?) as usize)?;
+    (found[16..20] == crc32c::crc32c(body).to_le_bytes()).then_some((number, body))
+}
+
+#[derive(Default)]
+struct Replay {
+    next_number: Option<u64>,
+    state: HardState,
+    log: Log,
+}
+
+/// Where a file's last intact record is.
+struct SegmentEnd {
+    offset: usize,
+    len: usize,
+    highest_index: u64,
+}
+
+impl Replay {
+    fn segment(
+        &mut self,
+        first: u64,
+        bytes: &[u8],
+        salt: u32,
+    ) -> Result<Option<SegmentEnd>, &'static str> {
+        if *self.next_number.get_or_insert(first) != first {
+            return Err("records before it are missing");
+        }
+        let (mut offset, mut end) = (0, None::<SegmentEnd>);
+        while let Some((number, body)) = intact(&bytes[offset..], salt) {
+            let record: Record = codec::decode(body).map_err(|_| "a record cannot be decoded")?;
+            if Some(number) != self.next_number || record.after.index > u64::MAX / 2 {
+                return Err("a record is out of place");
+            }
+            let highest_index = record.last().index.max(end.map_or(0, |end| end.highest_index));
+            let len = HEADER_BYTES + body.len();
+            end = Some(SegmentEnd { offset, len, highest_index });
+            offset += len;
+            self.next_number = number.checked_add(1);
+            self.state = record.state;
+            if !self.log.holds(record.after) {
+                self.log = Log::starting_after(record.after);
+            }
+            self.log.splice(record.after.index, record.entries);
+        }
+        if (offset..bytes.len()).any(|later| intact(&bytes[later..], salt).is_some()) {
+            return Err("a record fails its checksum, and is not the last");
+        }
+        Ok(end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+
+    use super::*;
+
+    const FIRST: &str = "log-0000000000000000";
+
+    fn open(disk: &SimDisk) -> Result<(LogWriter, HardState, Log), OpenError> {
+        LogWriter::recover(disk.shared(), 7, 25_000)
+    }
+
+    /// Appends one entry of 10 kB, so that a file takes three.
+    fn append(writer: &LogWriter, index: u64, trim: u64) -> bool {
+        let entries = vec![Entry { term: 1, command: vec![9; 10_000].into(), seats: None }];
+        let after = LogId { term: 1, index: index - 1 };
+        let record = Record { state: HardState::default(), after, entries };
+        writer.run(Work { record, trim }).0.is_ok()
+    }
+
+    fn disk_with(entries: u64) -> SimDisk {
+        let disk = SimDisk::new(1);
+        let (writer, ..) = open(&disk).unwrap();
+        assert!((1..=entries).all(|index| append(&writer, index, 0)));
+        disk
+    }
+
+    #[test]
+    fn a_power_cut_at_any_moment_keeps_every_finished_write() {
+        for seed in 0..400 {
+            let disk = SimDisk::new(seed);
+            let mut last = 0;
+            for _ in 0..3 {
+                let (writer, _, log) = open(&disk).unwrap();
+                assert!((last..=last + 1).contains(&log.last().index), "seed {seed}");
+                last = log.last().index;
+                disk.lose_power_after(seed % 40);
+                while append(&writer, last + 1, last.saturating_sub(4)) {
+                    last += 1;
+                }
+                disk.revive();
+            }
+            assert!(disk.shared().list().unwrap().len() <= 5, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_bad_last_record_is_a_torn_tail() {
+        let disk = disk_with(3);
+        assert!(disk.flip_bit(FIRST, 25_000, 0));
+        assert_eq!(open(&disk).unwrap().2.last().index, 2);
+    }
+
+    #[test]
+    fn any_other_bad_record_is_damage() {
+        for (entries, offset) in [(3, 13), (3, 15_000), (4, 25_000)] {
+            let disk = disk_with(entries);
+            assert!(disk.flip_bit(FIRST, offset, 0));
+            assert!(matches!(open(&disk), Err(OpenError::Damaged(_))));
+        }
+    }
+
+    #[test]
+    fn a_record_whose_fsync_failed_is_durable_once_recovered() {
+        let disk = disk_with(1);
+        let (writer, ..) = open(&disk).unwrap();
+        assert!(append(&writer, 2, 0));
+        disk.fail_next_sync();
+        assert!(!append(&writer, 3, 0));
+        disk.kill();
+        let seen = open(&disk).unwrap().2.last();
+        disk.drop_unsynced();
+        assert_eq!(open(&disk).unwrap().2.last(), seen);
+    }
+
+    #[test]
+    fn fuzz_segment() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let _ = Replay::default().segment(0, bytes, 7);
+            let framed = [&header(0, bytes, 7), bytes].concat();
+            let _ = Replay::default().segment(0, &framed, 7);
+        });
+    }
+}

@@ -1,0 +1,172 @@
+//! How a restarted voter, whose disk may be an old copy, learns what it may have promised.
+
+use std::collections::BTreeMap;
+
+use chunkcast_wire::{SeatId, ServerId, Time};
+
+use crate::Seats;
+use crate::log::LogId;
+use crate::message::{Body, Report};
+use crate::timing::Timing;
+
+/// Bounds what seats that are not known to be voters can make a survey keep.
+const MAX_REPORTS: usize = 64;
+
+/// Gathers reports from a *cover*: enough other voters to meet every majority.
+///
+/// A cover alone is not enough. An acknowledgement from before the restart may still be on its
+/// way, and commit an entry that none of the cover has seen yet. So the survey must also shut
+/// such acknowledgements out, in one of two ways:
+///
+/// - The leader of the highest term reports. It has then forgotten the old boot.
+/// - The cover promises a higher term, so that no leader of the past gets a majority again.
+pub(crate) struct Survey {
+    me: SeatId,
+    nonce: u64,
+    started: Time,
+    ask_at: Time,
+    reports: BTreeMap<SeatId, Report>,
+    fence: Fence,
+}
+
+enum Fence {
+    None,
+    /// `term` is above all that a cover of `electorates` reported.
+    Asked {
+        term: u64,
+        electorates: Vec<Seats>,
+    },
+    /// An earlier survey of this boot shut out all that lies below this term.
+    Standing(u64),
+}
+
+/// How new term and log must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Finding {
+    pub term: u64,
+    pub floor: LogId,
+}
+
+impl Survey {
+    pub fn new(me: SeatId, nonce: u64, now: Time) -> Survey {
+        let reports = BTreeMap::new();
+        Survey { me, nonce, started: now, ask_at: now, reports, fence: Fence::None }
+    }
+
+    /// Measures the floor again. It may have been an entry that was never committed, on a voter
+    /// that has since died; then no candidate can reach it, and a fresh cover gives a lower one.
+    pub fn again(me: SeatId, nonce: u64, now: Time, term: u64) -> Survey {
+        Survey { fence: Fence::Standing(term), ..Survey::new(me, nonce, now) }
+    }
+
+    pub fn ask_at(&self) -> Time {
+        self.ask_at
+    }
+
+    pub fn question(&self) -> Body {
+        Body::Survey { nonce: self.nonce, promise: self.promise().unwrap_or(0) }
+    }
+
+    /// Whom to ask now.
+    pub fn due(&mut self, now: Time, own: &Report, timing: &Timing) -> BTreeMap<SeatId, ServerId> {
+        if now < self.ask_at {
+            return BTreeMap::new();
+        }
+        self.ask_at = now + timing.retry;
+        let voters = self.electorates(own).into_iter().flat_map(|seats| seats.voters);
+        voters.filter(|(seat, _)| *seat != self.me).collect()
+    }
+
+    pub fn on_report(&mut self, now: Time, from: SeatId, nonce: u64, report: Report) {
+        let older = self.reports.get(&from);
+        let room = older.is_some() || self.reports.len() < MAX_REPORTS;
+        if nonce != self.nonce || !room || older.is_some_and(|older| older.term > report.term) {
+            return;
+        }
+        let version = report.seats.version;
+        if self.reports.values().all(|other| other.seats.version < version) {
+            // It may name voters that have not been asked.
+            self.ask_at = now;
+        }
+        self.reports.insert(from, report);
+    }
+
+    pub fn conclude(&mut self, now: Time, own: &Report, timing: &Timing) -> Option<Finding> {
+        let electorates = self.electorates(own);
+        if matches!(&self.fence, Fence::Asked { electorates: old, .. } if *old != electorates) {
+            self.fence = Fence::None;
+        }
+        let committed = electorates.first()?;
+        let others = |seats: &Seats| seats.voters.keys().filter(|seat| **seat != self.me).count();
+        let everyone = self.reports_of(committed).count() == others(committed);
+        let waited = now - self.started;
+        // A voter that has not recovered may be a second old disk. Prefer to do without its word.
+        let counts = |report: &Report| report.whole || everyone || waited >= timing.grace;
+        let floor = self.floor(&electorates, counts)?;
+        let reports = || electorates.iter().flat_map(|seats| self.reports_of(seats));
+        let term = reports().map(|report| report.term).max().unwrap_or(0);
+        if reports().any(|report| report.leading && report.term == term) {
+            return Some(Finding { term, floor });
+        }
+        if let Some(promise) = self.promise() {
+            let floor = self.floor(&electorates, |r| counts(r) && r.term >= promise)?;
+            return Some(Finding { term: term.max(promise), floor });
+        }
+        // A promise ends any term in progress, so first give a leader time to answer or emerge.
+        let whole = self.reports_of(committed).filter(|report| report.whole).count();
+        let hopeless = everyone && whole < committed.majority();
+        let led = reports().any(|report| report.led);
+        if hopeless || waited >= if led { timing.long_grace } else { timing.grace } {
+            self.fence = Fence::Asked { term: term.max(own.term) + 1, electorates };
+            self.ask_at = now;
+        }
+        None
+    }
+
+    fn promise(&self) -> Option<u64> {
+        match self.fence {
+            Fence::None => None,
+            Fence::Asked { term, .. } | Fence::Standing(term) => Some(term),
+        }
+    }
+
+    /// The newest committed seats, then those that may have been committed since.
+    ///
+    /// If newer ones were, a majority of these has the entry, so a cover of these reveals it. An
+    /// old disk thus finds its way to the present voters, step by step.
+    fn electorates(&self, own: &Report) -> Vec<Seats> {
+        let known = self.reports.values().map(|report| &report.seats).chain([&own.seats]);
+        let Some(committed) = known.filter(|s| s.is_sane()).max_by_key(|s| s.version) else {
+            return Vec::new();
+        };
+        let mut electorates = vec![committed.clone()];
+        for seats in self.reports_of(committed).flat_map(|report| &report.pending) {
+            let known = electorates.iter().any(|other| other.voters == seats.voters);
+            if seats.version > committed.version && seats.is_sane() && !known {
+                electorates.push(seats.clone());
+            }
+        }
+        electorates
+    }
+
+    fn reports_of<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Report> {
+        seats.voters.keys().filter_map(|seat| self.reports.get(seat))
+    }
+
+    /// The floor, if the reports that count cover every electorate.
+    fn floor(&self, electorates: &[Seats], counts: impl Fn(&Report) -> bool) -> Option<LogId> {
+        let committed = self.reports_of(electorates.first()?);
+        let mut floor = committed.map(|report| report.last).max().unwrap_or_default();
+        for seats in electorates {
+            let others = seats.voters.len() - usize::from(seats.votes(self.me));
+            let cover = (seats.voters.len() - seats.majority() + 1).min(others);
+            let counted = self.reports_of(seats).filter(|report| counts(report));
+            let mut logs: Vec<LogId> = counted.map(|report| report.last).collect();
+            logs.sort();
+            // The lowest cover will do. A learner whose promotion is pending cannot stand, so a
+            // floor that only it reaches would stop every election.
+            floor = logs.get(..cover)?.iter().copied().fold(floor, LogId::max);
+        }
+        Some(floor)
+    }
+}
