@@ -1,1 +1,65 @@
 //! One seat on the placement log.
+//!
+//! [`VoterCore`] joins a Raft replica to the placement rule and serves both to the servers and
+//! clients that attach to it. While it leads it also fences silent servers, expires unfinished
+//! claims, keeps the seats filled and advises servers what to rebuild. `docs/placement.md` lists
+//! its messages and timers.
+//!
+//! The core writes nothing itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
+//! single records, which the table mostly answers from memory.
+
+mod council;
+mod folder;
+mod gauge;
+mod guests;
+mod healer;
+mod intake;
+mod liveness;
+mod machine;
+mod node;
+mod office;
+mod peers;
+mod queries;
+mod seating;
+mod snapshot;
+mod work;
+
+use std::time::Duration;
+
+pub use chunkcast_consensus::{OpenError, seat_on};
+use chunkcast_wire::{ClusterId, ServerId};
+pub use folder::{Genesis, found, join};
+pub use node::VoterCore;
+pub use work::{LANES, VoterDisk, Work, Worked};
+
+#[derive(Clone, Debug)]
+pub struct VoterConfig {
+    pub cluster: ClusterId,
+    pub me: ServerId,
+    /// Must differ at every opening.
+    pub seed: u64,
+    /// How long a server or a seat may be silent before it is replaced. The leader's value counts.
+    pub repair_after: Duration,
+    /// An operator's word that this disk is not an old copy, for when too few voters are left to
+    /// confirm it. If the word is wrong, acknowledged writes can be lost.
+    pub trust_disk: bool,
+}
+
+#[derive(Debug)]
+pub enum VoterInput {
+    Worked(Worked),
+    /// The process is about to stop: if this voter leads, let another.
+    HandOver,
+}
+
+#[derive(Debug)]
+pub enum VoterEffect {
+    /// To be run, and its result handed back as [`VoterInput::Worked`].
+    Work(Work),
+    /// The seat was removed, and its folder can go. The core does nothing more.
+    Unseated,
+    /// The disk failed. The core does nothing more.
+    Failed(String),
+}
+
+type Out = chunkcast_wire::Outbox<VoterEffect>;

@@ -1,0 +1,57 @@
+//! What voters say to each other, inside [`Message::Council`].
+
+use bytes::Bytes;
+use chunkcast_consensus::PeerMessage;
+use chunkcast_wire::{Addr, ClusterStatus, Message, Record, ServerId, codec};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Council {
+    /// First on each stream: where to answer, for a voter whose map is too old to say.
+    Hello(Addr),
+    /// Answered by `Echo` on the same stream, to tell a quiet stream from a stuck one.
+    Probe,
+    Echo,
+    Raft(PeerMessage),
+
+    /// To the leader: a batch of commands.
+    Forward(Bytes),
+    /// To the leader: the attached servers that spoke lately.
+    Alive(Vec<ServerId>),
+    AskStatus(u64),
+
+    /// From the leader, on each tick and when `overloaded` changes.
+    Beacon { committed: u64, overloaded: bool },
+    Status(u64, Box<ClusterStatus>),
+    /// From the leader, to be passed on to an attached server.
+    Advice(ServerId, Vec<Record>),
+
+    /// A run of the sender's table, in order of key.
+    Page { transfer: u64, number: u64, rows: Bytes, last: bool },
+    /// Pages below `next` are durable; after the last, the snapshot is installed.
+    PageStored { transfer: u64, next: u64 },
+}
+
+impl Council {
+    pub fn message(&self) -> Message {
+        let mut bytes = vec![VERSION];
+        codec::encode_into(self, &mut bytes);
+        Message::Council(bytes.into())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Council> {
+        codec::decode(bytes.strip_prefix(&[VERSION])?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_council() {
+        bolero::check!().for_each(|bytes| drop(Council::decode(&[&[VERSION], bytes].concat())));
+    }
+}

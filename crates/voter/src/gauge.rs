@@ -1,0 +1,57 @@
+//! Judges whether the log is overloaded, and whether this voter keeps up with it.
+
+use std::time::Duration;
+
+use chunkcast_placement::MAX_PENDING_CHUNKS;
+use chunkcast_wire::Time;
+
+use crate::intake::unbatched;
+use crate::machine::{MAX_UNSAVED_RECORDS, Machine};
+
+/// About 35,000 claims: a tenth of a second at ten times the planned load.
+const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
+/// Entries committed but not applied.
+const BUSY_UNAPPLIED_ENTRIES: u64 = 256;
+/// A voter this far behind sends its guests elsewhere.
+const MAX_LAG: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Gauge {
+    overloaded: bool,
+    leader_overloaded: bool,
+    /// An index that the leader had committed and this voter had not applied, and since when.
+    chasing: Option<(u64, Time)>,
+    leader_committed: u64,
+}
+
+impl Gauge {
+    /// Returns whether the verdict changed. It clears at half the level that sets it, so that it
+    /// does not flap with every batch.
+    pub fn measure(&mut self, backlog_bytes: u64, unapplied: u64, machine: &Machine) -> bool {
+        let levels = [
+            (backlog_bytes, BUSY_BACKLOG_BYTES),
+            (unapplied, BUSY_UNAPPLIED_ENTRIES),
+            (machine.records.unsaved() as u64, MAX_UNSAVED_RECORDS as u64 / 2),
+            (machine.ledger.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
+        ];
+        let scale = if self.overloaded { 2 } else { 1 };
+        let overloaded = levels.iter().any(|(level, bound)| level * scale >= *bound) && !unbatched();
+        std::mem::replace(&mut self.overloaded, overloaded) != overloaded
+    }
+
+    pub fn on_beacon(&mut self, committed: u64, overloaded: bool) {
+        (self.leader_committed, self.leader_overloaded) = (committed, overloaded);
+    }
+
+    pub fn is_overloaded(&self, leading: bool) -> bool {
+        self.overloaded || (self.leader_overloaded && !leading)
+    }
+
+    pub fn lags(&mut self, now: Time, applied: u64) -> bool {
+        self.chasing.take_if(|(index, _)| applied >= *index);
+        if applied < self.leader_committed {
+            self.chasing.get_or_insert((self.leader_committed, now));
+        }
+        self.chasing.is_some_and(|(_, since)| now - since >= MAX_LAG)
+    }
+}

@@ -1,0 +1,172 @@
+//! The streams that others opened to this voter, and what each is owed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chunkcast_placement::{Atlas, Notice};
+use chunkcast_wire::{Message, NetOut, Outcome, Pulse, Role, ServerId, Session, StreamId, Time};
+
+const MAX_GUESTS: usize = 16_384;
+/// Everyone pings several times a second, so a stream this silent has lost its other end.
+const SILENT_FOR_GOOD: Duration = Duration::from_secs(30);
+/// When hundreds of servers register at once, each guest gets a few updates, not hundreds.
+const MAP_PUSH_GAP: Duration = Duration::from_millis(50);
+
+struct Guest {
+    role: Role,
+    heard: Time,
+    /// The version that it has, once it has attached.
+    map_version: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Guests {
+    streams: BTreeMap<StreamId, Guest>,
+    servers: BTreeMap<ServerId, StreamId>,
+    /// Gathered during one turn, to leave as one message for each server.
+    outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
+    owed_pulse: BTreeSet<StreamId>,
+    pulse: Pulse,
+    pushed_version: u64,
+    next_push: Time,
+}
+
+impl Guests {
+    pub fn arrive(&mut self, now: Time, stream: StreamId, role: Role, net: &mut NetOut) {
+        if self.streams.len() < MAX_GUESTS {
+            self.streams.insert(stream, Guest { role, heard: now, map_version: None });
+        } else {
+            net.close(stream);
+        }
+    }
+
+    pub fn leave(&mut self, stream: StreamId) {
+        if let Some(Guest { role: Role::Server(server), .. }) = self.streams.remove(&stream)
+            && self.servers.get(&server) == Some(&stream)
+        {
+            self.servers.remove(&server);
+        }
+    }
+
+    pub fn expel(&mut self, stream: StreamId, net: &mut NetOut) {
+        self.leave(stream);
+        net.close(stream);
+    }
+
+    /// Notes a sign of life, and says whose it is.
+    pub fn hear(&mut self, now: Time, stream: StreamId) -> Option<Role> {
+        let guest = self.streams.get_mut(&stream)?;
+        guest.heard = now;
+        Some(guest.role)
+    }
+
+    pub fn attach(&mut self, stream: StreamId, map_version: u64, net: &mut NetOut) {
+        let Some(guest) = self.streams.get_mut(&stream) else { return };
+        guest.map_version = Some(map_version);
+        if let Role::Server(server) = guest.role
+            && let Some(old) = self.servers.insert(server, stream).filter(|&old| old != stream)
+        {
+            self.expel(old, net);
+        }
+        self.ping(stream);
+    }
+
+    /// The answer waits for [`Self::flush`], so that a voter just woken from a pause does not repeat
+    /// what it believed before.
+    pub fn ping(&mut self, stream: StreamId) {
+        self.owed_pulse.insert(stream);
+    }
+
+    pub fn servers_heard_within(&self, now: Time, span: Duration) -> Vec<ServerId> {
+        let lately = |stream| self.streams.get(stream).is_some_and(|guest| now - guest.heard <= span);
+        self.servers.iter().filter(|(_, stream)| lately(stream)).map(|(server, _)| *server).collect()
+    }
+
+    /// Passes a decision on, if its server is attached here.
+    pub fn notify(&mut self, notice: Notice, atlas: &Atlas, net: &mut NetOut) {
+        match notice {
+            Notice::Outcome { server, session, number, outcome } => {
+                if !self.servers.contains_key(&server) {
+                    return;
+                }
+                if self.outcomes.get(&server).is_some_and(|(open, _)| *open != session) {
+                    self.send_outcomes(server, net);
+                }
+                let (_, gathered) = self.outcomes.entry(server).or_insert((session, Vec::new()));
+                gathered.push((number, outcome));
+            }
+            Notice::Admitted { server, nonce, admission } => {
+                if let Some(&stream) = self.servers.get(&server) {
+                    self.update_map(stream, atlas, net);
+                }
+                self.tell(server, Message::Admitted { nonce, admission }, net);
+            }
+            Notice::SessionEnded { server, session } => {
+                self.tell(server, Message::SessionEnded { session }, net);
+            }
+            Notice::Changed { .. } => {}
+        }
+    }
+
+    pub fn tell(&mut self, server: ServerId, message: Message, net: &mut NetOut) {
+        self.send_outcomes(server, net);
+        if let Some(&stream) = self.servers.get(&server) {
+            net.send(stream, message);
+        }
+    }
+
+    fn send_outcomes(&mut self, server: ServerId, net: &mut NetOut) {
+        if let Some((session, outcomes)) = self.outcomes.remove(&server)
+            && let Some(&stream) = self.servers.get(&server)
+        {
+            net.send(stream, Message::Outcomes { session, outcomes });
+        }
+    }
+
+    fn update_map(&mut self, stream: StreamId, atlas: &Atlas, net: &mut NetOut) {
+        if let Some(Guest { map_version: Some(version), .. }) = self.streams.get_mut(&stream)
+            && let Some(update) = atlas.update_since(*version)
+        {
+            *version = update.version;
+            net.send(stream, Message::Map(update));
+        }
+    }
+
+    fn attached(&self) -> Vec<StreamId> {
+        let attached = self.streams.iter().filter(|(_, guest)| guest.map_version.is_some());
+        attached.map(|(stream, _)| *stream).collect()
+    }
+
+    /// Sends all that is owed. `atlas` is `None` until this voter has a map from the log.
+    pub fn flush(&mut self, now: Time, pulse: Pulse, atlas: Option<&Atlas>, net: &mut NetOut) -> Time {
+        let mut wake = Time::NEVER;
+        if let Some(atlas) = atlas.filter(|atlas| atlas.map().version != self.pushed_version) {
+            if now < self.next_push {
+                wake = self.next_push;
+            } else {
+                (self.pushed_version, self.next_push) = (atlas.map().version, now + MAP_PUSH_GAP);
+                self.attached().into_iter().for_each(|stream| self.update_map(stream, atlas, net));
+            }
+        }
+        while let Some(&server) = self.outcomes.keys().next() {
+            self.send_outcomes(server, net);
+        }
+        if std::mem::replace(&mut self.pulse, pulse) != pulse {
+            self.owed_pulse.extend(self.attached());
+        }
+        for stream in std::mem::take(&mut self.owed_pulse) {
+            if let Some(atlas) = atlas {
+                self.update_map(stream, atlas, net);
+            }
+            net.send(stream, Message::Pulse(pulse));
+        }
+        wake
+    }
+
+    pub fn expel_silent(&mut self, now: Time, net: &mut NetOut) {
+        let silent = self.streams.iter().filter(|(_, guest)| now - guest.heard > SILENT_FOR_GOOD);
+        for stream in silent.map(|(stream, _)| *stream).collect::<Vec<_>>() {
+            self.expel(stream, net);
+        }
+    }
+}

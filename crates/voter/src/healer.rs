@@ -1,0 +1,154 @@
+//! Finds the chunks that are short of copies, and advises servers to fetch them.
+//!
+//! Advice decides nothing. A server that follows it claims its copy like any other, and the rule
+//! says whether the copy counts. So advice may be lost, repeated or stale at no risk.
+
+mod backlog;
+mod errands;
+mod survey;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use backlog::Backlog;
+use chunkcast_placement::{Condition, Records};
+use chunkcast_wire::{ChunkId, Healing, Record, ServerId, Time};
+use errands::{Choice, Errands};
+use survey::Survey;
+pub(crate) use survey::{Findings, Slice};
+
+use crate::Out;
+use crate::machine::Machine;
+
+const ROUND_EVERY: Duration = Duration::from_millis(10);
+/// Each costs a record lookup on the thread that commits.
+const MAX_CHUNKS_PER_ROUND: usize = 256;
+/// A round ends after this many chunks for which no server was free.
+const MAX_MISSES_PER_ROUND: usize = 16;
+const MIN_GAP_BETWEEN_REFILLS: Duration = Duration::from_secs(5);
+
+pub(crate) type Advice = BTreeMap<ServerId, Vec<Record>>;
+
+pub(crate) struct Healer {
+    survey: Survey,
+    /// The ledger's count of upheavals when the survey last started.
+    upheavals: Option<u64>,
+    backlog: Backlog,
+    errands: Errands,
+    next_round: Time,
+    next_refill: Time,
+}
+
+impl Healer {
+    pub fn new(term: u64) -> Healer {
+        Healer {
+            survey: Survey::new(term),
+            upheavals: None,
+            backlog: Backlog::default(),
+            errands: Errands::default(),
+            next_round: Time::ZERO,
+            next_refill: Time::ZERO,
+        }
+    }
+
+    pub fn report(&self, machine: &Machine) -> Healing {
+        let [none, one, two, to_move] = self.backlog.counts();
+        Healing {
+            surveyed: self.upheavals == Some(machine.ledger.upheavals()) && self.survey.is_done(),
+            short: [none, one, two],
+            to_move,
+            rebuilt: machine.ledger.counters().rebuilt,
+        }
+    }
+
+    pub fn on_changed(&mut self, now: Time, id: ChunkId, condition: Condition) {
+        self.errands.finish(now, &id);
+        self.backlog.set(id, condition);
+    }
+
+    pub fn on_findings(&mut self, findings: Findings, machine: &Machine) {
+        for (id, condition) in self.survey.on_findings(findings) {
+            // What the log changed since the table was read has been reported, and is newer.
+            if !self.backlog.has(&id) {
+                let recent = machine.records.recent(&id);
+                self.backlog.set(id, recent.map_or(condition, |e| e.condition(machine.ledger.map())));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        for (id, server) in self.errands.take_overdue(now) {
+            self.backlog.retry(now, &id, Some(server));
+        }
+    }
+
+    /// Keeps the survey going. Call it only when the ledger is current.
+    pub fn survey(&mut self, now: Time, machine: &mut Machine, out: &mut Out) {
+        let upheavals = machine.ledger.upheavals();
+        if self.upheavals.replace(upheavals) != Some(upheavals) {
+            self.backlog = Backlog::default();
+            if !machine.ledger.never_troubled() {
+                self.survey.restart(machine, None);
+            }
+        } else if !self.survey.is_done() {
+            self.next_refill = now + MIN_GAP_BETWEEN_REFILLS;
+        } else if now >= self.next_refill
+            && let Some(from) = self.backlog.wants_refill()
+        {
+            self.backlog = Backlog::default();
+            self.survey.restart(machine, Some(from));
+        }
+        self.survey.poll(machine, out);
+    }
+
+    pub fn next_round(&self) -> Time {
+        self.backlog.next_due().map_or(Time::NEVER, |due| due.max(self.next_round))
+    }
+
+    /// One round of advice, if it is due.
+    pub fn advise(
+        &mut self,
+        now: Time,
+        machine: &Machine,
+        is_up: impl Fn(ServerId) -> bool,
+    ) -> io::Result<Advice> {
+        let mut advice = Advice::new();
+        if now < self.next_round() {
+            return Ok(advice);
+        }
+        self.next_round = now + ROUND_EVERY;
+        let (ledger, map) = (&machine.ledger, machine.ledger.map());
+        let usable = map.members.iter().filter(|(server, member)| {
+            member.takes_writes() && ledger.session(**server).1 && is_up(**server)
+        });
+        let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
+        let mut misses = 0;
+        for _ in 0..MAX_CHUNKS_PER_ROUND {
+            let Some((id, history)) = self.backlog.pop(now) else { break };
+            // The end of its errand puts it back in the queue.
+            if self.errands.has(&id) {
+                continue;
+            }
+            let entry = machine.records.get(&id)?;
+            let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled) else {
+                self.backlog.set(id, Condition::Settled);
+                continue;
+            };
+            match self.errands.choose(now, &entry, history, &targets, map) {
+                Choice::Server(server) => {
+                    self.errands.start(now, id.clone(), server, entry.size);
+                    advice.entry(server).or_default().push(entry.record(id));
+                    continue;
+                }
+                Choice::AllBusy => self.backlog.requeue(now, &id),
+                Choice::Nobody => self.backlog.retry(now, &id, None),
+            }
+            misses += 1;
+            if misses == MAX_MISSES_PER_ROUND {
+                break;
+            }
+        }
+        Ok(advice)
+    }
+}

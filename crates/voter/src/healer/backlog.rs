@@ -1,0 +1,155 @@
+//! The chunks that need work, the most urgent first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_placement::Condition;
+use chunkcast_wire::{ChunkId, ServerId, Time};
+
+/// For each condition. More are only counted, and found again by a later survey.
+const MAX_TRACKED: u64 = if cfg!(test) { 64 } else { 1 << 18 };
+/// After this many failures a chunk goes behind all others, so that it cannot starve them.
+const MAX_PROMPT_TRIES: u8 = 3;
+const STUBBORN_REST: Duration = Duration::from_secs(1);
+
+/// Indexes for no, one and two sound copies, and for whole but to be moved.
+const CLASSES: usize = 4;
+/// One copy left comes first. A chunk with none can only wait for a holder to return.
+const RANK_OF_CLASS: [u8; CLASSES] = [LAST_RANK, 0, 1, 2];
+const LAST_RANK: u8 = 3;
+
+/// Rank, when it is due, and order of arrival.
+type Turn = (u8, Time, u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct History {
+    pub failures: u8,
+    pub last_tried: Option<ServerId>,
+}
+
+struct Item {
+    class: usize,
+    history: History,
+    /// `None` while it is out of the queue.
+    turn: Option<Turn>,
+}
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    items: BTreeMap<ChunkId, Item>,
+    queue: BTreeMap<Turn, ChunkId>,
+    tracked: [u64; CLASSES],
+    /// How many did not fit, and the first of them.
+    overflow: [Option<(u64, ChunkId)>; CLASSES],
+    arrivals: u64,
+}
+
+impl Backlog {
+    pub fn counts(&self) -> [u64; CLASSES] {
+        let spilled = |class: usize| self.overflow[class].as_ref().map_or(0, |(count, _)| *count);
+        std::array::from_fn(|class| self.tracked[class] + spilled(class))
+    }
+
+    pub fn has(&self, id: &ChunkId) -> bool {
+        self.items.contains_key(id)
+    }
+
+    pub fn set(&mut self, id: ChunkId, condition: Condition) {
+        if let Some(old) = self.items.remove(&id) {
+            self.tracked[old.class] -= 1;
+            old.turn.and_then(|turn| self.queue.remove(&turn));
+        }
+        let class = match condition {
+            Condition::Short(sound) => usize::from(sound),
+            Condition::ToMove => CLASSES - 1,
+            Condition::Settled => return,
+        };
+        if self.tracked[class] >= MAX_TRACKED {
+            self.overflow[class].get_or_insert((0, id)).0 += 1;
+            return;
+        }
+        self.tracked[class] += 1;
+        self.items.insert(id.clone(), Item { class, history: History::default(), turn: None });
+        self.requeue(Time::ZERO, &id);
+    }
+
+    pub fn next_due(&self) -> Option<Time> {
+        self.queue.keys().next().map(|(_, due, _)| *due)
+    }
+
+    /// Takes a chunk from the queue. It stays counted until it is settled.
+    pub fn pop(&mut self, now: Time) -> Option<(ChunkId, History)> {
+        let id = self.queue.first_entry().filter(|first| first.key().1 <= now)?.remove();
+        let item = self.items.get_mut(&id)?;
+        item.turn = None;
+        Some((id, item.history))
+    }
+
+    /// Puts a chunk behind its equals.
+    pub fn requeue(&mut self, now: Time, id: &ChunkId) {
+        let Some(item) = self.items.get_mut(id) else { return };
+        self.arrivals += 1;
+        let turn = if item.history.failures < MAX_PROMPT_TRIES {
+            (RANK_OF_CLASS[item.class], Time::ZERO, self.arrivals)
+        } else {
+            (LAST_RANK, now + STUBBORN_REST, self.arrivals)
+        };
+        item.turn.replace(turn).and_then(|old| self.queue.remove(&old));
+        self.queue.insert(turn, id.clone());
+    }
+
+    pub fn retry(&mut self, now: Time, id: &ChunkId, last_tried: Option<ServerId>) {
+        if let Some(item) = self.items.get_mut(id) {
+            item.history = History { failures: item.history.failures.saturating_add(1), last_tried };
+            self.requeue(now, id);
+        }
+    }
+
+    /// Where to survey from, once a class that overflowed has run out of chunks to try.
+    pub fn wants_refill(&self) -> Option<ChunkId> {
+        let next = self.queue.keys().next();
+        let hopeful = |rank| next.is_some_and(|&(next, due, _)| next <= rank && due == Time::ZERO);
+        let starved = (0..CLASSES).filter(|&class| !hopeful(RANK_OF_CLASS[class]));
+        let spilled = starved.filter_map(|class| Some((class, self.overflow[class].as_ref()?)));
+        spilled.min_by_key(|(class, _)| RANK_OF_CLASS[*class]).map(|(_, (_, first))| first.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(name: impl ToString) -> ChunkId {
+        ChunkId::new(&name.to_string()).unwrap()
+    }
+
+    fn drain(backlog: &mut Backlog, now: Time) -> Vec<ChunkId> {
+        std::iter::from_fn(|| backlog.pop(now)).map(|(id, _)| id).collect()
+    }
+
+    #[test]
+    fn the_last_copy_comes_first_unless_it_keeps_failing() {
+        let mut backlog = Backlog::default();
+        backlog.set(id("none"), Condition::Short(0));
+        backlog.set(id("move"), Condition::ToMove);
+        backlog.set(id("two"), Condition::Short(2));
+        backlog.set(id("stuck"), Condition::Short(1));
+        backlog.set(id("one"), Condition::Short(2));
+        backlog.set(id("one"), Condition::Short(1));
+        (0..MAX_PROMPT_TRIES).for_each(|_| backlog.retry(Time::ZERO, &id("stuck"), None));
+        assert_eq!(drain(&mut backlog, Time::ZERO), ["one", "two", "move", "none"].map(id));
+        assert_eq!(drain(&mut backlog, Time::ZERO + STUBBORN_REST), [id("stuck")]);
+        assert_eq!(backlog.counts(), [1, 2, 1, 1]);
+    }
+
+    #[test]
+    fn what_does_not_fit_is_counted_and_asked_for_again() {
+        let mut backlog = Backlog::default();
+        (0..MAX_TRACKED + 10).for_each(|number| backlog.set(id(number), Condition::Short(1)));
+        backlog.set(id("less urgent"), Condition::Short(2));
+        assert_eq!(backlog.counts(), [0, MAX_TRACKED + 10, 1, 0]);
+        assert_eq!(backlog.wants_refill(), None);
+        (0..MAX_TRACKED).for_each(|number| backlog.set(id(number), Condition::Settled));
+        assert_eq!(backlog.wants_refill(), Some(id(MAX_TRACKED)));
+    }
+}

@@ -1,0 +1,128 @@
+//! Advice that is out, and the choice of whom to give more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_placement::{Entry, Standing};
+use chunkcast_wire::{ChunkId, ClusterMap, Location, ServerId, Time};
+
+use super::backlog::History;
+
+const MAX_ERRANDS: usize = 8192;
+const MAX_CHUNKS_PER_SERVER: u32 = 64;
+const MAX_BYTES_PER_SERVER: u64 = 32 << 20;
+/// A server that finishes nothing for this long may be full, or cut off from the holders.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Even if its server finishes others meanwhile.
+const MAX_ERRAND_AGE: Duration = Duration::from_secs(10);
+/// How long a server is the last choice after it ran out of patience.
+const AVOID_FOR: Duration = Duration::from_secs(5);
+/// After this many failures, any rack is better than a missing copy.
+const MAX_TRIES_FOR_A_RACK: u8 = 2;
+
+pub(super) enum Choice {
+    Server(ServerId),
+    /// The best servers have enough to do for now.
+    AllBusy,
+    Nobody,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    chunks: u32,
+    bytes: u64,
+    last_success: Time,
+    avoid_until: Time,
+}
+
+struct Errand {
+    server: ServerId,
+    size: u32,
+    started: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Errands {
+    open: BTreeMap<ChunkId, Errand>,
+    loads: BTreeMap<ServerId, Load>,
+    /// Where the next search for a server starts, so that the work is dealt round.
+    rotation: usize,
+}
+
+impl Errands {
+    pub fn has(&self, id: &ChunkId) -> bool {
+        self.open.contains_key(id)
+    }
+
+    pub fn choose(
+        &mut self,
+        now: Time,
+        entry: &Entry,
+        history: History,
+        targets: &[Location],
+        map: &ClusterMap,
+    ) -> Choice {
+        let holders = || entry.placement.servers().into_iter().zip(entry.standings(map));
+        let sound: Vec<_> = holders().filter(|(_, s)| s.is_sound()).map(|(server, _)| server).collect();
+        let staying = holders().filter(|(_, standing)| *standing == Standing::Settled);
+        let racks: Vec<_> = staying.filter_map(|(server, _)| Some(map.location(server)?.rack)).collect();
+
+        let mut best = None;
+        for step in 0..targets.len() {
+            let at = (self.rotation + step) % targets.len();
+            let Location { server, rack, .. } = targets[at];
+            if sound.contains(&server) {
+                continue;
+            }
+            let load = self.loads.get(&server).copied().unwrap_or_default();
+            let busy = load.chunks >= MAX_CHUNKS_PER_SERVER || load.bytes >= MAX_BYTES_PER_SERVER;
+            let crowds = history.failures < MAX_TRIES_FOR_A_RACK && racks.contains(&rack);
+            let flaws = [history.last_tried == Some(server), now < load.avoid_until, crowds, busy];
+            if best.is_none_or(|(least, _)| flaws < least) {
+                best = Some((flaws, at));
+            }
+            if !flaws.contains(&true) {
+                break;
+            }
+        }
+        match best {
+            None => Choice::Nobody,
+            Some(([.., busy], _)) if busy || self.open.len() >= MAX_ERRANDS => Choice::AllBusy,
+            Some((_, at)) => {
+                self.rotation = at + 1;
+                Choice::Server(targets[at].server)
+            }
+        }
+    }
+
+    pub fn start(&mut self, now: Time, id: ChunkId, server: ServerId, size: u32) {
+        let load = self.loads.entry(server).or_default();
+        (load.chunks, load.bytes) = (load.chunks + 1, load.bytes + u64::from(size));
+        self.open.insert(id, Errand { server, size, started: now });
+    }
+
+    pub fn finish(&mut self, now: Time, id: &ChunkId) {
+        if let Some(errand) = self.open.remove(id) {
+            let load = self.unload(&errand);
+            (load.last_success, load.avoid_until) = (now, Time::ZERO);
+        }
+    }
+
+    pub fn take_overdue(&mut self, now: Time) -> Vec<(ChunkId, ServerId)> {
+        let overdue = self.open.extract_if(.., |_, errand| {
+            let idle_since = errand.started.max(self.loads[&errand.server].last_success);
+            now - idle_since >= PATIENCE || now - errand.started >= MAX_ERRAND_AGE
+        });
+        let overdue: Vec<_> = overdue.collect();
+        for (_, errand) in &overdue {
+            self.unload(errand).avoid_until = now + AVOID_FOR;
+        }
+        overdue.into_iter().map(|(id, errand)| (id, errand.server)).collect()
+    }
+
+    fn unload(&mut self, errand: &Errand) -> &mut Load {
+        let load = self.loads.entry(errand.server).or_default();
+        (load.chunks, load.bytes) = (load.chunks - 1, load.bytes - u64::from(errand.size));
+        load
+    }
+}

@@ -1,0 +1,120 @@
+//! Commands on their way into the log.
+//!
+//! No timer delays a batch. A follower forwards what one turn gathered; the leader proposes at once
+//! unless several entries are already on their way. So entries are as large as the log is busy.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use chunkcast_placement::Command;
+use chunkcast_wire::Claims;
+use chunkcast_wire::plant::{Flaw, planted};
+
+/// Beyond this, commands are dropped, and their servers repeat them.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// A batch this large gains nothing by waiting.
+const FULL_BATCH_BYTES: usize = 256 << 10;
+/// With IDs of the greatest length, this many claims take about 310 kB.
+const MAX_CLAIMS_PER_COMMAND: usize = 1024;
+/// No voter makes a larger batch, and each fits a log entry.
+const MAX_BATCH_BYTES: usize = 512 << 10;
+/// Enough to keep the leader's disk, the network and the followers' disks all busy.
+const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
+
+/// First in, first out, which keeps each server's claims in order.
+#[derive(Default)]
+pub(crate) struct Intake {
+    batches: VecDeque<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Intake {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, command: &Command) {
+        let mut batch = Vec::new();
+        command.append_to(&mut batch);
+        self.push_batch(&batch);
+    }
+
+    pub fn push_claims(&mut self, mut all: Claims) {
+        let most = if unbatched() { 1 } else { MAX_CLAIMS_PER_COMMAND };
+        let mut claims = std::mem::take(&mut all.claims).into_iter().peekable();
+        while claims.peek().is_some() {
+            let claims = claims.by_ref().take(most).collect();
+            self.push(&Command::Claims(Claims { claims, ..all }));
+        }
+    }
+
+    pub fn push_batch(&mut self, batch: &[u8]) {
+        if batch.len() > MAX_BATCH_BYTES || (self.bytes >= MAX_QUEUED_BYTES && !unbatched()) {
+            return;
+        }
+        self.bytes += batch.len();
+        match self.batches.back_mut() {
+            Some(last) if last.len() + batch.len() <= MAX_BATCH_BYTES && !unbatched() => {
+                last.extend_from_slice(batch);
+            }
+            _ => self.batches.push_back(batch.to_vec()),
+        }
+    }
+
+    /// The next batch, if it should be proposed with so many entries not yet committed.
+    pub fn due(&self, in_flight: u64) -> Option<&[u8]> {
+        let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
+        let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
+        self.batches.front().filter(|_| full || in_flight < window).map(Vec::as_slice)
+    }
+
+    pub fn pop(&mut self) -> Option<Bytes> {
+        let batch = self.batches.pop_front()?;
+        self.bytes -= batch.len();
+        Some(batch.into())
+    }
+}
+
+pub(crate) fn unbatched() -> bool {
+    planted(Flaw::NoBatching)
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, ChunkId, Claim, ClaimKind, MAX_ID_BYTES, Mark, ServerId};
+
+    use super::*;
+
+    fn claims(count: u64) -> Claims {
+        let chunk = Chunk::of(ChunkId::new(&"x".repeat(MAX_ID_BYTES)).unwrap(), b"").unwrap();
+        let claim = |number| Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds };
+        let claims = (0..count).map(claim).collect();
+        Claims { server: ServerId(0), session: 1, mark: Mark::default(), claims }
+    }
+
+    #[test]
+    fn a_small_batch_waits_only_for_a_busy_log() {
+        let mut intake = Intake::default();
+        intake.push_claims(claims(1));
+        assert!(intake.due(0).is_some());
+        assert!(intake.due(MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
+        intake.push_claims(claims(1000));
+        assert!(intake.due(MAX_SMALL_ENTRIES_IN_FLIGHT).is_some());
+    }
+
+    #[test]
+    fn a_flood_is_cut_into_entries_in_order_and_bounded() {
+        let mut intake = Intake::default();
+        intake.push_claims(claims(100_000));
+        assert!(intake.bytes() < MAX_QUEUED_BYTES + MAX_BATCH_BYTES);
+        let mut numbers = Vec::new();
+        while let Some(batch) = intake.pop() {
+            assert!(batch.len() < chunkcast_consensus::MAX_COMMAND_BYTES);
+            for command in Command::read_batch(&batch) {
+                let Ok(Command::Claims(some)) = command else { panic!("not claims") };
+                numbers.extend(some.claims.iter().map(|claim| claim.number));
+            }
+        }
+        assert!(numbers.len() > 50_000 && numbers.iter().copied().eq(0..numbers.len() as u64));
+    }
+}

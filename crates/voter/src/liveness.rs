@@ -1,0 +1,76 @@
+//! The leader's view of which servers are alive, from the voters that they are attached to.
+//!
+//! It decides only when to propose a fence. A wrong guess costs a rebuild, never a wrong answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_wire::{ServerId, Time};
+
+/// A voter reports the servers that it heard from within this time.
+pub(crate) const REPORT_COVERS: Duration = Duration::from_millis(600);
+const UP_WITHIN: Duration = Duration::from_millis(750);
+/// How long a server may take to notice that its voter is gone and to reach another.
+const TIME_TO_MOVE: Duration = Duration::from_secs(3);
+
+pub(crate) struct Liveness {
+    /// No silence counts from before this: when the leader began to listen without a break.
+    since: Time,
+    /// When each server was last reported, and by which voter.
+    sightings: BTreeMap<ServerId, (Time, ServerId)>,
+    /// When each voter last reported.
+    reports: BTreeMap<ServerId, Time>,
+    /// When each server last registered, which is a sign of life too.
+    admissions: BTreeMap<ServerId, Time>,
+}
+
+impl Liveness {
+    pub fn new(now: Time) -> Liveness {
+        let (sightings, reports, admissions) = Default::default();
+        Liveness { since: now, sightings, reports, admissions }
+    }
+
+    pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
+        self.reports.insert(voter, now);
+        self.sightings.extend(servers.iter().map(|&server| (server, (now, voter))));
+    }
+
+    pub fn on_admitted(&mut self, now: Time, server: ServerId) {
+        self.admissions.insert(server, now);
+    }
+
+    /// The voter through which `server` can be reached, if it is up.
+    pub fn route(&self, now: Time, server: ServerId) -> Option<ServerId> {
+        self.sightings.get(&server).filter(|(at, _)| now - *at <= UP_WITHIN).map(|(_, voter)| *voter)
+    }
+
+    /// For how long `server` has been silent through its own fault.
+    pub fn silence(&self, now: Time, server: ServerId) -> Duration {
+        let sighted = self.sightings.get(&server).map(|&(at, voter)| {
+            // The voter fell silent at about the same time, so the server may be fine.
+            let orphaned = voter != server && self.reports[&voter] - at <= UP_WITHIN;
+            if orphaned && now - at > UP_WITHIN { at + TIME_TO_MOVE } else { at }
+        });
+        let admitted = self.admissions.get(&server).copied();
+        now - sighted.into_iter().chain(admitted).fold(self.since, Time::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_whose_voter_died_gets_time_to_move() {
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        let [dead_voter, live_voter, orphan, dead, unseen] = [0, 1, 2, 3, 4].map(ServerId);
+        let mut liveness = Liveness::new(at(10));
+        liveness.on_report(at(11), dead_voter, &[dead_voter, orphan]);
+        liveness.on_report(at(11), live_voter, &[dead]);
+        assert_eq!(liveness.route(at(11), orphan), Some(dead_voter));
+        liveness.on_report(at(15), live_voter, &[]);
+        let silence = |server| liveness.silence(at(15), server).as_secs();
+        assert_eq!([orphan, dead, dead_voter, unseen].map(silence), [1, 4, 4, 5]);
+        assert_eq!(liveness.route(at(15), orphan), None);
+    }
+}

@@ -1,0 +1,122 @@
+//! The state machine under the log: applies entries, and saves the result now and then.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_consensus::{Committed, Position, Seats};
+use chunkcast_disk::Table;
+use chunkcast_placement::{Checkpoint, Command, Ledger, Notice, RecordStore};
+use chunkcast_wire::{Incarnation, Seat, Time, codec};
+
+use crate::Out;
+use crate::work::Job;
+
+/// The first byte of each log entry. It covers the rule too: voters that would apply an entry
+/// differently must stop rather than disagree.
+const ENTRY_VERSION: u8 = 1;
+const POSITION_KEY: &[u8] = b"\0position";
+
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
+const CHECKPOINT_RECORDS: usize = 1 << 15;
+/// With this many records waiting for a slow disk, no more entries are applied.
+pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
+
+pub(crate) struct Machine {
+    pub ledger: Ledger,
+    pub records: RecordStore,
+    /// The log index that the table reflects; 0 before the first checkpoint.
+    pub saved: u64,
+    /// Somebody waits for the table to reach this index.
+    wanted: u64,
+    next_checkpoint: Time,
+}
+
+/// An entry that carries a batch of commands.
+pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
+    [&[ENTRY_VERSION], batch].concat().into()
+}
+
+/// An entry that goes with a change of seats. `joining` is for the learner that it adds, if any.
+pub(crate) fn seating_entry(joining: Option<Incarnation>) -> Bytes {
+    batch_entry(&codec::encode(&joining))
+}
+
+pub(crate) fn save(checkpoint: &Checkpoint, position: &Position) -> io::Result<()> {
+    checkpoint.write(vec![(POSITION_KEY.to_vec(), Some(codec::encode(position)))])
+}
+
+impl Machine {
+    pub fn load(table: Arc<dyn Table>) -> io::Result<(Machine, Option<Position>)> {
+        let incomplete = || {
+            let text = "the placement table is incomplete; remove this server's voter folder, and \
+                        the cluster will replace the seat";
+            io::Error::new(io::ErrorKind::InvalidData, text)
+        };
+        let records = RecordStore::new(table);
+        let ledger = records.saved_ledger()?.ok_or_else(incomplete)?;
+        let position = records.table().get(POSITION_KEY)?;
+        let position: Option<Position> =
+            position.map(|bytes| codec::decode(&bytes).map_err(|_| incomplete())).transpose()?;
+        let saved = position.as_ref().map_or(0, |position| position.index);
+        Ok((Machine { ledger, records, saved, wanted: 0, next_checkpoint: Time::ZERO }, position))
+    }
+
+    pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
+        let body = match entry.command.split_first() {
+            None => &[],
+            Some((&ENTRY_VERSION, body)) => body,
+            Some((version, _)) => {
+                let text = format!("the log has an entry of format {version}; upgrade this server");
+                return Err(io::Error::other(text));
+            }
+        };
+        self.ledger.begin_entry(entry.index, entry.term);
+        if let Some(seats) = entry.seats {
+            self.mirror(&seats, codec::decode(body).unwrap_or(None));
+            return Ok(());
+        }
+        for command in Command::read_batch(body) {
+            match command {
+                Ok(command) => self.ledger.apply(command, &mut self.records, notices)?,
+                // Every voter skips the same bytes. Stopping would stop them all, for ever.
+                Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),
+            }
+        }
+        Ok(())
+    }
+
+    fn mirror(&mut self, seats: &Seats, newcomer: Option<Incarnation>) {
+        let old = &self.ledger.map().seats;
+        let seat = |(id, server)| {
+            let joining = old.iter().find(|seat| seat.id == id).map_or(newcomer, |seat| seat.joining);
+            Seat { id, server, joining: joining.filter(|_| !seats.votes(id)) }
+        };
+        self.ledger.set_seats(seats.all().map(seat).collect());
+    }
+
+    /// Asks for a checkpoint of all that is applied. It is there when `saved` reaches the result.
+    pub fn save_soon(&mut self) -> u64 {
+        self.wanted = self.ledger.index();
+        self.wanted
+    }
+
+    pub fn checkpoint_if_due(&mut self, now: Time, position: impl Fn() -> Position, out: &mut Out) {
+        let due = self.wanted > self.saved
+            || self.records.unsaved() >= CHECKPOINT_RECORDS
+            || now >= self.next_checkpoint;
+        if due
+            && self.ledger.index() > self.saved
+            && let Some(checkpoint) = self.records.begin_checkpoint(&self.ledger)
+        {
+            self.next_checkpoint = now + CHECKPOINT_EVERY;
+            Job::Checkpoint(Box::new(checkpoint), position()).submit(out);
+        }
+    }
+
+    pub fn on_checkpoint(&mut self, index: u64) {
+        self.records.end_checkpoint();
+        self.saved = index;
+    }
+}

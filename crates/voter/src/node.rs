@@ -1,0 +1,368 @@
+//! The voter: wires the parts together, and runs them in order on each turn.
+
+mod messages;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
+use chunkcast_disk::Disk;
+use chunkcast_placement::Notice;
+use chunkcast_wire::{Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time};
+
+use crate::council::Council;
+use crate::folder::Slot;
+use crate::gauge::Gauge;
+use crate::guests::Guests;
+use crate::intake::Intake;
+use crate::liveness::REPORT_COVERS;
+use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry};
+use crate::office::Office;
+use crate::peers::Peers;
+use crate::queries::Queries;
+use crate::snapshot::{Inbound, Outbound, Progress};
+use crate::work::{Done, Job};
+use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
+
+/// The pace of everything that is not urgent.
+const TICK: Duration = Duration::from_millis(200);
+/// Catching up must leave time for heartbeats.
+const MAX_APPLIED_BYTES_PER_TURN: usize = 512 << 10;
+/// Commands wait out an election, but not a partition: their senders have moved on by then.
+const HOLD_COMMANDS_FOR: Duration = Duration::from_secs(1);
+
+pub struct VoterCore {
+    config: VoterConfig,
+    replica: Replica,
+    machine: Machine,
+    /// False on a joiner until its snapshot is installed.
+    has_state: bool,
+    peers: Peers,
+    guests: Guests,
+    intake: Intake,
+    queries: Queries,
+    gauge: Gauge,
+    outbound: Outbound,
+    inbound: Inbound,
+    office: Option<Office>,
+    /// The term in which this voter last told a leader who is alive.
+    reported_in: Option<u64>,
+    last_reached_leader: Time,
+    next_tick: Time,
+    stopped: bool,
+}
+
+impl VoterCore {
+    /// Opens a folder made by [`found`](crate::found) or [`join`](crate::join).
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: VoterConfig,
+        now: Time,
+    ) -> Result<(VoterCore, VoterDisk), OpenError> {
+        consensus::seat_on(&*disk).ok_or(OpenError::NoSeat)?;
+        let missing = || OpenError::Damaged("its placement table is missing".into());
+        let slot = Slot::in_use(&*disk)?.ok_or_else(missing)?;
+        let (machine, position) = Machine::load(slot.open(&*disk)?)?;
+        let log_config = consensus::Config {
+            trust_disk: config.trust_disk,
+            ..consensus::Config::new(config.cluster, config.seed)
+        };
+        let (replica, log) = Replica::open(disk.clone(), log_config, position, now)?;
+        slot.other().clear(&*disk)?;
+        let core = VoterCore {
+            has_state: replica.position().index > 0,
+            replica,
+            machine,
+            peers: Peers::new(config.me),
+            guests: Guests::default(),
+            intake: Intake::default(),
+            queries: Queries::default(),
+            gauge: Gauge::default(),
+            outbound: Outbound::new(config.seed),
+            inbound: Inbound::new(slot.other()),
+            office: None,
+            reported_in: None,
+            last_reached_leader: now,
+            next_tick: now,
+            stopped: false,
+            config,
+        };
+        Ok((core, VoterDisk { disk, log }))
+    }
+
+    pub fn seat(&self) -> SeatId {
+        self.replica.seat()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        !self.stopped && self.replica.is_leader()
+    }
+
+    /// The state as of the last entry applied here, which may be old.
+    pub fn ledger(&self) -> &chunkcast_placement::Ledger {
+        &self.machine.ledger
+    }
+
+    fn stop(&mut self, last_word: VoterEffect, out: &mut Out) {
+        if !std::mem::replace(&mut self.stopped, true) {
+            out.effects.push(last_word);
+        }
+    }
+
+    fn fail(&mut self, error: io::Error, out: &mut Out) {
+        self.stop(VoterEffect::Failed(format!("the voter cannot use its folder: {error}")), out);
+    }
+
+    fn say(&mut self, now: Time, to: ServerId, council: &Council, net: &mut NetOut) {
+        self.peers.send(now, to, council, self.machine.ledger.map(), net);
+    }
+
+    fn other_seats(&self) -> Vec<ServerId> {
+        let servers = self.replica.seats().all().map(|(_, server)| server);
+        servers.filter(|&server| server != self.config.me).collect()
+    }
+
+    /// The leader, if it is another voter.
+    fn other_leader(&self) -> Option<ServerId> {
+        self.replica.leader().filter(|&leader| leader != self.config.me)
+    }
+
+    fn on_done(&mut self, now: Time, done: Done, out: &mut Out) {
+        match done {
+            Done::Log(worked) => self.replica.on_worked(now, worked),
+            Done::Checkpoint { index } => {
+                self.machine.on_checkpoint(index);
+                self.replica.checkpointed(index);
+            }
+            Done::Received(stepped) => {
+                let Progress { reply, installed } = self.inbound.on_stepped(stepped, &mut self.machine, out);
+                if let Some(position) = installed {
+                    tracing::info!(position.index, "installed a snapshot");
+                    (self.has_state, self.office) = (true, None);
+                    self.replica.installed(now, position);
+                }
+                if let Some((to, reply)) = reply {
+                    self.say(now, to, &reply, &mut out.net);
+                }
+            }
+            Done::Page(page) => {
+                if let Some((to, page)) = self.outbound.on_page(page) {
+                    self.say(now, to, &page, &mut out.net);
+                }
+            }
+            Done::Survey(findings) => {
+                if let Some(office) = &mut self.office {
+                    office.healer.on_findings(findings, &self.machine);
+                }
+            }
+        }
+    }
+
+    fn turn(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.tick(now, &mut out.net);
+        }
+        if let Some(token) = self.queries.next_round() {
+            self.replica.read(now, token);
+        }
+        self.pass_on_commands(now, &mut out.net);
+        let mut wake = self.replica.poll(now).min(self.next_tick);
+        self.follow_leadership(now, &mut out.net);
+        let mut unfinished = self.apply_committed(now, &mut out.net)?;
+        self.carry_out_outputs(now, out);
+        unfinished |= self.queries.answer(now, &self.machine, &mut self.intake, &mut out.net)?;
+        // A commit may just have made room for the next batch.
+        unfinished |= self.pass_on_commands(now, &mut out.net);
+
+        if !self.inbound.is_installing() {
+            wake = wake.min(self.heal(now, out)?);
+            self.machine.checkpoint_if_due(now, || self.replica.position(), out);
+        }
+        self.inbound.poll(now, out);
+        for to in self.outbound.poll(now, &self.machine, out) {
+            self.replica.snapshot_ended(now, to);
+            unfinished = true;
+        }
+        let pulse = self.pulse(now, &mut out.net);
+        let atlas = self.has_state.then(|| self.machine.ledger.atlas());
+        wake = wake.min(self.guests.flush(now, pulse, atlas, &mut out.net));
+        Ok(if unfinished { now } else { wake })
+    }
+
+    fn tick(&mut self, now: Time, net: &mut NetOut) {
+        let seats = self.other_seats();
+        self.peers.tick(now, &seats, self.machine.ledger.map(), net);
+        self.guests.expel_silent(now, net);
+        for asker in self.queries.overdue_statuses(now) {
+            asker.reply(Reply::Status(self.status(now)), net);
+        }
+        if let Some(office) = &mut self.office {
+            office.tick(now, &self.machine.ledger, &mut self.replica);
+            office.healer.tick(now);
+            self.send_beacons(now, net);
+        }
+        self.report_alive(now, net);
+    }
+
+    fn follow_leadership(&mut self, now: Time, net: &mut NetOut) {
+        let term = self.replica.is_leader().then(|| self.replica.term());
+        if term != self.office.as_ref().map(|office| office.term) {
+            tracing::info!(term = self.replica.term(), leads = term.is_some(), "leadership changed");
+            self.office = term.map(|_| Office::new(now, &self.replica, self.config.repair_after));
+            self.outbound.abandon_all();
+        }
+        let in_touch = self.replica.leader_in_touch();
+        if in_touch.is_some() && std::mem::replace(&mut self.reported_in, in_touch) != in_touch {
+            self.report_alive(now, net);
+        }
+    }
+
+    fn report_alive(&mut self, now: Time, net: &mut NetOut) {
+        let alive = self.guests.servers_heard_within(now, REPORT_COVERS);
+        if let Some(office) = &mut self.office {
+            office.liveness.on_report(now, self.config.me, &alive);
+        } else if let Some(leader) = self.other_leader() {
+            self.say(now, leader, &Council::Alive(alive), net);
+        }
+    }
+
+    fn send_beacons(&mut self, now: Time, net: &mut NetOut) {
+        let (committed, overloaded) = (self.replica.commit_index(), self.gauge.is_overloaded(true));
+        for server in self.other_seats() {
+            self.say(now, server, &Council::Beacon { committed, overloaded }, net);
+        }
+    }
+
+    /// Returns whether it proposed anything.
+    fn pass_on_commands(&mut self, now: Time, net: &mut NetOut) -> bool {
+        let mut proposed = false;
+        if self.replica.is_leader() {
+            while let Some(batch) = self.intake.due(self.replica.last_index() - self.replica.commit_index())
+                && self.replica.propose(batch_entry(batch)).is_ok()
+            {
+                self.intake.pop();
+                proposed = true;
+            }
+        } else if let Some(leader) = self.other_leader().filter(|&leader| self.peers.is_up(leader)) {
+            while let Some(batch) = self.intake.pop() {
+                self.say(now, leader, &Council::Forward(batch), net);
+            }
+        } else if now - self.last_reached_leader < HOLD_COMMANDS_FOR {
+            return false;
+        } else {
+            self.intake = Intake::default();
+        }
+        self.last_reached_leader = now;
+        proposed
+    }
+
+    /// Returns whether it stopped only to let others have a turn.
+    fn apply_committed(&mut self, now: Time, net: &mut NetOut) -> io::Result<bool> {
+        let (mut bytes, mut notices) = (0, Vec::new());
+        while bytes < MAX_APPLIED_BYTES_PER_TURN
+            && !self.inbound.is_installing()
+            && self.machine.records.unsaved() < MAX_UNSAVED_RECORDS
+            && let Some(entry) = self.replica.next_committed()
+        {
+            bytes += entry.command.len();
+            self.machine.apply(entry, &mut notices)?;
+            for notice in notices.drain(..) {
+                match (notice, &mut self.office) {
+                    (Notice::Changed { id, condition }, Some(office)) => {
+                        office.healer.on_changed(now, id, condition);
+                    }
+                    (notice, office) => {
+                        if let (Notice::Admitted { server, .. }, Some(office)) = (&notice, office) {
+                            office.liveness.on_admitted(now, *server);
+                        }
+                        self.guests.notify(notice, self.machine.ledger.atlas(), net);
+                    }
+                }
+            }
+        }
+        Ok(bytes >= MAX_APPLIED_BYTES_PER_TURN)
+    }
+
+    fn carry_out_outputs(&mut self, now: Time, out: &mut Out) {
+        while let Some(output) = self.replica.next_output() {
+            match output {
+                Output::Send { to, message } => self.say(now, to, &Council::Raft(message), &mut out.net),
+                Output::Work(work) => Job::Log(work).submit(out),
+                Output::ReadReady(token) => self.queries.on_confirmed(token),
+                Output::ReadFailed(token) => self.queries.on_unconfirmed(token, &mut out.net),
+                Output::SnapshotNeeded { to } => self.outbound.start(now, to, &mut self.machine),
+                Output::Unseated => self.stop(VoterEffect::Unseated, out),
+                Output::Failed(error) => self.stop(VoterEffect::Failed(error), out),
+            }
+        }
+    }
+
+    fn heal(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
+        let Some(office) = self.office.as_mut().filter(|office| office.is_current(&self.machine.ledger)) else {
+            return Ok(Time::NEVER);
+        };
+        office.healer.survey(now, &mut self.machine, out);
+        let route = |server| office.liveness.route(now, server);
+        for (server, records) in office.healer.advise(now, &self.machine, |s| route(s).is_some())? {
+            match route(server).filter(|&voter| voter != self.config.me) {
+                None => self.guests.tell(server, Message::Rebuild(records), &mut out.net),
+                Some(voter) => {
+                    let advice = Council::Advice(server, records);
+                    self.peers.send(now, voter, &advice, self.machine.ledger.map(), &mut out.net);
+                }
+            }
+        }
+        Ok(office.healer.next_round())
+    }
+
+    fn pulse(&mut self, now: Time, net: &mut NetOut) -> Pulse {
+        let (leading, applied) = (self.office.is_some(), self.machine.ledger.index());
+        let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
+        let backlog = self.intake.bytes() as u64 + uncommitted;
+        let unapplied = self.replica.commit_index().saturating_sub(applied);
+        if self.gauge.measure(backlog, unapplied, &self.machine) && leading {
+            self.send_beacons(now, net);
+        }
+        let useful = self.has_state && !self.gauge.lags(now, applied);
+        Pulse {
+            leader_term: self.replica.leader_in_touch().filter(|_| useful),
+            overloaded: self.gauge.is_overloaded(leading),
+        }
+    }
+}
+
+impl Core for VoterCore {
+    type Input = VoterInput;
+    type Effect = VoterEffect;
+
+    fn on_input(&mut self, now: Time, input: VoterInput, out: &mut Out) {
+        match input {
+            _ if self.stopped => {}
+            VoterInput::Worked(worked) => match worked.0 {
+                Ok(done) => self.on_done(now, done, out),
+                Err(error) => self.fail(error, out),
+            },
+            VoterInput::HandOver => drop(self.replica.hand_over(now)),
+        }
+    }
+
+    fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent, out: &mut Out) {
+        match stream {
+            _ if self.stopped => out.net.close(stream),
+            StreamId::Opened(_) => self.on_peer_event(now, stream, event, &mut out.net),
+            StreamId::Accepted(_) => self.on_guest_event(now, stream, event, &mut out.net),
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Out) -> Time {
+        if self.stopped {
+            return Time::NEVER;
+        }
+        self.turn(now, out).unwrap_or_else(|error| {
+            self.fail(error, out);
+            Time::NEVER
+        })
+    }
+}

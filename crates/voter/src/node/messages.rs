@@ -1,0 +1,171 @@
+//! What arrives on streams, and who may say what.
+
+use chunkcast_placement::Command;
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{
+    ClusterStatus, Healing, Message, NetOut, Refusal, Reply, Request, Role, ServerId, ServerStatus,
+    StreamEvent, StreamId, Time,
+};
+
+use super::VoterCore;
+use crate::council::Council;
+use crate::liveness::REPORT_COVERS;
+use crate::queries::Asker;
+
+impl VoterCore {
+    /// On a stream that this voter opened. Only echoes come back on those.
+    pub(super) fn on_peer_event(&mut self, now: Time, stream: StreamId, event: StreamEvent, net: &mut NetOut) {
+        let Some(server) = self.peers.owner(stream) else { return };
+        match event {
+            StreamEvent::Up { peer } if peer != Role::Server(server) => {
+                tracing::warn!(%server, ?peer, "somebody else answers at a voter's address");
+                net.close(stream);
+                self.peers.on_closed(now, server);
+            }
+            StreamEvent::Up { .. } | StreamEvent::Message(_) => self.peers.on_answer(now, server),
+            StreamEvent::Closed { .. } => {
+                self.outbound.on_broken(server);
+                if self.peers.on_closed(now, server) {
+                    self.replica.on_peer_lost(now, server);
+                }
+            }
+            StreamEvent::BytesSent(_) => {}
+        }
+    }
+
+    pub(super) fn on_guest_event(&mut self, now: Time, stream: StreamId, event: StreamEvent, net: &mut NetOut) {
+        match event {
+            StreamEvent::Up { peer } => self.guests.arrive(now, stream, peer, net),
+            StreamEvent::Closed { .. } => self.guests.leave(stream),
+            StreamEvent::BytesSent(_) => {}
+            StreamEvent::Message(message) => {
+                if let Some(role) = self.guests.hear(now, stream)
+                    && !self.on_message(now, stream, role, message, net)
+                {
+                    tracing::warn!(?role, "closed a stream whose peer said what it may not");
+                    self.guests.expel(stream, net);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the sender may say this.
+    fn on_message(&mut self, now: Time, stream: StreamId, role: Role, message: Message, net: &mut NetOut) -> bool {
+        match (message, role) {
+            (Message::Attach { map_version }, _) => self.guests.attach(stream, map_version, net),
+            (Message::Ping, _) => {
+                self.guests.ping(stream);
+                // The server may have been attached elsewhere, or nowhere, when it was fenced.
+                if let Role::Server(server) = role
+                    && let (session @ 1.., false) = self.machine.ledger.session(server)
+                {
+                    self.guests.tell(server, Message::SessionEnded { session }, net);
+                }
+            }
+            (Message::Request { number, request }, _) => {
+                self.on_request(now, Asker { stream, number }, role, request, net);
+            }
+            (Message::Register(request), Role::Server(server)) if request.location.server == server => {
+                self.intake.push(&Command::Register(request));
+            }
+            (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
+                self.intake.push_claims(claims);
+            }
+            (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
+                Some(Council::Probe) => net.send(stream, Council::Echo.message()),
+                Some(council) => self.on_council(now, server, council, net),
+                None => return false,
+            },
+            _ => return false,
+        }
+        true
+    }
+
+    fn on_request(&mut self, now: Time, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
+        let refusal = match request {
+            Request::Drain { .. } if role != Role::Admin => Refusal::Denied,
+            _ if self.queries.is_full() => Refusal::Busy,
+            Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
+                return self.queries.skip_majority(asker, request);
+            }
+            Request::Locate(_) | Request::List { .. } | Request::Drain { .. } => {
+                return self.queries.await_majority(asker, request);
+            }
+            Request::Status => {
+                let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
+                let Some(leader) = leader else {
+                    return asker.reply(Reply::Status(self.status(now)), net);
+                };
+                let token = self.queries.await_status(now, asker);
+                return self.say(now, leader, &Council::AskStatus(token), net);
+            }
+            Request::Map if self.has_state => {
+                return asker.reply(Reply::Map(self.machine.ledger.map().whole()), net);
+            }
+            Request::Map | Request::Read(_) => Refusal::Unavailable,
+        };
+        asker.reply(Reply::Refused(refusal), net);
+    }
+
+    fn on_council(&mut self, now: Time, from: ServerId, council: Council, net: &mut NetOut) {
+        let leads = self.replica.leader() == Some(from);
+        let seated = leads || self.replica.seats().all().any(|(_, server)| server == from);
+        match council {
+            Council::Hello(addr) => self.peers.on_hello(from, addr),
+            // The replica checks the seat itself, and tells a removed one that it was.
+            Council::Raft(message) => self.replica.on_message(now, from, message),
+            Council::Forward(batch) if seated && self.replica.is_leader() => {
+                self.intake.push_batch(&batch);
+            }
+            Council::Alive(servers) if seated => {
+                if let Some(office) = &mut self.office {
+                    office.liveness.on_report(now, from, &servers);
+                }
+            }
+            Council::AskStatus(token) if seated => {
+                self.say(now, from, &Council::Status(token, self.status(now)), net);
+            }
+            Council::PageStored { transfer, next } => self.outbound.on_stored(now, from, transfer, next),
+            Council::Beacon { committed, overloaded } if leads => {
+                self.gauge.on_beacon(committed, overloaded);
+            }
+            Council::Status(token, status) if leads => self.queries.on_status(token, status, net),
+            Council::Advice(server, records) if leads => {
+                self.guests.tell(server, Message::Rebuild(records), net);
+            }
+            Council::Page { transfer, number, rows, last } if leads => {
+                self.inbound.on_page(now, from, transfer, number, (rows, last));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn status(&self, now: Time) -> Box<ClusterStatus> {
+        let (ledger, counters) = (&self.machine.ledger, self.machine.ledger.counters());
+        let in_touch = self.replica.leader_in_touch().is_some();
+        let attached = self.guests.servers_heard_within(now, REPORT_COVERS);
+        let heard = |server| {
+            attached.binary_search(&server).is_ok()
+                || self.office.as_ref().is_some_and(|o| o.liveness.route(now, server).is_some())
+        };
+        let servers = ledger.map().members.iter().map(|(&server, &member)| ServerStatus {
+            member,
+            up: ledger.session(server).1 && heard(server),
+        });
+        let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
+        let office = self.office.as_ref().filter(|_| in_touch);
+        Box::new(ClusterStatus {
+            leader: self.replica.leader().filter(|_| in_touch),
+            term: self.replica.term(),
+            seats: ledger.map().seats.clone(),
+            servers: servers.collect(),
+            groups: ledger.map().groups.len() as u32,
+            chunks: counters.chunks,
+            bytes: counters.bytes,
+            pending_claims: ledger.pending_claims() as u64,
+            batches: counters.batches,
+            leaders: counters.leaders,
+            healing: office.map_or(unknown, |office| office.healer.report(&self.machine)),
+        })
+    }
+}

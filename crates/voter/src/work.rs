@@ -1,0 +1,86 @@
+//! Disk work as data, so that threads or a simulator can carry it out.
+
+use std::sync::Arc;
+use std::{fmt, io};
+
+use chunkcast_consensus::{self as consensus, LogWriter, Position};
+use chunkcast_disk::Disk;
+use chunkcast_placement::Checkpoint;
+
+use crate::healer::{Findings, Slice};
+use crate::snapshot::{Page, PageRead, Step, Stepped};
+use crate::{Out, VoterEffect, machine};
+
+/// Work in one lane must run in order. Lanes run side by side, so that neither a checkpoint nor a
+/// survey delays a commit.
+pub const LANES: usize = 3;
+
+pub struct Work(Job);
+
+pub(crate) enum Job {
+    Log(consensus::Work),
+    Checkpoint(Box<Checkpoint>, Position),
+    Receive(Step),
+    ReadPage(PageRead),
+    Survey(Slice),
+}
+
+pub struct Worked(pub(crate) io::Result<Done>);
+
+pub(crate) enum Done {
+    Log(consensus::Worked),
+    Checkpoint { index: u64 },
+    Received(Stepped),
+    Page(Page),
+    Survey(Findings),
+}
+
+impl Job {
+    pub fn submit(self, out: &mut Out) {
+        out.effects.push(VoterEffect::Work(Work(self)));
+    }
+}
+
+impl Work {
+    /// Below [`LANES`].
+    pub fn lane(&self) -> usize {
+        match self.0 {
+            Job::Log(_) => 0,
+            Job::Checkpoint(..) | Job::Receive(_) => 1,
+            Job::ReadPage(_) | Job::Survey(_) => 2,
+        }
+    }
+}
+
+/// The writing side of a voter's folder.
+#[derive(Clone)]
+pub struct VoterDisk {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) log: LogWriter,
+}
+
+impl VoterDisk {
+    /// Blocks until the work is done, and durable if it writes.
+    pub fn run(&self, work: Work) -> Worked {
+        Worked(match work.0 {
+            Job::Log(work) => Ok(Done::Log(self.log.run(work))),
+            Job::Checkpoint(checkpoint, position) => machine::save(&checkpoint, &position)
+                .map(|()| Done::Checkpoint { index: position.index }),
+            Job::Receive(step) => step.run(&*self.disk).map(Done::Received),
+            Job::ReadPage(read) => read.run().map(Done::Page),
+            Job::Survey(slice) => slice.run().map(Done::Survey),
+        })
+    }
+}
+
+impl fmt::Debug for Work {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Work(lane {})", self.lane())
+    }
+}
+
+impl fmt::Debug for Worked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Worked({:?})", self.0.as_ref().map(drop))
+    }
+}
