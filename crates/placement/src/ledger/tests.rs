@@ -1,1 +1,162 @@
+//! The cases that `tests/model.rs` leaves out, or that deserve to be read as examples.
 
+use std::collections::BTreeMap;
+
+use chunkcast_wire::{Digest, Location};
+
+use super::*;
+use ClaimKind::{Damaged, Holds};
+
+struct Log {
+    ledger: Ledger,
+    records: BTreeMap<ChunkId, Entry>,
+    number: u64,
+}
+
+fn location(server: u16) -> Location {
+    Location { server: ServerId(server), rack: server, addr: "10.0.0.1:7000".parse().unwrap() }
+}
+
+impl Log {
+    /// Six servers that join by registering.
+    fn new() -> Log {
+        let ledger = Ledger::found(ClusterMap::seed(location(0).addr, &[], &[]));
+        let mut log = Log { ledger, records: BTreeMap::new(), number: 0 };
+        for server in 0..6 {
+            log.register(server, 0, Mark::default());
+        }
+        log
+    }
+
+    /// With a chunk on servers 0, 1 and 2.
+    fn with_chunk() -> Log {
+        let mut log = Log::new();
+        (0..3).for_each(|server| drop(log.claim(server, 1, Holds)));
+        log
+    }
+
+    fn apply(&mut self, command: Command) -> Vec<Notice> {
+        let mut notices = Vec::new();
+        self.ledger.begin_entry(self.ledger.index() + 1, 1);
+        self.ledger.apply(command, &mut self.records, &mut notices).unwrap();
+        notices
+    }
+
+    /// Returns the incarnation and the lapses.
+    fn register(&mut self, server: u16, incarnation: u32, mark: Mark) -> (u32, u32) {
+        let (location, replaces) = (location(server), self.ledger.session(ServerId(server)).0);
+        let command =
+            Command::Register(Registration { location, nonce: 1, replaces, incarnation, mark });
+        let notices = self.apply(command.clone());
+        assert_eq!(self.apply(command), notices, "a repeat opens no second session");
+        match notices[..] {
+            [
+                Notice::Admitted {
+                    admission: Admission::Welcome { incarnation, lapses, .. }, ..
+                },
+            ] => (incarnation, lapses),
+            _ => panic!("{notices:?}"),
+        }
+    }
+
+    fn claim(&mut self, server: u16, content: u8, kind: ClaimKind) -> Vec<(u16, Outcome)> {
+        self.number += 1;
+        let (server, (session, _)) = (ServerId(server), self.ledger.session(ServerId(server)));
+        let chunk =
+            Chunk { id: ChunkId::new("run/1").unwrap(), digest: Digest([content; 32]), size: 9 };
+        let claims = vec![Claim { number: self.number, chunk, kind }];
+        let mark = Mark { session, writes: 10 };
+        outcomes(self.apply(Command::Claims(Claims { server, session, mark, claims })))
+    }
+
+    fn fence(&mut self, server: u16) {
+        let (session, _) = self.ledger.session(ServerId(server));
+        self.apply(Command::Fence { server: ServerId(server), session });
+    }
+
+    fn placement(&self) -> Placement {
+        self.records.values().next().unwrap().placement
+    }
+
+    fn holders(&self) -> (u32, [u16; 3]) {
+        (self.placement().generation, self.placement().servers().map(|server| server.0))
+    }
+}
+
+fn outcomes(notices: Vec<Notice>) -> Vec<(u16, Outcome)> {
+    let outcome = |notice| match notice {
+        Notice::Outcome { server, outcome, .. } => Some((server.0, outcome)),
+        _ => None,
+    };
+    notices.into_iter().filter_map(outcome).collect()
+}
+
+#[test]
+fn the_first_three_that_agree_are_the_placement() {
+    let mut log = Log::new();
+    for (server, content) in [(5, 2), (0, 1), (0, 1), (4, 2), (1, 1)] {
+        assert_eq!(log.claim(server, content, Holds), [(server, Outcome::Pending)]);
+    }
+    let told = log.claim(2, 1, Holds);
+    let (placement, lost) = (log.placement(), Outcome::Conflict);
+    let won = Outcome::Holder { placement, whole: true };
+    assert_eq!(told, [(5, lost), (0, won), (4, lost), (1, won), (2, won)]);
+    assert_eq!(log.claim(3, 1, Holds), [(3, Outcome::Surplus { placement })]);
+    assert_eq!(log.claim(3, 2, Holds), [(3, lost)]);
+    assert_eq!((log.ledger.counters().chunks, log.ledger.pending_claims()), (1, 0));
+    assert!(log.ledger.never_troubled());
+}
+
+#[test]
+fn only_old_claims_expire() {
+    let mut log = Log::new();
+    log.claim(0, 1, Holds);
+    let through = log.ledger.index();
+    log.claim(1, 1, Holds);
+    assert_eq!(outcomes(log.apply(Command::Expire { through })), [(0, Outcome::Expired)]);
+    assert_eq!(log.claim(2, 1, Holds), [(2, Outcome::Pending)]);
+}
+
+#[test]
+fn a_disk_is_the_same_only_if_it_has_all_that_it_claimed() {
+    let mut log = Log::with_chunk();
+    assert_eq!(log.register(0, 1, Mark { session: 1, writes: 10 }), (1, 0));
+    assert_eq!(log.register(1, 1, Mark { session: 1, writes: 9 }), (2, 1));
+    assert_eq!(log.register(2, 0, Mark::default()), (2, 1));
+    let told = log.claim(1, 1, Holds);
+    assert_eq!(told, [(1, Outcome::Holder { placement: log.placement(), whole: false })]);
+    assert_eq!(log.holders(), (2, [0, 1, 2]));
+}
+
+#[test]
+fn a_lost_copy_is_replaced_before_one_that_may_return() {
+    let mut log = Log::with_chunk();
+    log.fence(0);
+    assert_eq!(log.claim(2, 1, Damaged), [(2, Outcome::Pending)]);
+    log.claim(3, 1, Holds);
+    assert_eq!(log.holders(), (2, [0, 1, 3]));
+    assert_eq!(log.claim(2, 1, Damaged), [(2, Outcome::Pending)], "not whole yet");
+    assert_eq!(log.register(0, 1, Mark { session: 1, writes: 10 }), (1, 1));
+    assert_eq!(log.claim(2, 1, Damaged), [(2, Outcome::Surplus { placement: log.placement() })]);
+}
+
+#[test]
+fn copies_move_off_a_draining_server_and_it_frees_them_if_it_stays() {
+    let mut log = Log::with_chunk();
+    for server in [1, 3].map(ServerId) {
+        log.apply(Command::Drain { server, draining: true });
+    }
+    assert_eq!(log.claim(3, 1, Holds), [(3, Outcome::Surplus { placement: log.placement() })]);
+    log.claim(4, 1, Holds);
+    assert_eq!(log.holders(), (2, [0, 4, 2]));
+    let ended = Notice::SessionEnded { server: ServerId(1), session: 1 };
+    assert_eq!(log.apply(Command::Drain { server: ServerId(1), draining: false }), [ended]);
+    assert_eq!(log.register(1, 1, Mark { session: 1, writes: 10 }), (1, 1));
+}
+
+#[test]
+fn a_late_fence_spares_a_server_that_has_returned() {
+    let mut log = Log::with_chunk();
+    log.register(0, 1, Mark { session: 1, writes: 10 });
+    assert_eq!(log.apply(Command::Fence { server: ServerId(0), session: 1 }), []);
+}

@@ -1,1 +1,90 @@
+use chunkcast_disk::sim::SimDisk;
+use chunkcast_wire::{ClusterMap, Digest, Holder, MAX_CHUNK_BYTES, Placement, ServerId};
 
+use super::*;
+
+fn id(name: &str) -> ChunkId {
+    ChunkId::new(name).unwrap()
+}
+
+fn entry(generation: u32) -> Entry {
+    let holders =
+        [997, 998, 999].map(|server| Holder { server: ServerId(server), incarnation: 200 });
+    let placement = Placement { generation, holders };
+    Entry { digest: Digest([7; 32]), size: MAX_CHUNK_BYTES as u32, placement, damaged: 0 }
+}
+
+fn ledger(index: u64) -> Ledger {
+    let mut ledger = Ledger::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
+    ledger.begin_entry(index, 1);
+    ledger
+}
+
+fn open(disk: &SimDisk) -> RecordStore {
+    RecordStore::new(disk.shared().table("records", 1 << 20).unwrap())
+}
+
+#[test]
+fn a_record_is_small() {
+    assert_eq!(codec::encode(&entry(1)).len(), 50);
+}
+
+#[test]
+fn a_checkpoint_holds_one_moment_and_survives_a_power_cut() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    disk.shared().sync_names().unwrap();
+    store.put(id("a"), entry(1));
+    let checkpoint = store.begin_checkpoint(&ledger(5)).unwrap();
+    store.put(id("a"), entry(2));
+    store.put(id("b"), entry(1));
+    assert!(store.begin_checkpoint(&ledger(6)).is_none());
+    checkpoint.write(Vec::new()).unwrap();
+    store.end_checkpoint();
+    assert_eq!(store.get(&id("a")).unwrap(), Some(entry(2)));
+
+    disk.power_loss();
+    let store = open(&disk);
+    assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+    assert_eq!([id("a"), id("b")].map(|id| store.get(&id).unwrap()), [Some(entry(1)), None]);
+}
+
+#[test]
+fn listing_merges_the_table_and_both_layers() {
+    let mut store = open(&SimDisk::new(1));
+    let mut expected = Layer::new();
+    for layer in 1..=3 {
+        for number in (0..30).filter(|number| number % (layer + 1) == 0) {
+            for run in ["a", "b", "c"] {
+                store.put(id(&format!("{run}/{number}")), entry(layer));
+                expected.insert(id(&format!("{run}/{number}")), entry(layer));
+            }
+        }
+        if let Some(checkpoint) = store.begin_checkpoint(&ledger(1)).filter(|_| layer == 1) {
+            checkpoint.write(Vec::new()).unwrap();
+            store.end_checkpoint();
+        }
+    }
+    for (prefix, limit) in [("", 7), ("b/", 1), ("b/1", 3), ("c", 100), ("d", 5), ("\0", 5)] {
+        let mut listed: Vec<Record> = Vec::new();
+        loop {
+            let (page, more) =
+                store.list(prefix, listed.last().map(|r| &r.chunk.id), limit).unwrap();
+            assert!(page.len() == limit || !more);
+            listed.extend(page);
+            if !more {
+                break;
+            }
+        }
+        let matching = expected.iter().filter(|(id, _)| id.as_str().starts_with(prefix));
+        assert_eq!(listed, matching.map(|(id, e)| e.record(id.clone())).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn fuzz_table_values() {
+    bolero::check!().for_each(|bytes| {
+        let _ = decode_entry(bytes);
+        let _ = decode_ledger(&[&[FORMAT_VERSION], bytes].concat());
+    });
+}
