@@ -63,3 +63,6 @@ pub enum VoterEffect {
 }
 
 type Out = chunkcast_wire::Outbox<VoterEffect>;
+
+#[cfg(test)]
+mod tests;

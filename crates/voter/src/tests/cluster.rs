@@ -1,0 +1,296 @@
+//! Real voters on simulated disks, joined by streams in memory, in steps of a millisecond.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use chunkcast_disk::sim::SimDisk;
+use chunkcast_wire::*;
+
+use super::guest::Guest;
+use crate::*;
+
+pub const REPAIR_AFTER: Duration = Duration::from_secs(3);
+const CLUSTER: ClusterId = ClusterId(1);
+const CLIENT: u16 = 999;
+
+/// A machine's number, and whether this is its voter rather than its guest.
+type Node = (u16, bool);
+type End = (Node, StreamId);
+
+pub struct Voter {
+    pub core: VoterCore,
+    disk: VoterDisk,
+    out: Out,
+    work: Vec<Work>,
+    wake: Time,
+}
+
+pub struct Cluster {
+    pub now: Time,
+    pub voters: BTreeMap<u16, Voter>,
+    pub guests: BTreeMap<u16, Guest>,
+    pub disks: BTreeMap<u16, SimDisk>,
+    /// These machines reach only each other.
+    pub cut: BTreeSet<u16>,
+    pub paused: BTreeSet<u16>,
+    pub unseated: Vec<u16>,
+    seed: u64,
+    ends: BTreeMap<End, End>,
+    /// From which machine, to which end.
+    in_flight: VecDeque<(u16, End, StreamEvent)>,
+    accepted: u64,
+}
+
+pub fn location(server: u16) -> Location {
+    Location { server: ServerId(server), rack: server % 6, addr: Addr::new([10, 0, 0, 1].into(), server * 2) }
+}
+
+impl Cluster {
+    /// Returns when every server has a session.
+    pub fn start(servers: u16, seed: u64) -> Cluster {
+        let genesis = Genesis {
+            cluster: CLUSTER,
+            multicast: "239.1.0.0:7000".parse().unwrap(),
+            servers: (0..servers).map(location).collect(),
+            voters: (0..servers.min(5)).map(ServerId).collect(),
+        };
+        let (voters, guests, disks, cut, paused, unseated, ends, in_flight) = Default::default();
+        let (now, seed) = (Time::ZERO, seed << 32);
+        let mut cluster =
+            Cluster { now, voters, guests, disks, cut, paused, unseated, seed, ends, in_flight, accepted: 0 };
+        let map = ClusterMap::seed(genesis.multicast, &genesis.servers, &genesis.voters);
+        cluster.guests.insert(CLIENT, Guest::new(None, map.clone()));
+        (0..servers).for_each(|server| cluster.add(server));
+        for seat in &map.seats {
+            found(&*cluster.disks[&seat.server.0].shared(), &genesis, seat.id).unwrap();
+            cluster.open_voter(seat.server.0);
+        }
+        cluster.guests.values_mut().for_each(|guest| guest.map = map.clone());
+        cluster.until("all register", |c| (0..servers).all(|s| c.guests[&s].session.is_some()));
+        cluster
+    }
+
+    pub fn add(&mut self, server: u16) {
+        self.disks.insert(server, SimDisk::new(self.seed + u64::from(server)));
+        self.guests.insert(server, Guest::new(Some(location(server)), self.guests[&CLIENT].map.clone()));
+    }
+
+    pub fn open_voter(&mut self, server: u16) {
+        self.seed += 1;
+        let (me, seed) = (ServerId(server), self.seed);
+        let config = VoterConfig { cluster: CLUSTER, me, seed, repair_after: REPAIR_AFTER, trust_disk: false };
+        let (core, disk) = VoterCore::open(self.disks[&server].shared(), config, self.now).unwrap();
+        self.voters.insert(server, Voter { core, disk, out: Out::default(), work: vec![], wake: self.now });
+    }
+
+    /// Cuts the power of a machine's voter, if it has one.
+    pub fn stop_voter(&mut self, server: u16) {
+        self.voters.remove(&server);
+        self.disks[&server].power_loss();
+        self.hang_up((server, true));
+    }
+
+    pub fn kill(&mut self, server: u16) -> Guest {
+        self.stop_voter(server);
+        self.hang_up((server, false));
+        self.guests.remove(&server).unwrap()
+    }
+
+    fn hang_up(&mut self, node: Node) {
+        let ends: Vec<_> = self.ends.keys().copied().filter(|end| end.0 == node).collect();
+        ends.into_iter().for_each(|end| self.close(end));
+        self.in_flight.retain(|(_, to, _)| to.0 != node);
+    }
+
+    fn close(&mut self, end: End) {
+        if let Some(other) = self.ends.remove(&end) {
+            self.ends.remove(&other);
+            self.in_flight.push_back((end.0.0, other, StreamEvent::Closed { denied: false }));
+        }
+    }
+
+    fn role(node: Node) -> Role {
+        if node.0 == CLIENT { Role::Admin } else { Role::Server(ServerId(node.0)) }
+    }
+
+    fn carry(&mut self, node: Node, ops: Vec<(StreamId, StreamOp)>) {
+        for (stream, op) in ops {
+            let end = (node, stream);
+            match op {
+                StreamOp::Open(addr) if self.voters.contains_key(&(addr.port() / 2)) => {
+                    self.accepted += 1;
+                    let other = ((addr.port() / 2, true), StreamId::Accepted(self.accepted));
+                    for (from, to) in [(end, other), (other, end)] {
+                        self.ends.insert(from, to);
+                        self.in_flight.push_back((from.0.0, to, StreamEvent::Up { peer: Self::role(from.0) }));
+                    }
+                }
+                StreamOp::Open(addr) => {
+                    self.in_flight.push_back((addr.port() / 2, end, StreamEvent::Closed { denied: false }));
+                }
+                StreamOp::Send(message) => {
+                    if let Some(&other) = self.ends.get(&end) {
+                        self.in_flight.push_back((node.0, other, StreamEvent::Message(message)));
+                    }
+                }
+                StreamOp::Close => self.close(end),
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += Duration::from_millis(1);
+        for (from, to @ ((machine, is_voter), stream), event) in std::mem::take(&mut self.in_flight) {
+            if self.paused.contains(&machine) || self.cut.contains(&from) != self.cut.contains(&machine) {
+                self.in_flight.push_back((from, to, event));
+            } else if !is_voter {
+                self.guests.entry(machine).and_modify(|guest| guest.on_stream(self.now, stream, event));
+            } else if let Some(voter) = self.voters.get_mut(&machine) {
+                voter.core.on_stream(self.now, stream, event, &mut voter.out);
+                voter.wake = self.now;
+            }
+        }
+        let machines: Vec<_> = self.guests.keys().copied().filter(|m| !self.paused.contains(m)).collect();
+        for machine in machines {
+            let ops = self.guests.get_mut(&machine).unwrap().poll(self.now);
+            self.carry((machine, false), ops);
+            self.take_seat(machine);
+            self.run_voter(machine);
+        }
+    }
+
+    fn take_seat(&mut self, machine: u16) {
+        let guest = &self.guests[&machine];
+        let mine = |seat: &&Seat| seat.server.0 == machine && seat.joining == Some(guest.incarnation);
+        if let Some(seat) = guest.map.seats.iter().find(mine)
+            && seat_on(&*self.disks[&machine].shared()).is_none()
+        {
+            join(&*self.disks[&machine].shared(), CLUSTER, seat.id, &guest.map).unwrap();
+            self.open_voter(machine);
+        }
+    }
+
+    fn run_voter(&mut self, machine: u16) {
+        let Some(voter) = self.voters.get_mut(&machine) else { return };
+        for work in std::mem::take(&mut voter.work) {
+            voter.core.on_input(self.now, VoterInput::Worked(voter.disk.run(work)), &mut voter.out);
+            voter.wake = self.now;
+        }
+        if voter.wake <= self.now {
+            voter.wake = voter.core.poll(self.now, &mut voter.out);
+        }
+        let mut last_word = None;
+        for effect in voter.out.effects.drain(..) {
+            match effect {
+                VoterEffect::Work(work) => voter.work.push(work),
+                other => last_word = Some(other),
+            }
+        }
+        let ops = std::mem::take(&mut voter.out.net.stream_ops);
+        self.carry((machine, true), ops);
+        match last_word {
+            Some(VoterEffect::Unseated) => {
+                self.stop_voter(machine);
+                self.disks[&machine].wipe();
+                self.unseated.push(machine);
+            }
+            Some(failure) => {
+                assert!(!self.disks[&machine].is_powered(), "{failure:?}");
+                self.disks[&machine].revive();
+                self.stop_voter(machine);
+            }
+            None => {}
+        }
+    }
+
+    pub fn hand_over(&mut self, server: u16) {
+        let voter = self.voters.get_mut(&server).unwrap();
+        voter.core.on_input(self.now, VoterInput::HandOver, &mut voter.out);
+        voter.wake = self.now;
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        (0..span.as_millis()).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took.
+    pub fn until(&mut self, what: &str, mut done: impl FnMut(&mut Cluster) -> bool) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now - start < Duration::from_secs(90), "{what}: timed out");
+            self.step();
+        }
+        self.now - start
+    }
+
+    pub fn guest(&mut self, machine: u16) -> &mut Guest {
+        self.guests.get_mut(&machine).unwrap()
+    }
+
+    pub fn leader(&mut self) -> u16 {
+        let leader = |c: &Cluster| {
+            let in_reach = c.voters.iter().filter(|(m, _)| !c.cut.contains(m) && !c.paused.contains(m));
+            in_reach.filter(|(_, voter)| voter.core.is_leader()).map(|(machine, _)| *machine).next()
+        };
+        self.until("a leader", |c| leader(c).is_some());
+        leader(self).unwrap()
+    }
+
+    /// Says `message` to one voter on a stream of its own, and returns the first thing to happen.
+    pub fn say(&mut self, from: u16, voter: u16, message: Message) -> StreamEvent {
+        let stream = self.guest(from).say_aside(location(voter).voter_addr(), message);
+        self.until("an answer", |c| c.guests[&from].aside.contains_key(&stream));
+        self.guest(from).aside.remove(&stream).unwrap()
+    }
+
+    pub fn ask_as(&mut self, from: u16, voter: u16, request: Request) -> Reply {
+        match self.say(from, voter, Message::Request { number: 1, request }) {
+            StreamEvent::Message(Message::Reply { number: 1, reply }) => reply,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn ask(&mut self, voter: u16, request: Request) -> Reply {
+        self.ask_as(CLIENT, voter, request)
+    }
+
+    pub fn status(&mut self) -> ClusterStatus {
+        let leader = self.leader();
+        let Reply::Status(status) = self.ask(leader, Request::Status) else { panic!("no status") };
+        *status
+    }
+
+    pub fn until_status(&mut self, what: &str, done: impl Fn(&ClusterStatus) -> bool) -> Duration {
+        self.until(what, |c| {
+            c.run(Duration::from_millis(50));
+            done(&c.status())
+        })
+    }
+
+    pub fn list(&mut self, voter: u16) -> Vec<Record> {
+        let mut all: Vec<Record> = Vec::new();
+        loop {
+            let after = all.last().map(|record| record.chunk.id.clone());
+            let reply = self.ask(voter, Request::List { prefix: String::new(), after, limit: u32::MAX });
+            let Reply::Listed { records, more } = reply else { panic!("{reply:?}") };
+            all.extend(records);
+            if !more {
+                return all;
+            }
+        }
+    }
+
+    /// Has three of `servers` claim each chunk, and waits for all the outcomes.
+    pub fn write(&mut self, numbers: std::ops::Range<usize>, servers: &[u16]) -> Duration {
+        for number in numbers {
+            for copy in 0..REPLICAS {
+                self.guest(servers[(number + copy) % servers.len()]).claim(chunk(number), ClaimKind::Holds);
+            }
+        }
+        self.until("the outcomes", |c| servers.iter().all(|s| c.guests[s].open_claims.is_empty()))
+    }
+}
+
+pub fn chunk(number: usize) -> Chunk {
+    Chunk::of(ChunkId::new(&format!("run/{number:08}")).unwrap(), &number.to_le_bytes()).unwrap()
+}

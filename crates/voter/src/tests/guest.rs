@@ -1,0 +1,148 @@
+//! The least that a server or client must do toward its voter. It holds no bytes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_wire::*;
+
+pub struct Guest {
+    /// `None` for a client.
+    location: Option<Location>,
+    pub map: ClusterMap,
+    pub session: Option<Session>,
+    pub incarnation: Incarnation,
+    pub open_claims: BTreeMap<u64, Claim>,
+    pub outcomes: Vec<(ChunkId, Outcome)>,
+    pub advised: Vec<ChunkId>,
+    pub follows_advice: bool,
+    pub saw_overload: bool,
+    /// The first event after `Up` on each stream but the attached one.
+    pub aside: BTreeMap<StreamId, StreamEvent>,
+    net: NetOut,
+    stream: Option<StreamId>,
+    attempts: usize,
+    newest: Session,
+    last_number: u64,
+    sent_through: u64,
+    leave_at: Time,
+    ping_at: Time,
+    repeat_at: Time,
+}
+
+impl Guest {
+    pub fn new(location: Option<Location>, map: ClusterMap) -> Guest {
+        Guest {
+            location,
+            map,
+            session: None,
+            incarnation: 0,
+            open_claims: BTreeMap::new(),
+            outcomes: Vec::new(),
+            advised: Vec::new(),
+            follows_advice: true,
+            saw_overload: false,
+            aside: BTreeMap::new(),
+            net: NetOut::default(),
+            stream: None,
+            attempts: location.map_or(0, |location| location.server.0.into()),
+            newest: 0,
+            last_number: 0,
+            sent_through: 0,
+            leave_at: Time::ZERO,
+            ping_at: Time::ZERO,
+            repeat_at: Time::ZERO,
+        }
+    }
+
+    pub fn claim(&mut self, chunk: Chunk, kind: ClaimKind) {
+        self.last_number += 1;
+        self.open_claims.insert(self.last_number, Claim { number: self.last_number, chunk, kind });
+    }
+
+    pub fn say_aside(&mut self, to: Addr, message: Message) -> StreamId {
+        let stream = self.net.open(to);
+        self.net.send(stream, message);
+        stream
+    }
+
+    pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
+        match event {
+            StreamEvent::Up { .. } => {}
+            event if Some(stream) != self.stream => drop(self.aside.entry(stream).or_insert(event)),
+            StreamEvent::Message(message) => self.on_message(now, message),
+            _ => self.leave_at = now,
+        }
+    }
+
+    fn on_message(&mut self, now: Time, message: Message) {
+        match message {
+            Message::Map(update) => assert!(self.map.apply(update)),
+            Message::Pulse(pulse) => {
+                self.saw_overload |= pulse.overloaded;
+                if pulse.leader_term.is_some() {
+                    self.leave_at = now + Duration::from_secs(1);
+                }
+            }
+            Message::Admitted { admission, .. } if self.session.is_none() => match admission {
+                Admission::Outdated { newest } => self.newest = newest,
+                Admission::Welcome { session, incarnation, .. } => {
+                    (self.session, self.newest, self.incarnation) = (Some(session), session, incarnation);
+                }
+            },
+            Message::SessionEnded { session } => drop(self.session.take_if(|mine| *mine == session)),
+            Message::Outcomes { session, outcomes } if Some(session) == self.session => {
+                for (number, outcome) in outcomes.into_iter().filter(|(_, o)| *o != Outcome::Pending) {
+                    self.outcomes.extend(self.open_claims.remove(&number).map(|c| (c.chunk.id, outcome)));
+                }
+            }
+            Message::Rebuild(records) => {
+                for Record { chunk, .. } in records {
+                    self.advised.push(chunk.id.clone());
+                    if self.follows_advice {
+                        self.claim(chunk, ClaimKind::Holds);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Stops repeating its claims, as a server does once they are counted.
+    pub fn be_patient(&mut self) {
+        self.repeat_at = Time::NEVER;
+    }
+
+    pub fn poll(&mut self, now: Time) -> Vec<(StreamId, StreamOp)> {
+        if now >= self.leave_at {
+            self.stream.inspect(|&stream| self.net.close(stream));
+            self.attempts += 1;
+            let voter = self.map.seats[self.attempts % self.map.seats.len()].server;
+            let attach = Message::Attach { map_version: self.map.version };
+            self.stream = Some(self.say_aside(self.map.location(voter).unwrap().voter_addr(), attach));
+            self.leave_at = now + Duration::from_secs(1);
+        }
+        let stream = self.stream.unwrap();
+        let mark = Mark { session: self.newest, writes: 0 };
+        if now >= self.ping_at {
+            self.ping_at = now + Duration::from_millis(250);
+            self.net.send(stream, Message::Ping);
+            if let Some(location) = self.location.filter(|_| self.session.is_none()) {
+                let (replaces, incarnation) = (self.newest, self.incarnation);
+                let request = Registration { location, nonce: now.0, replaces, incarnation, mark };
+                self.net.send(stream, Message::Register(request));
+            }
+        }
+        if now >= self.repeat_at {
+            self.repeat_at = now + Duration::from_secs(1);
+            std::mem::take(&mut self.open_claims).into_values().for_each(|c| self.claim(c.chunk, c.kind));
+        }
+        if let (Some(location), Some(session)) = (self.location, self.session)
+            && self.sent_through < self.last_number
+        {
+            let claims = self.open_claims.range(self.sent_through + 1..).map(|(_, c)| c.clone()).collect();
+            self.net.send(stream, Message::Claims(Claims { server: location.server, session, mark, claims }));
+            self.sent_through = self.last_number;
+        }
+        std::mem::take(&mut self.net.stream_ops)
+    }
+}

@@ -1,0 +1,119 @@
+//! Whole voters, together.
+
+mod cluster;
+mod guest;
+mod upkeep;
+
+use std::time::Duration;
+
+use chunkcast_wire::plant::{Flaw, plant};
+use chunkcast_wire::*;
+use cluster::{Cluster, chunk};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn every_voter_gives_the_same_placement() {
+    let mut cluster = Cluster::start(9, 1);
+    let wait = cluster.write(0..1, &[5, 6, 7]);
+    assert!(wait <= Duration::from_millis(12), "no timer delays an idle log: {wait:?}");
+    let (_, Outcome::Holder { placement, whole: true }) = cluster.guests[&5].outcomes[0] else { panic!() };
+    for voter in 0..5 {
+        let record = Record { chunk: chunk(0), placement };
+        assert_eq!(cluster.ask(voter, Request::Locate(chunk(0).id)), Reply::Located(Some(record)));
+        assert_eq!(cluster.ask(voter, Request::Locate(chunk(1).id)), Reply::Located(None));
+    }
+    cluster.run(SECOND);
+    let follower = (cluster.leader() + 1) % 5;
+    let Reply::Status(status) = cluster.ask(follower, Request::Status) else { panic!() };
+    assert!(status.chunks == 1 && status.healing.surveyed && status.servers.iter().all(|s| s.up));
+}
+
+#[test]
+fn a_flood_makes_large_entries_and_says_busy() {
+    let mut cluster = Cluster::start(9, 2);
+    cluster.write(0..40_000, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+    let status = cluster.status();
+    assert!(status.chunks == 40_000 && status.batches < 100, "{status:?}");
+    assert!(cluster.guests.values().all(|guest| guest.saw_overload));
+    assert_eq!(cluster.list(0).len(), 40_000);
+}
+
+#[test]
+fn without_batching_each_chunk_takes_its_own_entries() {
+    plant(Some(Flaw::NoBatching));
+    let mut cluster = Cluster::start(6, 2);
+    cluster.write(0..20, &[0, 1, 2]);
+    assert_eq!(cluster.status().batches, 20);
+}
+
+/// What the old leader says, once cut off, of a chunk that the majority then committed.
+fn answer_of_a_deposed_leader() -> (Reply, Duration) {
+    let mut cluster = Cluster::start(9, 3);
+    let old = cluster.leader();
+    cluster.cut.extend([old, 8]);
+    cluster.write(0..1, &[5, 6, 7]);
+    let asked = cluster.now;
+    (cluster.ask_as(8, old, Request::Locate(chunk(0).id)), cluster.now - asked)
+}
+
+#[test]
+fn a_minority_never_says_not_found() {
+    let (reply, wait) = answer_of_a_deposed_leader();
+    assert_eq!(reply, Reply::Refused(Refusal::NoMajority));
+    assert!(wait < SECOND * 5 / 4);
+    plant(Some(Flaw::NotFoundFromLaggingVoter));
+    assert_eq!(answer_of_a_deposed_leader().0, Reply::Located(None));
+}
+
+#[test]
+fn a_key_speaks_only_for_itself() {
+    let mut cluster = Cluster::start(9, 4);
+    let claims = Claims { server: ServerId(6), session: 1, mark: Mark::default(), claims: vec![] };
+    let location = cluster::location(6);
+    let request = Registration { location, nonce: 1, replaces: 1, incarnation: 0, mark: Mark::default() };
+    for message in [Message::Claims(claims), Message::Register(request)] {
+        assert!(matches!(cluster.say(7, 0, message), StreamEvent::Closed { .. }));
+    }
+    let drain = |server| Request::Drain { server: ServerId(server), draining: true };
+    assert_eq!(cluster.ask_as(7, 0, drain(6)), Reply::Refused(Refusal::Denied));
+    assert_eq!(cluster.ask(0, drain(60)), Reply::Refused(Refusal::UnknownServer));
+
+    let mut batch = Vec::new();
+    chunkcast_placement::Command::Fence { server: ServerId(6), session: 1 }.append_to(&mut batch);
+    let leader = cluster.leader();
+    let forged = crate::council::Council::Forward(batch.into()).message();
+    cluster.guest(7).say_aside(cluster::location(leader).voter_addr(), forged);
+    cluster.run(SECOND);
+    assert_eq!(cluster.guests[&6].session, Some(1), "only a voter forwards commands");
+}
+
+#[test]
+fn a_lone_claim_expires_through_the_log() {
+    let mut cluster = Cluster::start(6, 5);
+    cluster.guest(5).be_patient();
+    cluster.guest(5).claim(chunk(0), ClaimKind::Holds);
+    let wait = cluster.until("expiry", |c| !c.guests[&5].outcomes.is_empty());
+    assert_eq!((cluster.guests[&5].outcomes[0].1, wait.as_secs()), (Outcome::Expired, 10));
+}
+
+#[test]
+fn records_outlive_a_power_cut_of_every_voter() {
+    let mut cluster = Cluster::start(9, 6);
+    cluster.write(0..500, &[5, 6, 7, 8]);
+    cluster.run(SECOND * 3);
+    cluster.write(500..600, &[5, 6, 7, 8]);
+    let before = cluster.list(0);
+    (0..5).for_each(|voter| cluster.stop_voter(voter));
+    (0..5).for_each(|voter| cluster.open_voter(voter));
+    cluster.run(SECOND * 2);
+    assert!((0..5).all(|voter| cluster.list(voter) == before));
+}
+
+#[test]
+fn a_leader_hands_over_faster_than_an_election() {
+    let mut cluster = Cluster::start(6, 7);
+    let old = cluster.leader();
+    cluster.hand_over(old);
+    assert!(cluster.until("a new leader", |c| c.leader() != old) < Duration::from_millis(50));
+}

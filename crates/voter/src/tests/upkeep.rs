@@ -1,0 +1,168 @@
+//! Fencing, healing and the keeping of seats.
+
+use std::collections::BTreeSet;
+
+use chunkcast_wire::*;
+
+use super::SECOND;
+use super::cluster::{Cluster, REPAIR_AFTER, chunk};
+
+fn fenced(status: &ClusterStatus) -> Vec<u16> {
+    let members = status.servers.iter().map(|server| server.member);
+    members.filter(|member| member.fenced).map(|member| member.location.server.0).collect()
+}
+
+fn healed(status: &ClusterStatus) -> bool {
+    status.healing.surveyed && status.healing.short == [0; 3] && status.healing.to_move == 0
+}
+
+fn has_five_seats_without(status: &ClusterStatus, gone: &[u16]) -> bool {
+    let good = |seat: &Seat| seat.joining.is_none() && !gone.contains(&seat.server.0);
+    status.seats.len() == 5 && status.seats.iter().all(good)
+}
+
+fn held_by(records: &[Record], server: u16) -> usize {
+    records.iter().filter(|record| record.placement.names(ServerId(server))).count()
+}
+
+#[test]
+fn dead_servers_copies_are_rebuilt_by_many_the_last_copies_first() {
+    let mut cluster = Cluster::start(12, 1);
+    cluster.write(0..60, &[5, 6, 10]);
+    cluster.write(60..120, &[6, 10, 11]);
+    cluster.kill(10);
+    cluster.kill(11);
+    cluster.until_status("the fences", |status| fenced(status) == [10, 11]);
+    cluster.until_status("healing", healed);
+    let records = cluster.list(0);
+    assert_eq!((held_by(&records, 10), held_by(&records, 11)), (0, 0));
+    assert_eq!(cluster.status().healing.rebuilt, 180);
+    let racks = |record: &Record| BTreeSet::from(record.placement.servers().map(|s| s.0 % 6)).len();
+    assert!(records.iter().all(|record| racks(record) == 3));
+    for server in [1, 2, 3, 4, 7, 8, 9] {
+        assert!(cluster.guests[&server].advised[0] >= chunk(60).id);
+    }
+}
+
+#[test]
+fn healing_outlasts_an_overflow_a_full_server_and_a_new_leader() {
+    let mut cluster = Cluster::start(9, 2);
+    cluster.write(0..20_000, &[4, 5, 6]);
+    cluster.write(20_000..20_300, &[6, 7, 8]);
+    (0..6).for_each(|server| cluster.guest(server).follows_advice = false);
+    cluster.kill(8);
+    cluster.until_status("the count", |s| s.healing.surveyed && s.healing.short == [0, 0, 300]);
+    let leader = cluster.leader();
+    cluster.hand_over(leader);
+    (1..6).for_each(|server| cluster.guest(server).follows_advice = true);
+    cluster.until_status("healing", healed);
+    assert_eq!(held_by(&cluster.list(0), 8), 0);
+}
+
+#[test]
+fn a_damaged_copy_is_released_only_when_the_chunk_is_whole_again() {
+    let mut cluster = Cluster::start(6, 3);
+    cluster.write(0..1, &[3, 4, 5]);
+    (0..6).for_each(|server| cluster.guest(server).follows_advice = false);
+    cluster.guest(5).claim(chunk(0), ClaimKind::Damaged);
+    cluster.run(SECOND * 5);
+    assert_eq!((cluster.status().healing.short, cluster.guests[&5].outcomes.len()), ([0, 0, 1], 1));
+    cluster.guest(1).follows_advice = true;
+    cluster.until("the release", |c| c.guests[&5].open_claims.is_empty());
+    assert!(matches!(cluster.guests[&5].outcomes[1].1, Outcome::Surplus { .. }));
+    assert!(healed(&cluster.status()));
+}
+
+#[test]
+fn a_fenced_server_is_told_when_it_returns() {
+    let mut cluster = Cluster::start(9, 4);
+    cluster.cut.insert(8);
+    let wait = cluster.until_status("the fence", |status| fenced(status) == [8]);
+    assert!(wait >= REPAIR_AFTER && wait < REPAIR_AFTER + SECOND * 3 / 2, "{wait:?}");
+    cluster.cut.clear();
+    cluster.until("a new session", |c| c.guests[&8].session > Some(1));
+    assert_eq!((fenced(&cluster.status()), cluster.guests[&8].incarnation), (vec![], 1));
+}
+
+#[test]
+fn nobody_is_blamed_for_a_pause_of_the_voters() {
+    let mut cluster = Cluster::start(12, 5);
+    let seats = cluster.status().seats;
+    cluster.paused.extend(0..5);
+    cluster.run(REPAIR_AFTER * 2);
+    cluster.paused.clear();
+    cluster.run(REPAIR_AFTER * 2);
+    assert!((0..12).all(|server| cluster.guests[&server].session == Some(1)));
+    assert_eq!(cluster.status().seats, seats);
+}
+
+#[test]
+fn two_dead_voters_are_replaced_by_snapshot_and_learn_so_when_they_return() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(12, seed);
+        cluster.write(0..40_000, &[6, 7, 8]);
+        let before = cluster.list(0);
+        let leader = cluster.leader();
+        let dead = [leader, (leader + 1) % 5];
+        cluster.cut.extend(dead);
+        cluster.until_status("new seats", |status| has_five_seats_without(status, &dead));
+        let status = cluster.status();
+        assert_eq!(status.seats.iter().map(|s| s.server.0 % 6).collect::<BTreeSet<_>>().len(), 5);
+        assert!(status.seats.iter().all(|seat| cluster.list(seat.server.0) == before));
+        assert!((5..12).all(|server| cluster.guests[&server].session == Some(1)));
+        cluster.cut.clear();
+        cluster.until("both are unseated", |c| c.unseated.len() == 2);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_a_snapshot_does_no_harm() {
+    for operations in 0..24 {
+        let mut cluster = Cluster::start(6, operations);
+        cluster.write(0..10_000, &[1, 2, 3]);
+        cluster.kill(0);
+        cluster.until("a learner", |c| c.voters.contains_key(&5));
+        cluster.disks[&5].lose_power_after(operations);
+        cluster.until("a new seat", |c| {
+            if !c.voters.contains_key(&5) {
+                c.open_voter(5);
+            }
+            let seats = &c.voters[&5].core.ledger().map().seats;
+            c.voters[&5].core.ledger().index() > 0 && seats.iter().all(|s| s.server.0 != 0)
+        });
+        assert_eq!(cluster.voters[&5].core.ledger().counters().chunks, 10_000);
+        cluster.stop_voter(5);
+        cluster.disks[&5].revive();
+        cluster.open_voter(5);
+        cluster.run(SECOND);
+        assert_eq!(cluster.list(5).len(), 10_000);
+    }
+}
+
+#[test]
+fn a_wiped_voter_gets_a_new_seat_even_with_no_server_to_spare() {
+    for servers in [3, 5] {
+        let mut cluster = Cluster::start(servers, 6);
+        cluster.write(0..50, &[0, 1, 2]);
+        cluster.kill(1);
+        cluster.add(1);
+        let reseated = |seat: &Seat| seat.server.0 == 1 && seat.id.0 > 2 && seat.joining.is_none();
+        cluster.until_status("a new seat", |status| status.seats.iter().any(reseated));
+        cluster.until_status("healing", healed);
+        assert_eq!(cluster.status().healing.rebuilt, 50);
+    }
+}
+
+#[test]
+fn the_seats_grow_to_five_and_leave_a_draining_leader() {
+    let mut cluster = Cluster::start(3, 7);
+    cluster.write(0..50, &[0, 1, 2]);
+    (3..7).for_each(|server| cluster.add(server));
+    cluster.until_status("five seats", |status| has_five_seats_without(status, &[]));
+    let leader = cluster.leader();
+    let drain = Request::Drain { server: ServerId(leader), draining: true };
+    assert_eq!(cluster.ask((leader + 1) % 3, drain), Reply::Done);
+    cluster.until_status("the move", |s| has_five_seats_without(s, &[leader]) && healed(s));
+    assert_eq!(held_by(&cluster.list((leader + 1) % 3), leader), 0);
+    cluster.until("it is unseated", |c| c.unseated == [leader]);
+}
