@@ -23,15 +23,26 @@ pub(crate) enum Council {
     AskStatus(u64),
 
     /// From the leader, on each tick and when `overloaded` changes.
-    Beacon { committed: u64, overloaded: bool },
+    Beacon {
+        committed: u64,
+        overloaded: bool,
+    },
     Status(u64, Box<ClusterStatus>),
     /// From the leader, to be passed on to an attached server.
     Advice(ServerId, Vec<Record>),
 
     /// A run of the sender's table, in order of key.
-    Page { transfer: u64, number: u64, rows: Bytes, last: bool },
+    Page {
+        transfer: u64,
+        number: u64,
+        rows: Bytes,
+        last: bool,
+    },
     /// Pages below `next` are durable; after the last, the snapshot is installed.
-    PageStored { transfer: u64, next: u64 },
+    PageStored {
+        transfer: u64,
+        next: u64,
+    },
 }
 
 impl Council {

@@ -68,7 +68,9 @@ pub(crate) enum Slot {
 impl Slot {
     pub fn in_use(disk: &dyn Disk) -> io::Result<Option<Slot>> {
         let names = disk.list()?;
-        Ok([Slot::A, Slot::B].into_iter().find(|slot| names.iter().any(|name| name == slot.marker())))
+        Ok([Slot::A, Slot::B]
+            .into_iter()
+            .find(|slot| names.iter().any(|name| name == slot.marker())))
     }
 
     pub fn other(self) -> Slot {

@@ -35,7 +35,8 @@ impl Gauge {
             (machine.ledger.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
         ];
         let scale = if self.overloaded { 2 } else { 1 };
-        let overloaded = levels.iter().any(|(level, bound)| level * scale >= *bound) && !unbatched();
+        let overloaded =
+            levels.iter().any(|(level, bound)| level * scale >= *bound) && !unbatched();
         std::mem::replace(&mut self.overloaded, overloaded) != overloaded
     }
 

@@ -78,8 +78,13 @@ impl Guests {
     }
 
     pub fn servers_heard_within(&self, now: Time, span: Duration) -> Vec<ServerId> {
-        let lately = |stream| self.streams.get(stream).is_some_and(|guest| now - guest.heard <= span);
-        self.servers.iter().filter(|(_, stream)| lately(stream)).map(|(server, _)| *server).collect()
+        let lately =
+            |stream| self.streams.get(stream).is_some_and(|guest| now - guest.heard <= span);
+        self.servers
+            .iter()
+            .filter(|(_, stream)| lately(stream))
+            .map(|(server, _)| *server)
+            .collect()
     }
 
     /// Passes a decision on, if its server is attached here.
@@ -138,7 +143,13 @@ impl Guests {
     }
 
     /// Sends all that is owed. `atlas` is `None` until this voter has a map from the log.
-    pub fn flush(&mut self, now: Time, pulse: Pulse, atlas: Option<&Atlas>, net: &mut NetOut) -> Time {
+    pub fn flush(
+        &mut self,
+        now: Time,
+        pulse: Pulse,
+        atlas: Option<&Atlas>,
+        net: &mut NetOut,
+    ) -> Time {
         let mut wake = Time::NEVER;
         if let Some(atlas) = atlas.filter(|atlas| atlas.map().version != self.pushed_version) {
             if now < self.next_push {

@@ -72,7 +72,8 @@ impl Healer {
             // What the log changed since the table was read has been reported, and is newer.
             if !self.backlog.has(&id) {
                 let recent = machine.records.recent(&id);
-                self.backlog.set(id, recent.map_or(condition, |e| e.condition(machine.ledger.map())));
+                self.backlog
+                    .set(id, recent.map_or(condition, |e| e.condition(machine.ledger.map())));
             }
         }
     }
@@ -131,7 +132,8 @@ impl Healer {
                 continue;
             }
             let entry = machine.records.get(&id)?;
-            let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled) else {
+            let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
+            else {
                 self.backlog.set(id, Condition::Settled);
                 continue;
             };

@@ -41,7 +41,10 @@ impl Liveness {
 
     /// The voter through which `server` can be reached, if it is up.
     pub fn route(&self, now: Time, server: ServerId) -> Option<ServerId> {
-        self.sightings.get(&server).filter(|(at, _)| now - *at <= UP_WITHIN).map(|(_, voter)| *voter)
+        self.sightings
+            .get(&server)
+            .filter(|(at, _)| now - *at <= UP_WITHIN)
+            .map(|(_, voter)| *voter)
     }
 
     /// For how long `server` has been silent through its own fault.

@@ -90,7 +90,8 @@ impl Machine {
     fn mirror(&mut self, seats: &Seats, newcomer: Option<Incarnation>) {
         let old = &self.ledger.map().seats;
         let seat = |(id, server)| {
-            let joining = old.iter().find(|seat| seat.id == id).map_or(newcomer, |seat| seat.joining);
+            let joining =
+                old.iter().find(|seat| seat.id == id).map_or(newcomer, |seat| seat.joining);
             Seat { id, server, joining: joining.filter(|_| !seats.votes(id)) }
         };
         self.ledger.set_seats(seats.all().map(seat).collect());

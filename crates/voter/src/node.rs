@@ -9,7 +9,9 @@ use std::time::Duration;
 use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
 use chunkcast_placement::Notice;
-use chunkcast_wire::{Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time};
+use chunkcast_wire::{
+    Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time,
+};
 
 use crate::council::Council;
 use crate::folder::Slot;
@@ -136,7 +138,8 @@ impl VoterCore {
                 self.replica.checkpointed(index);
             }
             Done::Received(stepped) => {
-                let Progress { reply, installed } = self.inbound.on_stepped(stepped, &mut self.machine, out);
+                let Progress { reply, installed } =
+                    self.inbound.on_stepped(stepped, &mut self.machine, out);
                 if let Some(position) = installed {
                     tracing::info!(position.index, "installed a snapshot");
                     (self.has_state, self.office) = (true, None);
@@ -209,7 +212,11 @@ impl VoterCore {
     fn follow_leadership(&mut self, now: Time, net: &mut NetOut) {
         let term = self.replica.is_leader().then(|| self.replica.term());
         if term != self.office.as_ref().map(|office| office.term) {
-            tracing::info!(term = self.replica.term(), leads = term.is_some(), "leadership changed");
+            tracing::info!(
+                term = self.replica.term(),
+                leads = term.is_some(),
+                "leadership changed"
+            );
             self.office = term.map(|_| Office::new(now, &self.replica, self.config.repair_after));
             self.outbound.abandon_all();
         }
@@ -239,13 +246,15 @@ impl VoterCore {
     fn pass_on_commands(&mut self, now: Time, net: &mut NetOut) -> bool {
         let mut proposed = false;
         if self.replica.is_leader() {
-            while let Some(batch) = self.intake.due(self.replica.last_index() - self.replica.commit_index())
+            while let Some(batch) =
+                self.intake.due(self.replica.last_index() - self.replica.commit_index())
                 && self.replica.propose(batch_entry(batch)).is_ok()
             {
                 self.intake.pop();
                 proposed = true;
             }
-        } else if let Some(leader) = self.other_leader().filter(|&leader| self.peers.is_up(leader)) {
+        } else if let Some(leader) = self.other_leader().filter(|&leader| self.peers.is_up(leader))
+        {
             while let Some(batch) = self.intake.pop() {
                 self.say(now, leader, &Council::Forward(batch), net);
             }
@@ -288,7 +297,9 @@ impl VoterCore {
     fn carry_out_outputs(&mut self, now: Time, out: &mut Out) {
         while let Some(output) = self.replica.next_output() {
             match output {
-                Output::Send { to, message } => self.say(now, to, &Council::Raft(message), &mut out.net),
+                Output::Send { to, message } => {
+                    self.say(now, to, &Council::Raft(message), &mut out.net)
+                }
                 Output::Work(work) => Job::Log(work).submit(out),
                 Output::ReadReady(token) => self.queries.on_confirmed(token),
                 Output::ReadFailed(token) => self.queries.on_unconfirmed(token, &mut out.net),
@@ -300,7 +311,9 @@ impl VoterCore {
     }
 
     fn heal(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
-        let Some(office) = self.office.as_mut().filter(|office| office.is_current(&self.machine.ledger)) else {
+        let Some(office) =
+            self.office.as_mut().filter(|office| office.is_current(&self.machine.ledger))
+        else {
             return Ok(Time::NEVER);
         };
         office.healer.survey(now, &mut self.machine, out);

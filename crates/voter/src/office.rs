@@ -85,9 +85,13 @@ impl Office {
 
     fn expiry(&mut self, now: Time, ledger: &Ledger) -> Option<Command> {
         let mut through = None;
-        while let Some((_, index)) = self.milestones.pop_front_if(|(at, _)| now - *at >= EXPIRE_AFTER) {
+        while let Some((_, index)) =
+            self.milestones.pop_front_if(|(at, _)| now - *at >= EXPIRE_AFTER)
+        {
             through = Some(index);
         }
-        through.filter(|&index| ledger.has_pending_through(index)).map(|through| Command::Expire { through })
+        through
+            .filter(|&index| ledger.has_pending_through(index))
+            .map(|through| Command::Expire { through })
     }
 }

@@ -43,13 +43,26 @@ impl Peers {
     }
 
     /// Drops the message if there is no stream and it is too soon to dial again.
-    pub fn send(&mut self, now: Time, to: ServerId, say: &Council, map: &ClusterMap, net: &mut NetOut) {
+    pub fn send(
+        &mut self,
+        now: Time,
+        to: ServerId,
+        say: &Council,
+        map: &ClusterMap,
+        net: &mut NetOut,
+    ) {
         if let Some(stream) = self.dial(now, to, map, net) {
             net.send(stream, say.message());
         }
     }
 
-    fn dial(&mut self, now: Time, to: ServerId, map: &ClusterMap, net: &mut NetOut) -> Option<StreamId> {
+    fn dial(
+        &mut self,
+        now: Time,
+        to: ServerId,
+        map: &ClusterMap,
+        net: &mut NetOut,
+    ) -> Option<StreamId> {
         let link = self.links.entry(to).or_default();
         link.used = now;
         if link.stream.is_none() && now >= link.next {

@@ -118,7 +118,10 @@ impl Queries {
         self.drains.retain(|&(asker, server, draining, deadline)| {
             let done = members.get(&server).is_some_and(|member| member.draining == draining);
             if done || now >= deadline {
-                asker.reply(if done { Reply::Done } else { Reply::Refused(Refusal::NoMajority) }, net);
+                asker.reply(
+                    if done { Reply::Done } else { Reply::Refused(Refusal::NoMajority) },
+                    net,
+                );
             }
             !done && now < deadline
         });

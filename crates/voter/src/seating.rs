@@ -54,8 +54,11 @@ impl Seating {
         let map = ledger.map();
         self.known.retain(|id, _| map.seats.iter().any(|seat| seat.id == *id));
         let peer = |seat: Seat| peers.iter().find(|peer| peer.seat == seat.id);
-        let seats: Vec<_> =
-            map.seats.iter().map(|&seat| (self.judge(now, ledger, seat, peer(seat)), seat)).collect();
+        let seats: Vec<_> = map
+            .seats
+            .iter()
+            .map(|&seat| (self.judge(now, ledger, seat, peer(seat)), seat))
+            .collect();
         let remove = |seat: Seat| Move::Change(SeatChange::Remove(seat.id), None);
 
         if let Some(&(fitness, learner)) = seats.iter().find(|(_, seat)| seat.joining.is_some()) {
@@ -69,7 +72,8 @@ impl Seating {
 
         let fit = || seats.iter().filter(|(fitness, _)| *fitness == Fitness::Fit);
         let rack = |server| map.location(server).map(|location| location.rack);
-        let rack_mates = |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
+        let rack_mates =
+            |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
         if seats.len() > VOTERS {
             let &(_, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
@@ -90,7 +94,8 @@ impl Seating {
             let server = member.location.server;
             (self.failures.get(&server).copied().unwrap_or(0), rack_mates(server))
         }) {
-            let change = SeatChange::AddLearner(ledger.atlas().unused_seat(), member.location.server);
+            let change =
+                SeatChange::AddLearner(ledger.atlas().unused_seat(), member.location.server);
             return Some(Move::Change(change, Some(member.incarnation)));
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
@@ -98,7 +103,13 @@ impl Seating {
         seated.find(|(fitness, _)| *fitness == Fitness::Gone).map(|&(_, seat)| remove(seat))
     }
 
-    fn judge(&mut self, now: Time, ledger: &Ledger, seat: Seat, peer: Option<&PeerStatus>) -> Fitness {
+    fn judge(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        seat: Seat,
+        peer: Option<&PeerStatus>,
+    ) -> Fitness {
         let Some(member) = ledger.map().members.get(&seat.server) else { return Fitness::Gone };
         let (since, incarnation) = self.known.entry(seat.id).or_insert((now, member.incarnation));
         let silence = peer.map_or(Duration::ZERO, |peer| peer.silent_for);

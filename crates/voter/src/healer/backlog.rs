@@ -100,7 +100,8 @@ impl Backlog {
 
     pub fn retry(&mut self, now: Time, id: &ChunkId, last_tried: Option<ServerId>) {
         if let Some(item) = self.items.get_mut(id) {
-            item.history = History { failures: item.history.failures.saturating_add(1), last_tried };
+            item.history =
+                History { failures: item.history.failures.saturating_add(1), last_tried };
             self.requeue(now, id);
         }
     }

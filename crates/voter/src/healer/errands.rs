@@ -63,9 +63,11 @@ impl Errands {
         map: &ClusterMap,
     ) -> Choice {
         let holders = || entry.placement.servers().into_iter().zip(entry.standings(map));
-        let sound: Vec<_> = holders().filter(|(_, s)| s.is_sound()).map(|(server, _)| server).collect();
+        let sound: Vec<_> =
+            holders().filter(|(_, s)| s.is_sound()).map(|(server, _)| server).collect();
         let staying = holders().filter(|(_, standing)| *standing == Standing::Settled);
-        let racks: Vec<_> = staying.filter_map(|(server, _)| Some(map.location(server)?.rack)).collect();
+        let racks: Vec<_> =
+            staying.filter_map(|(server, _)| Some(map.location(server)?.rack)).collect();
 
         let mut best = None;
         for step in 0..targets.len() {

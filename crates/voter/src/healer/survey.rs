@@ -108,7 +108,9 @@ impl Survey {
             return Vec::new();
         };
         self.cursor = findings.next;
-        if self.cursor.is_none() && (std::mem::replace(&mut pass.wrapped, true) || pass.origin.is_none()) {
+        if self.cursor.is_none()
+            && (std::mem::replace(&mut pass.wrapped, true) || pass.origin.is_none())
+        {
             self.pass = None;
         }
         findings.unsettled

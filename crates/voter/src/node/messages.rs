@@ -14,7 +14,13 @@ use crate::queries::Asker;
 
 impl VoterCore {
     /// On a stream that this voter opened. Only echoes come back on those.
-    pub(super) fn on_peer_event(&mut self, now: Time, stream: StreamId, event: StreamEvent, net: &mut NetOut) {
+    pub(super) fn on_peer_event(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) {
         let Some(server) = self.peers.owner(stream) else { return };
         match event {
             StreamEvent::Up { peer } if peer != Role::Server(server) => {
@@ -33,7 +39,13 @@ impl VoterCore {
         }
     }
 
-    pub(super) fn on_guest_event(&mut self, now: Time, stream: StreamId, event: StreamEvent, net: &mut NetOut) {
+    pub(super) fn on_guest_event(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) {
         match event {
             StreamEvent::Up { peer } => self.guests.arrive(now, stream, peer, net),
             StreamEvent::Closed { .. } => self.guests.leave(stream),
@@ -50,7 +62,14 @@ impl VoterCore {
     }
 
     /// Returns whether the sender may say this.
-    fn on_message(&mut self, now: Time, stream: StreamId, role: Role, message: Message, net: &mut NetOut) -> bool {
+    fn on_message(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        role: Role,
+        message: Message,
+        net: &mut NetOut,
+    ) -> bool {
         match (message, role) {
             (Message::Attach { map_version }, _) => self.guests.attach(stream, map_version, net),
             (Message::Ping, _) => {
@@ -65,7 +84,9 @@ impl VoterCore {
             (Message::Request { number, request }, _) => {
                 self.on_request(now, Asker { stream, number }, role, request, net);
             }
-            (Message::Register(request), Role::Server(server)) if request.location.server == server => {
+            (Message::Register(request), Role::Server(server))
+                if request.location.server == server =>
+            {
                 self.intake.push(&Command::Register(request));
             }
             (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
@@ -81,7 +102,14 @@ impl VoterCore {
         true
     }
 
-    fn on_request(&mut self, now: Time, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
+    fn on_request(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        role: Role,
+        request: Request,
+        net: &mut NetOut,
+    ) {
         let refusal = match request {
             Request::Drain { .. } if role != Role::Admin => Refusal::Denied,
             _ if self.queries.is_full() => Refusal::Busy,
@@ -92,7 +120,8 @@ impl VoterCore {
                 return self.queries.await_majority(asker, request);
             }
             Request::Status => {
-                let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
+                let leader =
+                    self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
                 let Some(leader) = leader else {
                     return asker.reply(Reply::Status(self.status(now)), net);
                 };
@@ -102,7 +131,7 @@ impl VoterCore {
             Request::Map if self.has_state => {
                 return asker.reply(Reply::Map(self.machine.ledger.map().whole()), net);
             }
-            Request::Map | Request::Read(_) => Refusal::Unavailable,
+            Request::Map | Request::Read(_) | Request::Scrub => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);
     }
@@ -125,7 +154,9 @@ impl VoterCore {
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }
-            Council::PageStored { transfer, next } => self.outbound.on_stored(now, from, transfer, next),
+            Council::PageStored { transfer, next } => {
+                self.outbound.on_stored(now, from, transfer, next)
+            }
             Council::Beacon { committed, overloaded } if leads => {
                 self.gauge.on_beacon(committed, overloaded);
             }

@@ -19,7 +19,12 @@ use crate::work::Job;
 /// One step is out at a time, and the spare table travels with it.
 pub(crate) enum Step {
     /// Without a table, starts an empty one.
-    Store { slot: Slot, table: Option<Arc<dyn Table>>, rows: Bytes, last: bool },
+    Store {
+        slot: Slot,
+        table: Option<Arc<dyn Table>>,
+        rows: Bytes,
+        last: bool,
+    },
     Install(Slot, Box<Machine>, Position),
     /// Closing a table can take long, so it too is done off the voter's thread.
     Discard(Slot, Arc<dyn Table>),
@@ -98,12 +103,26 @@ impl Inbound {
         self.installing
     }
 
-    pub fn on_page(&mut self, now: Time, from: ServerId, id: u64, number: u64, page: (Bytes, bool)) {
+    pub fn on_page(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        id: u64,
+        number: u64,
+        page: (Bytes, bool),
+    ) {
         let deadline = now + STALLED_AFTER;
         if number == 0 {
             let waiting = VecDeque::new();
-            self.transfer =
-                Some(Transfer { from, id, waiting, received: 0, stored: 0, stepping: false, deadline });
+            self.transfer = Some(Transfer {
+                from,
+                id,
+                waiting,
+                received: 0,
+                stored: 0,
+                stepping: false,
+                deadline,
+            });
         }
         if let Some(transfer) = &mut self.transfer
             && (transfer.from, transfer.id, transfer.received) == (from, id, number)
@@ -131,10 +150,16 @@ impl Inbound {
         }
     }
 
-    pub fn on_stepped(&mut self, stepped: Stepped, machine: &mut Machine, out: &mut Out) -> Progress {
+    pub fn on_stepped(
+        &mut self,
+        stepped: Stepped,
+        machine: &mut Machine,
+        out: &mut Out,
+    ) -> Progress {
         self.step_out = false;
         let mut progress = Progress::default();
-        let (stored, ended) = (!matches!(stepped, Stepped::Discarded), !matches!(stepped, Stepped::Stored(_)));
+        let (stored, ended) =
+            (!matches!(stepped, Stepped::Discarded), !matches!(stepped, Stepped::Stored(_)));
         match stepped {
             Stepped::Stored(table) => self.table = Some(table),
             Stepped::Whole(new, position) if position.index > machine.ledger.index() => {

@@ -116,7 +116,8 @@ impl Outbound {
                 && let Some(from) = transfer.cursor.take()
             {
                 let view = transfer.view.get_or_insert_with(|| machine.records.table().freeze());
-                Job::ReadPage(PageRead { transfer: transfer.id, view: view.clone(), from }).submit(out);
+                Job::ReadPage(PageRead { transfer: transfer.id, view: view.clone(), from })
+                    .submit(out);
             }
         }
         ended

@@ -42,7 +42,11 @@ pub struct Cluster {
 }
 
 pub fn location(server: u16) -> Location {
-    Location { server: ServerId(server), rack: server % 6, addr: Addr::new([10, 0, 0, 1].into(), server * 2) }
+    Location {
+        server: ServerId(server),
+        rack: server % 6,
+        addr: Addr::new([10, 0, 0, 1].into(), server * 2),
+    }
 }
 
 impl Cluster {
@@ -56,8 +60,19 @@ impl Cluster {
         };
         let (voters, guests, disks, cut, paused, unseated, ends, in_flight) = Default::default();
         let (now, seed) = (Time::ZERO, seed << 32);
-        let mut cluster =
-            Cluster { now, voters, guests, disks, cut, paused, unseated, seed, ends, in_flight, accepted: 0 };
+        let mut cluster = Cluster {
+            now,
+            voters,
+            guests,
+            disks,
+            cut,
+            paused,
+            unseated,
+            seed,
+            ends,
+            in_flight,
+            accepted: 0,
+        };
         let map = ClusterMap::seed(genesis.multicast, &genesis.servers, &genesis.voters);
         cluster.guests.insert(CLIENT, Guest::new(None, map.clone()));
         (0..servers).for_each(|server| cluster.add(server));
@@ -72,15 +87,25 @@ impl Cluster {
 
     pub fn add(&mut self, server: u16) {
         self.disks.insert(server, SimDisk::new(self.seed + u64::from(server)));
-        self.guests.insert(server, Guest::new(Some(location(server)), self.guests[&CLIENT].map.clone()));
+        self.guests
+            .insert(server, Guest::new(Some(location(server)), self.guests[&CLIENT].map.clone()));
     }
 
     pub fn open_voter(&mut self, server: u16) {
         self.seed += 1;
         let (me, seed) = (ServerId(server), self.seed);
-        let config = VoterConfig { cluster: CLUSTER, me, seed, repair_after: REPAIR_AFTER, trust_disk: false };
+        let config = VoterConfig {
+            cluster: CLUSTER,
+            me,
+            seed,
+            repair_after: REPAIR_AFTER,
+            trust_disk: false,
+        };
         let (core, disk) = VoterCore::open(self.disks[&server].shared(), config, self.now).unwrap();
-        self.voters.insert(server, Voter { core, disk, out: Out::default(), work: vec![], wake: self.now });
+        self.voters.insert(
+            server,
+            Voter { core, disk, out: Out::default(), work: vec![], wake: self.now },
+        );
     }
 
     /// Cuts the power of a machine's voter, if it has one.
@@ -122,11 +147,19 @@ impl Cluster {
                     let other = ((addr.port() / 2, true), StreamId::Accepted(self.accepted));
                     for (from, to) in [(end, other), (other, end)] {
                         self.ends.insert(from, to);
-                        self.in_flight.push_back((from.0.0, to, StreamEvent::Up { peer: Self::role(from.0) }));
+                        self.in_flight.push_back((
+                            from.0.0,
+                            to,
+                            StreamEvent::Up { peer: Self::role(from.0) },
+                        ));
                     }
                 }
                 StreamOp::Open(addr) => {
-                    self.in_flight.push_back((addr.port() / 2, end, StreamEvent::Closed { denied: false }));
+                    self.in_flight.push_back((
+                        addr.port() / 2,
+                        end,
+                        StreamEvent::Closed { denied: false },
+                    ));
                 }
                 StreamOp::Send(message) => {
                     if let Some(&other) = self.ends.get(&end) {
@@ -140,17 +173,23 @@ impl Cluster {
 
     fn step(&mut self) {
         self.now += Duration::from_millis(1);
-        for (from, to @ ((machine, is_voter), stream), event) in std::mem::take(&mut self.in_flight) {
-            if self.paused.contains(&machine) || self.cut.contains(&from) != self.cut.contains(&machine) {
+        for (from, to @ ((machine, is_voter), stream), event) in std::mem::take(&mut self.in_flight)
+        {
+            if self.paused.contains(&machine)
+                || self.cut.contains(&from) != self.cut.contains(&machine)
+            {
                 self.in_flight.push_back((from, to, event));
             } else if !is_voter {
-                self.guests.entry(machine).and_modify(|guest| guest.on_stream(self.now, stream, event));
+                self.guests
+                    .entry(machine)
+                    .and_modify(|guest| guest.on_stream(self.now, stream, event));
             } else if let Some(voter) = self.voters.get_mut(&machine) {
                 voter.core.on_stream(self.now, stream, event, &mut voter.out);
                 voter.wake = self.now;
             }
         }
-        let machines: Vec<_> = self.guests.keys().copied().filter(|m| !self.paused.contains(m)).collect();
+        let machines: Vec<_> =
+            self.guests.keys().copied().filter(|m| !self.paused.contains(m)).collect();
         for machine in machines {
             let ops = self.guests.get_mut(&machine).unwrap().poll(self.now);
             self.carry((machine, false), ops);
@@ -161,7 +200,8 @@ impl Cluster {
 
     fn take_seat(&mut self, machine: u16) {
         let guest = &self.guests[&machine];
-        let mine = |seat: &&Seat| seat.server.0 == machine && seat.joining == Some(guest.incarnation);
+        let mine =
+            |seat: &&Seat| seat.server.0 == machine && seat.joining == Some(guest.incarnation);
         if let Some(seat) = guest.map.seats.iter().find(mine)
             && seat_on(&*self.disks[&machine].shared()).is_none()
         {
@@ -229,7 +269,8 @@ impl Cluster {
 
     pub fn leader(&mut self) -> u16 {
         let leader = |c: &Cluster| {
-            let in_reach = c.voters.iter().filter(|(m, _)| !c.cut.contains(m) && !c.paused.contains(m));
+            let in_reach =
+                c.voters.iter().filter(|(m, _)| !c.cut.contains(m) && !c.paused.contains(m));
             in_reach.filter(|(_, voter)| voter.core.is_leader()).map(|(machine, _)| *machine).next()
         };
         self.until("a leader", |c| leader(c).is_some());
@@ -271,7 +312,8 @@ impl Cluster {
         let mut all: Vec<Record> = Vec::new();
         loop {
             let after = all.last().map(|record| record.chunk.id.clone());
-            let reply = self.ask(voter, Request::List { prefix: String::new(), after, limit: u32::MAX });
+            let reply =
+                self.ask(voter, Request::List { prefix: String::new(), after, limit: u32::MAX });
             let Reply::Listed { records, more } = reply else { panic!("{reply:?}") };
             all.extend(records);
             if !more {
@@ -284,7 +326,8 @@ impl Cluster {
     pub fn write(&mut self, numbers: std::ops::Range<usize>, servers: &[u16]) -> Duration {
         for number in numbers {
             for copy in 0..REPLICAS {
-                self.guest(servers[(number + copy) % servers.len()]).claim(chunk(number), ClaimKind::Holds);
+                self.guest(servers[(number + copy) % servers.len()])
+                    .claim(chunk(number), ClaimKind::Holds);
             }
         }
         self.until("the outcomes", |c| servers.iter().all(|s| c.guests[s].open_claims.is_empty()))

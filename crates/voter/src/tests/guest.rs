@@ -86,13 +86,19 @@ impl Guest {
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
                 Admission::Welcome { session, incarnation, .. } => {
-                    (self.session, self.newest, self.incarnation) = (Some(session), session, incarnation);
+                    (self.session, self.newest, self.incarnation) =
+                        (Some(session), session, incarnation);
                 }
             },
-            Message::SessionEnded { session } => drop(self.session.take_if(|mine| *mine == session)),
+            Message::SessionEnded { session } => {
+                drop(self.session.take_if(|mine| *mine == session))
+            }
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
-                for (number, outcome) in outcomes.into_iter().filter(|(_, o)| *o != Outcome::Pending) {
-                    self.outcomes.extend(self.open_claims.remove(&number).map(|c| (c.chunk.id, outcome)));
+                for (number, outcome) in
+                    outcomes.into_iter().filter(|(_, o)| *o != Outcome::Pending)
+                {
+                    self.outcomes
+                        .extend(self.open_claims.remove(&number).map(|c| (c.chunk.id, outcome)));
                 }
             }
             Message::Rebuild(records) => {
@@ -118,7 +124,8 @@ impl Guest {
             self.attempts += 1;
             let voter = self.map.seats[self.attempts % self.map.seats.len()].server;
             let attach = Message::Attach { map_version: self.map.version };
-            self.stream = Some(self.say_aside(self.map.location(voter).unwrap().voter_addr(), attach));
+            self.stream =
+                Some(self.say_aside(self.map.location(voter).unwrap().voter_addr(), attach));
             self.leave_at = now + Duration::from_secs(1);
         }
         let stream = self.stream.unwrap();
@@ -134,13 +141,19 @@ impl Guest {
         }
         if now >= self.repeat_at {
             self.repeat_at = now + Duration::from_secs(1);
-            std::mem::take(&mut self.open_claims).into_values().for_each(|c| self.claim(c.chunk, c.kind));
+            std::mem::take(&mut self.open_claims)
+                .into_values()
+                .for_each(|c| self.claim(c.chunk, c.kind));
         }
         if let (Some(location), Some(session)) = (self.location, self.session)
             && self.sent_through < self.last_number
         {
-            let claims = self.open_claims.range(self.sent_through + 1..).map(|(_, c)| c.clone()).collect();
-            self.net.send(stream, Message::Claims(Claims { server: location.server, session, mark, claims }));
+            let claims =
+                self.open_claims.range(self.sent_through + 1..).map(|(_, c)| c.clone()).collect();
+            self.net.send(
+                stream,
+                Message::Claims(Claims { server: location.server, session, mark, claims }),
+            );
             self.sent_through = self.last_number;
         }
         std::mem::take(&mut self.net.stream_ops)

@@ -17,7 +17,9 @@ fn every_voter_gives_the_same_placement() {
     let mut cluster = Cluster::start(9, 1);
     let wait = cluster.write(0..1, &[5, 6, 7]);
     assert!(wait <= Duration::from_millis(12), "no timer delays an idle log: {wait:?}");
-    let (_, Outcome::Holder { placement, whole: true }) = cluster.guests[&5].outcomes[0] else { panic!() };
+    let (_, Outcome::Holder { placement, whole: true }) = cluster.guests[&5].outcomes[0] else {
+        panic!()
+    };
     for voter in 0..5 {
         let record = Record { chunk: chunk(0), placement };
         assert_eq!(cluster.ask(voter, Request::Locate(chunk(0).id)), Reply::Located(Some(record)));
@@ -71,7 +73,8 @@ fn a_key_speaks_only_for_itself() {
     let mut cluster = Cluster::start(9, 4);
     let claims = Claims { server: ServerId(6), session: 1, mark: Mark::default(), claims: vec![] };
     let location = cluster::location(6);
-    let request = Registration { location, nonce: 1, replaces: 1, incarnation: 0, mark: Mark::default() };
+    let request =
+        Registration { location, nonce: 1, replaces: 1, incarnation: 0, mark: Mark::default() };
     for message in [Message::Claims(claims), Message::Register(request)] {
         assert!(matches!(cluster.say(7, 0, message), StreamEvent::Closed { .. }));
     }
