@@ -88,6 +88,9 @@ impl Counters {
     }
 }
 
+/// A transfer, and the fault that hit it if one did.
+type Mishap = (TransferId, Option<FaultId>);
+
 /// Keeps [`Counters`], and the memory that peaks and distinct losses need.
 #[derive(Default)]
 pub(crate) struct Meter {
@@ -95,7 +98,7 @@ pub(crate) struct Meter {
     origin: Time,
     windows: BTreeMap<u16, Window>,
     /// Lost indices, in two generations: the older is forgotten when the newer is full.
-    lossy: [HashMap<(TransferId, Option<FaultId>), BTreeSet<u32>>; 2],
+    lossy: [HashMap<Mishap, BTreeSet<u32>>; 2],
 }
 
 impl Meter {

@@ -3,18 +3,16 @@
 //! Only arithmetic happens under its lock. Bytes are copied, and threads woken, outside.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use chunkcast_wire::Time;
 
+use super::outlet::Outlet;
 use super::roster::Roster;
 use super::stream::Parcel;
 use super::{RelayFile, lock};
-use crate::{Arrival, Delivery, Fabric};
-
-/// What may wait for one sending thread. More is dropped, and counted as the host's loss.
-const SEND_BACKLOG_BYTES: usize = 64 << 20;
+use crate::{Arrival, Fabric};
 
 /// A run's datagrams, end to end.
 pub type Datagrams = Box<[u8]>;
@@ -26,30 +24,10 @@ pub struct State {
     clock_wakes_at: Time,
 }
 
-/// What the model has delivered, waiting for the thread that writes it to a socket.
-pub struct Mailbox<T> {
-    items: Mutex<(Vec<T>, usize)>,
-    filled: Condvar,
-}
-
-impl<T> Mailbox<T> {
-    fn new() -> Mailbox<T> {
-        Mailbox { items: Mutex::new((Vec::new(), 0)), filled: Condvar::new() }
-    }
-
-    /// Returns whether it was empty, so that its thread may be asleep, or `None` if it is full.
-    fn put(&self, item: T, bytes: usize, bytes_max: usize) -> Option<bool> {
-        let (items, held) = &mut *lock(&self.items);
-        (*held < bytes_max).then(|| {
-            *held += bytes;
-            items.push(item);
-            items.len() == 1
-        })
-    }
-
-    pub fn take(&self) -> Vec<T> {
-        std::mem::take(&mut *lock(&self.items)).0
-    }
+/// What the model has delivered to one proxy thread. Each stream bounds its own part of it.
+pub struct Mailbox {
+    pub parcels: Mutex<Vec<Parcel>>,
+    pub waker: mio::Waker,
 }
 
 pub struct Hub {
@@ -57,30 +35,31 @@ pub struct Hub {
     state: Mutex<State>,
     clock: Condvar,
     stopping: AtomicBool,
-    senders: Vec<Mailbox<Delivery<Datagrams>>>,
-    /// Each stream bounds what it has under way, and so these.
-    pub proxies: Vec<(Mailbox<Parcel>, mio::Waker)>,
+    pub outlets: Vec<Outlet>,
+    pub proxies: Vec<Mailbox>,
 }
 
 /// The threads to wake, a bit for each.
 #[derive(Default, PartialEq)]
 struct Wakes {
-    senders: u64,
+    outlets: u64,
     proxies: u64,
 }
 
 impl Hub {
-    /// Has a sending thread for each proxy thread.
-    pub fn new(file: &RelayFile, proxies: Vec<mio::Waker>) -> Hub {
+    pub fn new(file: &RelayFile, outlets: Vec<Outlet>, proxies: Vec<mio::Waker>) -> Hub {
         let fabric = Fabric::one_of(file.relays, file.fabric.clone(), file.seed);
-        let roster = Roster::new(proxies.len());
+        let roster = Roster::new(outlets.len());
         Hub {
             origin: Instant::now(),
             state: Mutex::new(State { fabric, roster, clock_wakes_at: Time::ZERO }),
             clock: Condvar::new(),
             stopping: AtomicBool::new(false),
-            senders: proxies.iter().map(|_| Mailbox::new()).collect(),
-            proxies: proxies.into_iter().map(|waker| (Mailbox::new(), waker)).collect(),
+            outlets,
+            proxies: proxies
+                .into_iter()
+                .map(|waker| Mailbox { parcels: Mutex::default(), waker })
+                .collect(),
         }
     }
 
@@ -98,10 +77,11 @@ impl Hub {
         if sooner {
             state.clock_wakes_at = state.fabric.next_at();
         }
-        self.wake(state, wakes);
+        drop(state);
         if sooner {
             self.clock.notify_one();
         }
+        self.wake(wakes);
         result
     }
 
@@ -112,7 +92,10 @@ impl Hub {
         while !self.is_stopping() {
             let wakes = self.dispatch(&mut state, self.now());
             if wakes != Wakes::default() {
-                self.wake(state, wakes);
+                // Nobody need wake it: it looks again before it sleeps.
+                state.clock_wakes_at = Time::ZERO;
+                drop(state);
+                self.wake(wakes);
                 state = lock(&self.state);
                 continue;
             }
@@ -122,49 +105,29 @@ impl Hub {
         }
     }
 
-    /// Fills mailboxes while the model is locked, which keeps deliveries in order.
+    /// Fills outlets and mailboxes while the model is locked, which keeps deliveries in order.
     fn dispatch(&self, state: &mut State, now: Time) -> Wakes {
         let mut wakes = Wakes::default();
         while let Some(arrival) = state.fabric.poll(now) {
             match arrival {
                 Arrival::Datagrams(delivery) => {
                     let Some(lane) = state.roster.lane(delivery.to) else { continue };
-                    let packets = delivery.packets.len();
-                    let bytes = packets * delivery.run().packet_bytes as usize;
-                    match self.senders[lane].put(delivery, bytes, SEND_BACKLOG_BYTES) {
-                        Some(first) => wakes.senders |= u64::from(first) << lane,
-                        None => state.fabric.count_host_drops(now, packets as u64),
-                    }
+                    wakes.outlets |= u64::from(self.outlets[lane].put(delivery)) << lane;
                 }
                 Arrival::Written(_, parcel) => {
-                    let lane = parcel.lane;
-                    let first = self.proxies[lane].0.put(parcel, 0, usize::MAX) == Some(true);
-                    wakes.proxies |= u64::from(first) << lane;
+                    let mut parcels = lock(&self.proxies[parcel.lane].parcels);
+                    wakes.proxies |= u64::from(parcels.is_empty()) << parcel.lane;
+                    parcels.push(parcel);
                 }
             }
         }
         wakes
     }
 
-    fn wake(&self, state: MutexGuard<'_, State>, wakes: Wakes) {
-        drop(state);
-        for (lane, (sender, (_, proxy))) in self.senders.iter().zip(&self.proxies).enumerate() {
-            if wakes.senders >> lane & 1 == 1 {
-                sender.filled.notify_one();
-            }
-            if wakes.proxies >> lane & 1 == 1 {
-                let _ = proxy.wake();
-            }
-        }
-    }
-
-    /// Waits for datagrams to send. Returns `None` when the relay stops.
-    pub fn next_deliveries(&self, lane: usize) -> Option<Vec<Delivery<Datagrams>>> {
-        let mailbox = &self.senders[lane];
-        let idle = |(items, _): &mut (Vec<_>, usize)| items.is_empty() && !self.is_stopping();
-        let mut items =
-            mailbox.filled.wait_while(lock(&mailbox.items), idle).expect("no thread panics");
-        (!self.is_stopping()).then(|| std::mem::take(&mut *items).0)
+    fn wake(&self, wakes: Wakes) {
+        let set = |bits: u64| (0..u64::BITS as usize).filter(move |lane| bits >> lane & 1 == 1);
+        set(wakes.proxies).for_each(|lane| drop(self.proxies[lane].waker.wake()));
+        set(wakes.outlets).for_each(|lane| self.outlets[lane].start());
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -173,9 +136,10 @@ impl Hub {
 
     pub fn stop(&self) {
         self.stopping.store(true, Ordering::Release);
-        // Taking each lock waits out a thread that has seen no stop and is about to sleep.
-        self.senders.iter().for_each(|sender| drop(lock(&sender.items)));
-        self.wake(lock(&self.state), Wakes { senders: u64::MAX, proxies: u64::MAX });
+        self.outlets.iter().for_each(Outlet::close);
+        self.proxies.iter().for_each(|proxy| drop(proxy.waker.wake()));
+        // Waits out a clock thread that has seen no stop and is about to sleep.
+        drop(lock(&self.state));
         self.clock.notify_one();
     }
 }

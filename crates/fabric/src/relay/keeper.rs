@@ -1,7 +1,7 @@
-//! A relay's slow work: obeying controllers, counting the kernel's drops, forgetting clients.
+//! A relay's slow work: obeying controllers, counting the host's drops, forgetting clients.
 
 use std::net::TcpStream;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -11,9 +11,10 @@ use super::control::{Answer, Command, read_message, write_message};
 use super::drops::SocketDrops;
 use super::hub::Hub;
 use super::lock;
+use super::outlet::Outlet;
 use crate::Counters;
 
-/// Listing a thousand sockets is slow, so the timeline places the kernel's drops only this well.
+/// Listing a thousand sockets is slow, so the timeline places the host's drops only this well.
 const ROUND: Duration = Duration::from_millis(500);
 
 pub struct Keeper {
@@ -47,19 +48,20 @@ impl Keeper {
         let watched: Vec<Addr> =
             self.hub.with(|state, _| state.roster.at_home().chain([self.listen]).collect());
         let mut drops = lock(&self.drops);
-        let new = drops.sample(&watched);
+        let new =
+            drops.sample(&watched) + self.hub.outlets.iter().map(Outlet::take_drops).sum::<u64>();
         self.hub.with(|state, now| state.fabric.count_host_drops(now, new));
     }
 
     /// Serves one controller until it leaves.
-    pub fn obey(&self, mut controller: TcpStream) -> io::Result<()> {
+    pub fn obey(keeper: &Weak<Keeper>, mut controller: TcpStream) -> io::Result<()> {
         controller.set_nodelay(true)?;
         loop {
             let command = read_message(&mut controller)?;
-            if self.hub.is_stopping() {
+            let Some(answer) = keeper.upgrade().map(|keeper| keeper.carry_out(command)) else {
                 return Ok(());
-            }
-            write_message(&mut controller, &self.carry_out(command))?;
+            };
+            write_message(&mut controller, &answer)?;
         }
     }
 

@@ -1,9 +1,9 @@
 //! The relay: the switch model, run on real packets.
 //!
 //! ```text
-//! UDP ─► receiving threads ─┐              ┌─► sending threads ─► UDP
-//!                           ├─► the hub ───┤
-//! TCP ─► proxy threads ─────┘  (the model) └─► proxy threads ───► TCP
+//! UDP ─► inlets ──┐              ┌─► outlets ─► UDP
+//!                 ├─► the hub ───┤
+//! TCP ─► proxies ─┘  (the model) └─► proxies ─► TCP
 //! ```
 //!
 //! Copying is what costs, and any number of threads do that. There is only one model, because
@@ -13,13 +13,14 @@ mod control;
 mod drops;
 mod file;
 mod hub;
+mod inlet;
 mod keeper;
+mod outlet;
 mod proxy;
 mod roster;
 mod stream;
-mod udp;
 
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub use self::control::Controller;
 pub use self::file::RelayFile;
 use self::hub::Hub;
 use self::keeper::Keeper;
+use self::outlet::Outlet;
 
 /// Every node connects at once when a cluster starts or a voter dies.
 const ACCEPT_BACKLOG: usize = 4096;
@@ -69,12 +71,16 @@ impl Relay {
         };
         let polls: Vec<_> = (0..lanes).map(|_| mio::Poll::new()).collect::<io::Result<_>>()?;
         let wakers = polls.iter().map(|poll| mio::Waker::new(poll.registry(), proxy::WAKER));
-        let hub = Arc::new(Hub::new(file, wakers.collect::<io::Result<_>>()?));
         // TCP goes first: the UDP sockets would gladly share their port with another relay.
         let (listener, addr) = listen(file.listen)?;
+        let bind = |_| inlet::bind(addr).map_err(|error| cannot_listen(addr, error));
+        let inlets: Vec<_> = (0..lanes).map(bind).collect::<io::Result<_>>()?;
+        let outlets = inlets.iter().map(|socket| socket.try_clone().map(Outlet::new));
+        let outlets = outlets.collect::<io::Result<_>>()?;
+        let hub = Arc::new(Hub::new(file, outlets, wakers.collect::<io::Result<_>>()?));
         let (sockets, threads, failures) = (Vec::new(), Vec::new(), mpsc::channel());
         let mut relay = Relay { addr, control_addr: None, hub, sockets, threads, failures };
-        relay.start_datagrams(lanes)?;
+        relay.start_datagrams(inlets)?;
         relay.start_streams(listener, polls)?;
         relay.start_keeper(file.control)?;
         relay.spawn("clock", |hub| {
@@ -92,15 +98,12 @@ impl Relay {
         self.control_addr
     }
 
-    fn start_datagrams(&mut self, lanes: usize) -> io::Result<()> {
-        let bind = |_| udp::bind(self.addr).map_err(|error| cannot_listen(self.addr, error));
-        let sockets: Vec<_> = (0..lanes).map(bind).collect::<io::Result<_>>()?;
+    fn start_datagrams(&mut self, sockets: Vec<UdpSocket>) -> io::Result<()> {
         for (lane, socket) in sockets.into_iter().enumerate() {
             self.sockets.push(socket.try_clone()?.into());
-            let out = socket.try_clone()?;
-            self.spawn("receive", move |hub| udp::receive(hub, &socket))?;
+            self.spawn("receive", move |hub| inlet::receive(hub, &socket))?;
             self.spawn("send", move |hub| {
-                udp::send(hub, lane, &out);
+                hub.outlets[lane].run();
                 Ok(())
             })?;
         }
@@ -121,7 +124,7 @@ impl Relay {
             proxies[lane]
                 .try_send(mio::net::TcpStream::from_std(stream))
                 .map_err(io::Error::other)?;
-            hub.proxies[lane].1.wake()
+            hub.proxies[lane].waker.wake()
         })
     }
 
@@ -135,10 +138,10 @@ impl Relay {
         let Some((listener, addr)) = control.map(listen).transpose()? else { return Ok(()) };
         self.control_addr = Some(addr);
         self.accept(listener, move |_, controller| {
-            // The thread of each controller holds one reference, and the relay two.
-            if Arc::strong_count(&keeper) < CONTROLLERS_MAX + 2 {
-                let keeper = keeper.clone();
-                thread::Builder::new().spawn(move || keeper.obey(controller))?;
+            // Held weakly, so that a controller who lingers keeps no stopped relay's port open.
+            if Arc::weak_count(&keeper) < CONTROLLERS_MAX {
+                let keeper = Arc::downgrade(&keeper);
+                thread::Builder::new().spawn(move || Keeper::obey(&keeper, controller))?;
             }
             Ok(())
         })

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use mio::{Events, Poll, Token};
 
 use super::hub::Hub;
+use super::lock;
 use super::stream::{Context, End, Stream};
 
 pub const WAKER: Token = Token(usize::MAX);
@@ -47,7 +48,8 @@ pub fn run(
             }
             stirred.insert(end.stream);
         }
-        for parcel in hub.proxies[lane].0.take() {
+        let parcels = std::mem::take(&mut *lock(&hub.proxies[lane].parcels));
+        for parcel in parcels {
             let Some(stream) = streams.get_mut(&parcel.to.stream) else { continue };
             stirred.insert(parcel.to.stream);
             stream.on_parcel(parcel, &cx);

@@ -1,23 +1,21 @@
-//! The threads that receive datagrams into the model, and those that send what it delivers.
+//! The threads that receive datagrams into the model.
 
 use std::io::{self, ErrorKind};
 use std::net::UdpSocket;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_sys::{self as sys, Outgoing, RecvBatch};
+use chunkcast_sys::{self as sys, RecvBatch};
 use chunkcast_wire::frame::{Header, IP_UDP_BYTES};
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Time};
 use socket2::{Domain, Socket, Type};
 
 use super::hub::{Datagrams, Hub};
-use crate::{Delivery, Run};
+use crate::Run;
 
 const SOCKET_BUFFER_BYTES: i32 = 32 << 20;
 /// The most datagrams that every kernel takes as one message.
 const RUN_PACKETS_MAX: usize = 64;
-/// How long a sender waits for room in its socket before it drops a message.
-const SEND_PATIENCE: Duration = Duration::from_millis(100);
 /// A stamp that seems older than this comes from a wall clock that was stepped.
 const HOLDUP_MAX: Duration = Duration::from_secs(1);
 
@@ -109,67 +107,6 @@ fn greet(hub: &Hub, socket: &UdpSocket, from: Addr, datagram: &[u8]) {
         Ok(Notice::Welcome { .. }) => {}
         Err(error) => tracing::debug!(%from, "ignored a datagram: {error}"),
     }
-}
-
-pub fn send(hub: &Hub, lane: usize, socket: &UdpSocket) {
-    while let Some(deliveries) = hub.next_deliveries(lane) {
-        let damaged: Vec<_> = deliveries.iter().map(damaged_copy).collect();
-        let messages: Vec<_> = deliveries.iter().zip(&damaged).map(message).collect();
-        let dropped = send_all(socket, &messages);
-        if dropped > 0 {
-            hub.with(|state, now| state.fabric.count_host_drops(now, dropped));
-        }
-    }
-}
-
-fn locate(delivery: &Delivery<Datagrams>) -> Outgoing {
-    let segment = delivery.run().packet_bytes as usize - IP_UDP_BYTES;
-    let offset = |packet: u32| (packet as usize * segment).min(delivery.payload().len());
-    let bytes = offset(delivery.packets.start)..offset(delivery.packets.end);
-    Outgoing { to: delivery.to, bytes, segment, tos: 0 }
-}
-
-/// The other receivers share the original.
-fn damaged_copy(delivery: &Delivery<Datagrams>) -> Option<Vec<u8>> {
-    let bit = delivery.flipped_bit? as usize;
-    let mut copy = delivery.payload()[locate(delivery).bytes].to_vec();
-    let byte = bit / 8 % copy.len();
-    copy[byte] ^= 1 << (bit % 8);
-    Some(copy)
-}
-
-fn message<'a>(
-    (delivery, damaged): (&'a Delivery<Datagrams>, &'a Option<Vec<u8>>),
-) -> (&'a [u8], Outgoing) {
-    match damaged {
-        Some(copy) => (copy, Outgoing { bytes: 0..copy.len(), ..locate(delivery) }),
-        None => (delivery.payload(), locate(delivery)),
-    }
-}
-
-/// Returns how many datagrams could not be sent.
-fn send_all(socket: &UdpSocket, mut messages: &[(&[u8], Outgoing)]) -> u64 {
-    let (mut dropped, mut waited) = (0, false);
-    while let Some((buffer, first)) = messages.first() {
-        let done = match sys::send_each(socket, messages.iter().map(|(buffer, run)| (*buffer, run)))
-        {
-            Ok(sent) => sent,
-            Err(error) if error.kind() == ErrorKind::Interrupted => 0,
-            Err(error) if error.kind() == ErrorKind::WouldBlock && !waited => {
-                waited = true;
-                let _ = sys::wait(socket, libc::POLLOUT, SEND_PATIENCE);
-                continue;
-            }
-            // Some devices take no batches, and none takes one whose datagrams need fragmenting.
-            Err(_) => {
-                let datagrams = buffer[first.bytes.clone()].chunks(first.segment);
-                dropped += datagrams.filter(|one| socket.send_to(one, first.to).is_err()).count();
-                1
-            }
-        };
-        (messages, waited) = (&messages[done..], false);
-    }
-    dropped as u64
 }
 
 #[cfg(test)]
