@@ -1,1 +1,36 @@
 //! The Rust client of a chunkcast cluster.
+//!
+//! ```no_run
+//! use chunkcast_client::{ChunkId, Client, ClusterFile, Options};
+//!
+//! # async fn example(frames: Vec<Vec<u8>>) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&ClusterFile::load("cluster.toml")?, Options::default())?;
+//!
+//! // Many writes in flight. The client bounds how many bytes are under way.
+//! let mut writes = tokio::task::JoinSet::new();
+//! for (index, frame) in frames.into_iter().enumerate() {
+//!     let (client, id) = (client.clone(), ChunkId::new(&format!("run42/{index:06}"))?);
+//!     writes.spawn(async move { client.put(id, frame).await });
+//! }
+//! for result in writes.join_all().await {
+//!     if let Err(failed) = result {
+//!         eprintln!("{}; its {} bytes are ours again", failed.error, failed.bytes.len());
+//!     }
+//! }
+//!
+//! let first = client.get(ChunkId::new("run42/000000")?).await?;
+//! # Ok(()) }
+//! ```
+
+mod client;
+pub mod core;
+mod error;
+
+pub use bytes::Bytes;
+pub use chunkcast_net::ClusterFile;
+pub use chunkcast_transfer::{SenderCounters, Transport};
+pub use chunkcast_wire::{ChunkId, ClusterStatus, Placement, Record, ServerId};
+
+pub use self::client::{Client, ConnectError, Options, Page};
+pub use self::core::Located;
+pub use self::error::{Error, PutError};

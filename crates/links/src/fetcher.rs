@@ -102,27 +102,37 @@ impl Fetcher {
         self.finished.pop_front()
     }
 
-    /// Ignores streams that it did not open.
-    pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
-        let Some((&server, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
-        else {
-            return;
+    /// Gives the event back if the stream is somebody else's.
+    pub fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+    ) -> Option<StreamEvent> {
+        let Some((&server, _)) = self.lines.iter().find(|(_, line)| line.stream == stream) else {
+            return Some(event);
         };
         match event {
             StreamEvent::Message(Message::Reply { number, reply }) => {
-                let Some((token, size)) = line.requests.remove(&number) else { return };
-                let took = now - std::mem::replace(&mut line.active_at, now);
-                let Reply::Bytes(bytes) = reply else { return self.on_failed(token, number) };
-                if size >= TELLING_REPLY_BYTES {
-                    let sample = took.as_nanos() as f64 / f64::from(size);
-                    self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
-                }
-                if let Some(Fetch { record, .. }) = self.fetches.remove(&token) {
-                    self.finished.push_back(Fetched { token, record, bytes: Some(bytes) });
-                }
+                self.on_reply(now, server, number, reply)
             }
             StreamEvent::Closed { .. } => self.drop_line(now, server),
             _ => {}
+        }
+        None
+    }
+
+    fn on_reply(&mut self, now: Time, server: ServerId, number: u64, reply: Reply) {
+        let Some(line) = self.lines.get_mut(&server) else { return };
+        let Some((token, size)) = line.requests.remove(&number) else { return };
+        let took = now - std::mem::replace(&mut line.active_at, now);
+        let Reply::Bytes(bytes) = reply else { return self.on_failed(token, number) };
+        if size >= TELLING_REPLY_BYTES {
+            let sample = took.as_nanos() as f64 / f64::from(size);
+            self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
+        }
+        if let Some(Fetch { record, .. }) = self.fetches.remove(&token) {
+            self.finished.push_back(Fetched { token, record, bytes: Some(bytes) });
         }
     }
 

@@ -1,0 +1,286 @@
+//! The async face of the client: a thread runs the core, and calls wait for its answers.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle, keys};
+use chunkcast_transfer::{SenderConfig, SenderCounters, Transport};
+use chunkcast_wire::{
+    BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record, Reply, Request,
+    Role, ServerId,
+};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+
+use crate::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished, Located};
+use crate::{Error, PutError};
+
+/// The most calls that the core has at once. Others wait their turn.
+const MAX_OPEN_CALLS: usize = 4096;
+/// The most reads whose bytes are on their way at once.
+const MAX_OPEN_GETS: usize = 256;
+/// Bytes that fail their check after a holder has verified them were spoilt in some memory. They
+/// are fetched again, this many times in all.
+const FETCHES_PER_GET: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The key file. By default, the first of the admin's, the writer's and the reader's that is in
+    /// the cluster's key folder.
+    pub key: Option<PathBuf>,
+    /// How long a call keeps trying.
+    pub timeout: Duration,
+    /// The most bytes in writes under way. Further writes wait.
+    pub memory_bytes: usize,
+    /// A bound on all that this client sends in datagrams, repairs included, in bits a second.
+    pub rate_limit_bits: Option<u64>,
+    pub transport: Transport,
+    /// Where the client sits in a relay's network, such as `writer:0`.
+    pub place: Option<String>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            key: None,
+            timeout: Duration::from_secs(10),
+            memory_bytes: 256 << 20,
+            rate_limit_bits: None,
+            transport: Transport::default(),
+            place: None,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Key(#[from] keys::KeyError),
+    #[error(transparent)]
+    Network(#[from] chunkcast_net::NetError),
+    #[error("cannot start the client's thread: {0}")]
+    Thread(#[from] std::io::Error),
+}
+
+/// One page of a listing, in order of ID.
+#[derive(Clone, Debug)]
+pub struct Page {
+    pub records: Vec<Record>,
+    /// Whether more IDs follow the last of these.
+    pub more: bool,
+}
+
+/// A connection to a cluster. Clones share it, and it closes with the last of them.
+///
+/// Calls may be made from many tasks at once, on any async runtime. Each retries by itself until
+/// its timeout. Dropping a call's future abandons the call; a write may still take effect.
+#[derive(Clone)]
+pub struct Client {
+    inner: Arc<Inner>,
+    timeout: Duration,
+}
+
+struct Inner {
+    handle: Handle<Command>,
+    thread: Option<JoinHandle<()>>,
+    shared: Arc<Shared>,
+    last_token: AtomicU64,
+    memory_bytes: u32,
+    write_memory: Semaphore,
+    open_gets: Semaphore,
+    open_calls: Semaphore,
+}
+
+type Waiters = HashMap<u64, oneshot::Sender<Result<Answer, Error>>>;
+
+/// What the callers and the core's thread both touch.
+struct Shared {
+    /// `None` once the thread has ended.
+    waiters: Mutex<Option<Waiters>>,
+    counters: Mutex<SenderCounters>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Client {
+    /// Opens sockets and starts to look for a voter. It does not wait for one: calls do.
+    pub fn connect(cluster: &ClusterFile, options: Options) -> Result<Client, ConnectError> {
+        let credential = Credential::load(options.key.unwrap_or_else(|| default_key(cluster)))?;
+        let place = options.place;
+        let config = EndpointConfig { listen: None, datagrams: true, place, rack: None };
+        let driver = Driver::new(Endpoint::bind(cluster, &credential, config)?);
+        let Options { transport, rate_limit_bits, .. } = options;
+        let (mtu, seed) = (cluster.mtu.into(), rand::random());
+        let sender = SenderConfig { transport, mtu, rate_limit_bits, seed };
+        let config = ClientConfig { sender, may_write: credential.role().may_write() };
+        let core = ClientCore::new(config, cluster.seed_map(), chunkcast_net::now());
+
+        let waiters = Mutex::new(Some(Waiters::new()));
+        let shared = Arc::new(Shared { waiters, counters: Mutex::default() });
+        let (handle, ending) = (driver.handle(), Ending(shared.clone()));
+        let thread = std::thread::Builder::new().name("client".into()).spawn(move || {
+            if let Err(error) = driver.run(core, |finished| ending.0.deliver(finished)) {
+                tracing::error!("the client's network has failed: {error}");
+            }
+        })?;
+        let memory_bytes = u32::try_from(options.memory_bytes).unwrap_or(u32::MAX).max(1);
+        let inner = Inner {
+            handle,
+            thread: Some(thread),
+            shared,
+            last_token: AtomicU64::new(0),
+            memory_bytes,
+            write_memory: Semaphore::new(memory_bytes as usize),
+            open_gets: Semaphore::new(MAX_OPEN_GETS),
+            open_calls: Semaphore::new(MAX_OPEN_CALLS),
+        };
+        Ok(Client { inner: Arc::new(inner), timeout: options.timeout })
+    }
+
+    /// The same connection, with another timeout for its calls.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { inner: self.inner.clone(), timeout }
+    }
+
+    /// Writes a chunk. `Ok` means that it is verified and fsynced on the three servers named.
+    ///
+    /// Writing the same bytes under the same ID again is harmless. The bytes are hashed on the
+    /// calling task. To keep many writes in flight, run many of these at once.
+    pub async fn put(&self, id: ChunkId, bytes: impl Into<Bytes>) -> Result<Placement, PutError> {
+        let bytes = bytes.into();
+        self.try_put(id, bytes.clone()).await.map_err(|error| PutError { error, bytes })
+    }
+
+    async fn try_put(&self, id: ChunkId, bytes: Bytes) -> Result<Placement, Error> {
+        let began = Instant::now();
+        let size = u32::try_from(bytes.len()).map_err(|_| BadChunk::TooLarge)?;
+        let chunk = Chunk::of(id, &bytes)?;
+        let _memory = take(&self.inner.write_memory, size.min(self.inner.memory_bytes)).await?;
+        match self.call(began, Call::Put { chunk, bytes }).await? {
+            Answer::Placed(placement) => Ok(placement),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Reads a whole chunk, verified against the digest in its record.
+    pub async fn get(&self, id: ChunkId) -> Result<Bytes, Error> {
+        let began = Instant::now();
+        let _turn = take(&self.inner.open_gets, 1).await?;
+        for _ in 0..FETCHES_PER_GET {
+            if let Answer::Fetched(unverified) = self.call(began, Call::Get(id.clone())).await?
+                && let Ok(bytes) = unverified.verify()
+            {
+                return Ok(bytes);
+            }
+        }
+        Err(Error::Unavailable)
+    }
+
+    /// Says what a chunk is and who holds it.
+    pub async fn locate(&self, id: ChunkId) -> Result<Located, Error> {
+        match self.call(Instant::now(), Call::Locate(id)).await? {
+            Answer::Located(located) => Ok(located),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Lists the chunks whose IDs start with `prefix`. For the next page, pass this one's last ID.
+    pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
+        let request = Request::List { prefix: prefix.into(), after, limit: MAX_PAGE_RECORDS };
+        match self.call(Instant::now(), Call::AskVoter(request)).await? {
+            Answer::Reply(Reply::Listed { records, more }) => Ok(Page { records, more }),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    pub async fn status(&self) -> Result<ClusterStatus, Error> {
+        match self.call(Instant::now(), Call::AskVoter(Request::Status)).await? {
+            Answer::Reply(Reply::Status(status)) => Ok(*status),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Starts or stops moving a server's copies to the others. Needs an admin's key.
+    pub async fn drain(&self, server: ServerId, draining: bool) -> Result<(), Error> {
+        let call = Call::AskVoter(Request::Drain { server, draining });
+        self.call(Instant::now(), call).await.map(drop)
+    }
+
+    /// Has a server verify all its copies now, and returns when the log knows of every damaged one.
+    /// That takes as long as reading its disk, so set a timeout to suit. Needs an admin's key.
+    pub async fn scrub(&self, server: ServerId) -> Result<(), Error> {
+        self.call(Instant::now(), Call::AskServer(server, Request::Scrub)).await.map(drop)
+    }
+
+    /// What the transport had done when the last call ended.
+    pub fn counters(&self) -> SenderCounters {
+        *lock(&self.inner.shared.counters)
+    }
+
+    async fn call(&self, began: Instant, call: Call) -> Result<Answer, Error> {
+        let _turn = take(&self.inner.open_calls, 1).await?;
+        let timeout = self.timeout.checked_sub(began.elapsed()).ok_or(Error::Busy)?;
+        let token = self.inner.last_token.fetch_add(1, Ordering::Relaxed) + 1;
+        let (waiter, answer) = oneshot::channel();
+        lock(&self.inner.shared.waiters).as_mut().ok_or(Error::Stopped)?.insert(token, waiter);
+        let _cancel = CancelOnDrop { inner: &self.inner, token };
+        self.inner.handle.send(Command::Start { token, call, timeout });
+        answer.await.unwrap_or(Err(Error::Stopped))
+    }
+}
+
+async fn take(semaphore: &Semaphore, permits: u32) -> Result<SemaphorePermit<'_>, Error> {
+    semaphore.acquire_many(permits).await.map_err(|_| Error::Stopped)
+}
+
+fn default_key(cluster: &ClusterFile) -> PathBuf {
+    let paths = [Role::Admin, Role::Writer, Role::Reader].map(|it| keys::path(&cluster.keys, it));
+    paths.iter().find(|path| std::fs::File::open(path).is_ok()).unwrap_or(&paths[1]).clone()
+}
+
+impl Shared {
+    fn deliver(&self, Finished { token, result, counters }: Finished) {
+        *lock(&self.counters) = counters;
+        if let Some(waiter) = lock(&self.waiters).as_mut().and_then(|all| all.remove(&token)) {
+            // The caller may have gone in this very moment.
+            let _ = waiter.send(result);
+        }
+    }
+}
+
+/// Fails every waiting call when the core's thread ends, even by a panic.
+struct Ending(Arc<Shared>);
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        *lock(&self.0.waiters) = None;
+    }
+}
+
+struct CancelOnDrop<'a> {
+    inner: &'a Inner,
+    token: u64,
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        let token = self.token;
+        if lock(&self.inner.shared.waiters).as_mut().is_some_and(|it| it.remove(&token).is_some()) {
+            self.inner.handle.send(Command::Cancel { token });
+        }
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        self.handle.stop();
+        // Waits so that the last packets leave, which let spare servers drop their copies at once.
+        self.thread.take().map(JoinHandle::join);
+    }
+}

@@ -1,0 +1,74 @@
+//! What a client's core is asked, and what it answers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_transfer::SenderCounters;
+use chunkcast_wire::{Chunk, ChunkId, Placement, Record, Reply, Request, ServerId};
+
+use crate::Error;
+
+#[derive(Debug)]
+pub enum Call {
+    /// Ends in [`Answer::Placed`].
+    Put { chunk: Chunk, bytes: Bytes },
+    /// Ends in [`Answer::Fetched`].
+    Get(ChunkId),
+    /// Ends in [`Answer::Located`].
+    Locate(ChunkId),
+    /// Ends in [`Answer::Reply`].
+    AskVoter(Request),
+    /// Ends in [`Answer::Reply`].
+    AskServer(ServerId, Request),
+}
+
+#[derive(Debug)]
+pub enum Command {
+    /// A token is never used twice.
+    Start { token: u64, call: Call, timeout: Duration },
+    /// The call ends with no answer. A write may still take effect.
+    Cancel { token: u64 },
+}
+
+#[derive(Debug)]
+pub struct Finished {
+    pub token: u64,
+    pub result: Result<Answer, Error>,
+    /// What the transport has done so far, for all calls together.
+    pub counters: SenderCounters,
+}
+
+#[derive(Debug)]
+pub enum Answer {
+    Placed(Placement),
+    Fetched(Unverified),
+    Located(Located),
+    Reply(Reply),
+}
+
+/// Where a chunk is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located {
+    pub record: Record,
+    /// False if this is one holder's word, given with no majority in reach. The chunk is committed
+    /// all the same, but its placement may have a later generation.
+    pub confirmed: bool,
+}
+
+/// Bytes from a holder. Hashing is left to the caller's thread, so that it delays no packet.
+#[derive(Debug)]
+pub struct Unverified {
+    pub chunk: Chunk,
+    pub(super) bytes: Bytes,
+}
+
+impl Unverified {
+    pub fn verify(self) -> Result<Bytes, Error> {
+        if self.chunk.matches(&self.bytes) { Ok(self.bytes) } else { Err(Error::Unavailable) }
+    }
+
+    /// For a simulation that stands in for the bytes.
+    pub fn unchecked(self) -> Bytes {
+        self.bytes
+    }
+}

@@ -1,0 +1,291 @@
+//! A client's protocol, with no I/O. [`Client`](crate::Client) and the simulator drive it.
+
+mod call;
+mod put;
+mod question;
+mod read;
+mod roll_call;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chunkcast_links::{Attachment, Fetched, Fetcher, Heard};
+use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
+use chunkcast_wire::{
+    ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Refusal, Reply, ServerId,
+    Source, StreamEvent, StreamId, Time,
+};
+
+pub use self::call::*;
+use self::put::Put;
+use self::question::Errand;
+use self::read::Read;
+use crate::Error;
+
+/// With no word of a leader for this long, calls that need a majority fail. It is well above an
+/// election, and with the time that a voter takes to notice a cut, under the promised 2 s.
+const MAJORITY_LOST_AFTER: Duration = Duration::from_millis(1100);
+/// Even then a new call waits this long, in case the cut has just healed.
+const MIN_WAIT_FOR_MAJORITY: Duration = Duration::from_millis(400);
+/// How often all calls are looked at, for deadlines and for what the attachment says.
+const REVIEW_EVERY: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ClientConfig {
+    pub sender: SenderConfig,
+    /// What the client's key says. Servers ignore the offers of a key that may not write.
+    pub may_write: bool,
+}
+
+/// The owner bounds the number of open calls.
+pub struct ClientCore {
+    may_write: bool,
+    attachment: Attachment,
+    sender: Sender,
+    fetcher: Fetcher,
+    calls: BTreeMap<u64, Open>,
+    by_id: BTreeSet<(ChunkId, u64)>,
+    /// Calls to look at, and when. Looking at one too often does no harm.
+    agenda: BTreeSet<(Time, u64)>,
+    review_at: Time,
+    /// The route and map version at the last review.
+    reviewed: (u64, u64),
+}
+
+struct Open {
+    task: Task,
+    started_at: Time,
+    deadline: Time,
+}
+
+enum Task {
+    Put(Put),
+    Read(Read),
+    Errand(Errand),
+}
+
+/// What a task knows when it is advanced.
+#[derive(Clone, Copy)]
+struct Turn {
+    now: Time,
+    token: u64,
+    deadline: Time,
+    majority_lost: bool,
+}
+
+/// What a task may use when it is advanced.
+struct Means<'a> {
+    attachment: &'a Attachment,
+    sender: &'a mut Sender,
+    fetcher: &'a mut Fetcher,
+    net: &'a mut NetOut,
+}
+
+enum Ending {
+    Now(Result<Answer, Error>),
+    /// Advance the task again at this time, or when something happens to it.
+    NotBefore(Time),
+}
+
+impl Means<'_> {
+    fn ask(&mut self, now: Time, server: ServerId, id: &ChunkId) {
+        if let Some(location) = self.attachment.map().location(server) {
+            self.sender.send_control(now, location.addr, Control::Ask(id.clone()), self.net);
+        }
+    }
+}
+
+impl Task {
+    fn id(&self) -> Option<&ChunkId> {
+        match self {
+            Task::Put(put) => Some(&put.chunk.id),
+            Task::Read(read) => Some(&read.id),
+            Task::Errand(_) => None,
+        }
+    }
+}
+
+impl ClientCore {
+    pub fn new(config: ClientConfig, map: ClusterMap, now: Time) -> ClientCore {
+        let seed = config.sender.seed;
+        ClientCore {
+            may_write: config.may_write,
+            attachment: Attachment::new(map, None, seed as u16 as usize, now),
+            sender: Sender::new(config.sender),
+            fetcher: Fetcher::new(seed),
+            calls: BTreeMap::new(),
+            by_id: BTreeSet::new(),
+            agenda: BTreeSet::new(),
+            review_at: now,
+            reviewed: (0, 0),
+        }
+    }
+
+    pub fn counters(&self) -> SenderCounters {
+        self.sender.counters()
+    }
+
+    /// The call's task, which is put on the agenda because the caller is about to change it.
+    fn stir(&mut self, token: u64) -> Option<&mut Task> {
+        let open = self.calls.get_mut(&token)?;
+        self.agenda.insert((Time::ZERO, token));
+        Some(&mut open.task)
+    }
+
+    fn on_reply(&mut self, now: Time, token: u64, reply: Reply) {
+        match self.stir(token) {
+            Some(Task::Read(read)) => read.on_reply(now, reply),
+            Some(Task::Errand(errand)) => errand.on_reply(now, reply),
+            _ => {}
+        }
+    }
+
+    fn on_answer(&mut self, id: ChunkId, server: ServerId, holding: Holding) {
+        self.attachment.note_in_reach(server);
+        let about_id = self.by_id.range((id.clone(), 0)..=(id, u64::MAX));
+        for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
+            match self.stir(token) {
+                Some(Task::Put(put)) => put.on_answer(server, &holding),
+                Some(Task::Read(read)) => read.on_answer(&holding),
+                _ => {}
+            }
+        }
+    }
+
+    fn take_news(&mut self, now: Time) {
+        while let Some(event) = self.sender.next_event() {
+            let (SenderEvent::Decided { token, .. } | SenderEvent::Refused { token, .. }) = event;
+            let Some(Task::Put(put)) = self.stir(token) else { continue };
+            match event {
+                SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
+                SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
+            }
+        }
+        while let Some(Fetched { token, record, bytes }) = self.fetcher.next_fetched() {
+            if let Some(Task::Read(read)) = self.stir(token) {
+                read.on_fetched(now, record, bytes);
+            }
+        }
+    }
+
+    fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
+        let Some(open) = self.calls.get_mut(&token) else { return };
+        let majority_lost = self.attachment.leaderless_for(now) >= MAJORITY_LOST_AFTER
+            && now - open.started_at >= MIN_WAIT_FOR_MAJORITY;
+        let turn = &Turn { now, token, deadline: open.deadline, majority_lost };
+        let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
+        let means = &mut Means { attachment: &self.attachment, sender, fetcher, net };
+        let ending = match &mut open.task {
+            _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
+            Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
+            Task::Put(put) => put.advance(turn, means),
+            Task::Read(read) => read.advance(turn, means),
+            Task::Errand(errand) => errand.advance(turn, means),
+        };
+        match ending {
+            Ending::NotBefore(at) if at > now && at <= now + REVIEW_EVERY => {
+                self.agenda.insert((at, token));
+            }
+            Ending::NotBefore(_) => {}
+            Ending::Now(result) => {
+                self.end(now, token, &mut out.net);
+                out.effects.push(Finished { token, result, counters: self.counters() });
+            }
+        }
+    }
+
+    fn end(&mut self, now: Time, token: u64, net: &mut NetOut) {
+        let Some(Open { task, .. }) = self.calls.remove(&token) else { return };
+        if let Some(id) = task.id() {
+            self.by_id.remove(&(id.clone(), token));
+        }
+        match task {
+            Task::Put(_) => self.sender.finish(now, token, net),
+            Task::Read(_) => self.fetcher.cancel(token),
+            Task::Errand(errand) => errand.own_stream.into_iter().for_each(|it| net.close(it)),
+        }
+    }
+}
+
+impl Core for ClientCore {
+    type Input = Command;
+    type Effect = Finished;
+
+    fn on_input(&mut self, now: Time, command: Command, out: &mut Outbox<Finished>) {
+        let (token, call, timeout) = match command {
+            Command::Start { token, call, timeout } => (token, call, timeout),
+            Command::Cancel { token } => return self.end(now, token, &mut out.net),
+        };
+        let task = match call {
+            Call::Put { chunk, bytes } => Task::Put(Put::new(chunk, bytes)),
+            Call::Get(id) => Task::Read(Read::new(id, true)),
+            Call::Locate(id) => Task::Read(Read::new(id, false)),
+            Call::AskVoter(request) => Task::Errand(Errand::new(None, request)),
+            Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
+        };
+        self.by_id.extend(task.id().map(|id| (id.clone(), token)));
+        self.calls.insert(token, Open { task, started_at: now, deadline: now + timeout });
+        self.stir(token);
+    }
+
+    fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        out: &mut Outbox<Finished>,
+    ) {
+        let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
+            Heard::FromVoter(Message::Reply { number, reply }) => {
+                return self.on_reply(now, number, reply);
+            }
+            Heard::Handled | Heard::FromVoter(_) => return,
+            Heard::Other(event) => event,
+        };
+        let Some(event) = self.fetcher.on_stream(now, stream, event) else { return };
+        let owns = |task: &Task| matches!(task, Task::Errand(it) if it.own_stream == Some(stream));
+        let Some((&token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
+            return;
+        };
+        match event {
+            StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
+            StreamEvent::Closed { denied } => {
+                let refusal = if denied { Refusal::Denied } else { Refusal::Unavailable };
+                self.on_reply(now, token, Reply::Refused(refusal));
+            }
+            _ => {}
+        }
+    }
+
+    fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+        match control {
+            Control::Answer { id, server, holding } => self.on_answer(id, server, holding),
+            control => self.sender.on_control(now, from, control, net),
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox<Finished>) -> Time {
+        let attachment = self.attachment.poll(now, !self.calls.is_empty(), &mut out.net);
+        if let Some(map) = self.attachment.take_new_map() {
+            self.sender.set_map(map);
+        }
+        let standing = (self.attachment.route_changes(), self.attachment.map().version);
+        if now >= self.review_at || standing != self.reviewed {
+            (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
+            self.agenda.extend(self.calls.keys().map(|&token| (Time::ZERO, token)));
+        }
+        self.take_news(now);
+        while let Some(&(at, token)) = self.agenda.first()
+            && at <= now
+        {
+            self.agenda.pop_first();
+            self.advance(now, token, out);
+        }
+        let sending = self.sender.poll(now, &mut out.net);
+        let fetching = self.fetcher.poll(now, self.attachment.map(), &mut out.net);
+        self.take_news(now);
+        let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
+        let agenda = self.agenda.first().map_or(Time::NEVER, |&(at, _)| at.max(now));
+        attachment.min(sending).min(fetching).min(review).min(agenda)
+    }
+}

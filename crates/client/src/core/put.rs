@@ -1,0 +1,97 @@
+//! One write, from its start to its acknowledgement.
+
+use bytes::Bytes;
+use chunkcast_wire::{Chunk, Holding, Refusal, ServerId, Time, Verdict};
+
+use super::roll_call::RollCall;
+use super::{Answer, Ending, Means, Turn};
+use crate::Error;
+
+pub struct Put {
+    pub chunk: Chunk,
+    bytes: Bytes,
+    state: State,
+    refusal: Option<Refusal>,
+    /// A holder that lacks the chunk sends the write round again, but only once.
+    started_over: bool,
+}
+
+enum State {
+    /// Not handed to the sender yet, for want of a map.
+    New,
+    Sending,
+    Placed(RollCall),
+    /// A holder named by the verdict has lost its disk since. A new attempt makes up for it.
+    StartOver,
+    Conflict,
+}
+
+impl Put {
+    pub fn new(chunk: Chunk, bytes: Bytes) -> Put {
+        Put { chunk, bytes, state: State::New, refusal: None, started_over: false }
+    }
+
+    pub fn on_refused(&mut self, refusal: Refusal) {
+        self.refusal = Some(refusal);
+    }
+
+    pub fn on_verdict(&mut self, now: Time, by: ServerId, verdict: Verdict) {
+        match (&self.state, verdict) {
+            (State::Sending, Verdict::Conflict) => self.state = State::Conflict,
+            (State::Sending, Verdict::Placed(placement)) => {
+                self.state = State::Placed(RollCall::new(now, placement));
+            }
+            _ => {}
+        }
+        if let (State::Placed(call), Verdict::Placed(placement) | Verdict::Short(placement)) =
+            (&mut self.state, verdict)
+            && placement.names(by)
+        {
+            call.tick_off(by);
+        }
+    }
+
+    pub fn on_answer(&mut self, server: ServerId, holding: &Holding) {
+        let State::Placed(call) = &mut self.state else { return };
+        match holding {
+            Holding::Expecting => call.keep_waiting_for(server),
+            Holding::Nothing if call.placement().names(server) && !self.started_over => {
+                (self.state, self.started_over) = (State::StartOver, true);
+            }
+            _ => call.tick_off(server),
+        }
+    }
+
+    pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+        let Turn { now, token, .. } = *turn;
+        match &mut self.state {
+            State::Conflict => return Ending::Now(Err(Error::Conflict)),
+            // The chunk is committed, so no deadline fails the write any more.
+            State::Placed(call) => {
+                for server in call.take_due(now) {
+                    means.ask(now, server, &self.chunk.id);
+                }
+                return match call.is_over(now) {
+                    true => Ending::Now(Ok(Answer::Placed(call.placement()))),
+                    false => Ending::NotBefore(call.ask_at()),
+                };
+            }
+            State::New if means.attachment.map().version == 0 => {}
+            State::New | State::StartOver => {
+                means.sender.finish(now, token, means.net);
+                means.sender.start(now, token, self.chunk.clone(), self.bytes.clone());
+                self.state = State::Sending;
+            }
+            State::Sending => {}
+        }
+        let error = match self.refusal {
+            _ if turn.majority_lost => Error::NoMajority,
+            _ if now < turn.deadline => return Ending::NotBefore(Time::NEVER),
+            Some(Refusal::Busy) => Error::Busy,
+            Some(Refusal::NoSpace) => Error::NoSpace,
+            Some(Refusal::NoMajority) => Error::NoMajority,
+            _ => Error::Unavailable,
+        };
+        Ending::Now(Err(error))
+    }
+}

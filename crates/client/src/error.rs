@@ -1,0 +1,53 @@
+use bytes::Bytes;
+use chunkcast_wire::BadChunk;
+
+/// Why a call failed.
+///
+/// After [`Unavailable`](Error::Unavailable), [`NoMajority`](Error::NoMajority),
+/// [`Busy`](Error::Busy) or [`NoSpace`](Error::NoSpace) a write may still take effect. Writing the
+/// same bytes under the same ID again settles it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    BadChunk(#[from] BadChunk),
+    /// The word of a current majority of the voters.
+    #[error("not-found: no chunk has this ID")]
+    NotFound,
+    #[error("unavailable: the servers that are needed did not answer; try again, and see `status`")]
+    Unavailable,
+    #[error("no-majority: most voters are out of reach; check the network, then try again")]
+    NoMajority,
+    #[error("busy: the cluster has more writes than it can take; slow down and try again")]
+    Busy,
+    #[error("busy: the servers' disks are full or have failed; add servers or free space")]
+    NoSpace,
+    #[error("conflict: this ID already holds other bytes; choose another ID")]
+    Conflict,
+    #[error("denied: the key is of another cluster, or its role does not allow this")]
+    Denied,
+    #[error("the cluster has no such server; `status` lists those that it has")]
+    UnknownServer,
+    #[error("the client's network thread has stopped; connect again")]
+    Stopped,
+}
+
+impl Error {
+    /// Whether the same call may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Unavailable | Error::NoMajority | Error::Busy | Error::NoSpace)
+    }
+}
+
+/// A write that was given up, with its bytes, so that the caller can keep them elsewhere.
+#[derive(thiserror::Error)]
+#[error("{error}")]
+pub struct PutError {
+    pub error: Error,
+    pub bytes: Bytes,
+}
+
+impl std::fmt::Debug for PutError {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "PutError({:?}, {} bytes)", self.error, self.bytes.len())
+    }
+}
