@@ -1,5 +1,7 @@
 //! One storage server: [`ServerCore`] is its protocol, and [`run`] is the process around it.
 
 mod core;
+mod process;
 
 pub use self::core::{JobDone, ServerConfig, ServerCore, ServerEffect};
+pub use self::process::{CHUNKS_FOLDER, ServerError, ServerFile, VOTER_FOLDER, init, run};

@@ -85,6 +85,9 @@ pub enum ServerEffect {
     /// replaces the voter folder with an empty one for it, and starts a voter there. Repeated until
     /// the seat votes.
     TakeSeat { seat: SeatId, map: ClusterMap },
+    /// If the shell has a seat below this one, the log has removed it, and its folder can go. Its
+    /// voter may never hear so by itself, if all the peers that it knows are gone too.
+    LeaveSeatBelow(SeatId),
 }
 
 #[derive(Debug)]
@@ -344,7 +347,11 @@ impl Core for ServerCore {
         }
         let net = &mut out.net;
         if let Some(map) = self.attachment.take_new_map() {
-            net.joins = Some(map.joins(self.config.location.server));
+            let me = self.config.location.server;
+            net.joins = Some(map.joins(me));
+            let newest = map.seats.iter().map(|seat| seat.id).max();
+            let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
+            out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
         while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
             self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);

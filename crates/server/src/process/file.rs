@@ -1,0 +1,134 @@
+//! `server.toml`: what is particular to one server.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use chunkcast_net::ClusterFile;
+use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::ServerError;
+use crate::ServerConfig;
+
+/// Writes get three quarters of the memory, and the largest chunk must fit in that.
+const MIN_MEMORY_MIB: usize = (MAX_CHUNK_BYTES >> 20) * 3 / 2;
+
+/// Paths in the file may be relative to its own folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ServerFile {
+    /// The cluster file.
+    pub cluster: PathBuf,
+    /// The number in the server's name.
+    pub id: ServerId,
+    /// The data folder.
+    pub data: PathBuf,
+    /// For a server that the cluster file does not list, which joins by starting. It also uses the
+    /// next port while it votes.
+    pub listen: Option<Addr>,
+    /// Likewise.
+    pub rack: Option<u16>,
+    /// By default, the server's own in the cluster's key folder.
+    pub key: Option<PathBuf>,
+    /// For chunks on their way in and out. 256 by default.
+    pub memory_mib: Option<usize>,
+    /// The speed of the server's port. Without it, the server finds out by watching for queues.
+    pub link_mbit: Option<u64>,
+    /// How fast the server rebuilds copies, 100 by default. It takes a quarter while ingest is busy.
+    pub heal_mb_s: Option<u64>,
+    /// How fast the server verifies its copies as a routine. 8 by default.
+    pub scrub_mb_s: Option<u64>,
+    /// An operator's word that the voter folder is not an old copy, for when too few voters are left
+    /// to confirm it. It is never read from the file, so that it lasts for one start only.
+    #[serde(skip)]
+    pub trust_disk: bool,
+}
+
+impl ServerFile {
+    pub fn new(cluster: PathBuf, id: ServerId, data: PathBuf) -> ServerFile {
+        ServerFile {
+            cluster,
+            id,
+            data,
+            listen: None,
+            rack: None,
+            key: None,
+            memory_mib: None,
+            link_mbit: None,
+            heal_mb_s: None,
+            scrub_mb_s: None,
+            trust_disk: false,
+        }
+    }
+
+    pub fn load(path: impl AsRef<Path>) -> Result<ServerFile, ServerError> {
+        let path = path.as_ref();
+        let wrong = |problem| ServerError::File { path: path.into(), problem };
+        let text = fs::read_to_string(path).map_err(|it| wrong(format!("{it}; check the path")))?;
+        let mut file = ServerFile::parse(&text).map_err(wrong)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for path in [&mut file.cluster, &mut file.data].into_iter().chain(&mut file.key) {
+            *path = folder.join(&*path);
+        }
+        Ok(file)
+    }
+
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ServerError> {
+        let failed = |problem| ServerError::File { path: path.as_ref().into(), problem };
+        let text = toml::to_string(self).map_err(|error| failed(error.to_string()))?;
+        fs::write(&path, text).map_err(|error| failed(error.to_string()))
+    }
+
+    fn parse(text: &str) -> Result<ServerFile, String> {
+        let file: ServerFile = toml::from_str(text).map_err(|error| error.to_string())?;
+        if file.memory_mib.is_some_and(|mib| !(MIN_MEMORY_MIB..=1 << 20).contains(&mib)) {
+            return Err(format!("set memory_mib to at least {MIN_MEMORY_MIB}, and under a TiB"));
+        }
+        let rates = [file.link_mbit, file.heal_mb_s, file.scrub_mb_s];
+        if rates.into_iter().flatten().any(|rate| !(1..=10_000_000).contains(&rate)) {
+            return Err("link_mbit, heal_mb_s and scrub_mb_s run from 1 to 10000000".into());
+        }
+        Ok(file)
+    }
+
+    pub(super) fn location(&self, cluster: &ClusterFile) -> Result<Location, ServerError> {
+        let listed = cluster.servers.iter().find(|at| at.server == self.id);
+        let addr = self.listen.or(listed.map(|at| at.addr));
+        let rack = self.rack.or(listed.map(|at| at.rack));
+        let (addr, rack) = addr.zip(rack).ok_or(ServerError::Unlisted(self.id))?;
+        if addr.ip().is_unspecified()
+            || addr.ip().is_multicast()
+            || matches!(addr.port(), 0 | 65535)
+        {
+            return Err(ServerError::Unreachable(addr));
+        }
+        Ok(Location { server: self.id, rack, addr })
+    }
+
+    pub(super) fn config(&self, location: Location, socket_bytes: usize) -> ServerConfig {
+        let usual = ServerConfig::new(location, rand::random());
+        let million = |count: u64| count * 1_000_000;
+        ServerConfig {
+            socket_bytes,
+            memory_bytes: self.memory_mib.map_or(usual.memory_bytes, |mib| mib << 20),
+            link_bits: self.link_mbit.map(million),
+            heal_bytes_per_s: self.heal_mb_s.map_or(usual.heal_bytes_per_s, million),
+            scrub_bytes_per_s: self.scrub_mb_s.map_or(usual.scrub_bytes_per_s, million),
+            ..usual
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wrong_settings_are_refused_by_name() {
+        let parse = |more| ServerFile::parse(&format!("cluster='c'\nid=1\ndata='d'\n{more}"));
+        assert_eq!(parse(""), Ok(ServerFile::new("c".into(), ServerId(1), "d".into())));
+        assert!(parse("memory_mib=1").unwrap_err().contains("memory_mib"));
+        assert!(parse("heal_mb_s=0").unwrap_err().contains("heal_mb_s"));
+        assert!(parse("trust_disk=true").unwrap_err().contains("unknown field"));
+    }
+}

@@ -1,0 +1,211 @@
+//! The process around the core: its folder, sockets and threads.
+//!
+//! One thread runs the core, a few run the store's jobs, and the calling thread starts and stops
+//! the voter as seats come and go.
+
+mod file;
+mod seat;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use chunkcast_disk::{Disk, RealDisk};
+use chunkcast_net::{
+    ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError, keys,
+};
+use chunkcast_store::{Store, StoreConfig, Workers};
+use chunkcast_voter::Genesis;
+use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
+
+pub use self::file::ServerFile;
+use self::seat::SeatHost;
+use crate::{JobDone, ServerCore, ServerEffect};
+
+/// Within the data folder.
+pub const CHUNKS_FOLDER: &str = "chunks";
+pub const VOTER_FOLDER: &str = "voter";
+
+/// A voter whose disk was full or failing is opened again this often.
+const RETRY_VOTER_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("the server file {}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("the cluster file does not list {0}; to add it, set `listen` and `rack` in its file")]
+    Unlisted(ServerId),
+    #[error("others cannot reach {0}; set `listen` to an address of this machine and a fixed port")]
+    Unreachable(Addr),
+    #[error("the key is for {key:?}, not for {server}; use that server's own key")]
+    WrongKey { server: ServerId, key: Role },
+    #[error("{} has been used; `init` is only for a new cluster, so just start the server", .0.display())]
+    NotNew(PathBuf),
+    #[error("cannot use the folder {}: {error}", path.display())]
+    Folder { path: PathBuf, error: io::Error },
+    #[error("cannot start a thread: {0}; raise the limit on processes")]
+    Thread(io::Error),
+    #[error(transparent)]
+    Cluster(#[from] ClusterFileError),
+    #[error(transparent)]
+    Key(#[from] keys::KeyError),
+    #[error(transparent)]
+    Net(#[from] NetError),
+    #[error(transparent)]
+    Store(#[from] chunkcast_store::OpenError),
+    #[error(transparent)]
+    Voter(#[from] chunkcast_voter::OpenError),
+}
+
+/// What the calling thread of [`run`] waits for. The core sends a few a second at most.
+enum Event {
+    TakeSeat(SeatId, ClusterMap),
+    LeaveSeatBelow(SeatId),
+    VoterFailed(SeatId, String),
+    Stop(Result<(), NetError>),
+}
+
+/// Prepares a server for the founding of a new cluster. Only the founding voters need it.
+///
+/// This is a step of its own because an empty folder may also be a lost disk, and a server that
+/// took that for a founding would vote as if it had promised nothing.
+pub fn init(file: &ServerFile) -> Result<(), ServerError> {
+    let cluster = ClusterFile::load(&file.cluster)?;
+    let Some(seat) = cluster.seed_map().seats.into_iter().find(|it| it.server == file.id) else {
+        return Ok(());
+    };
+    if file.data.join(CHUNKS_FOLDER).exists() {
+        return Err(ServerError::NotNew(file.data.clone()));
+    }
+    let path = file.data.join(VOTER_FOLDER);
+    let disk = RealDisk::open(&path).map_err(|error| ServerError::Folder { path, error })?;
+    let ClusterFile { id, multicast, servers, voters, .. } = cluster;
+    let genesis = Genesis { cluster: id, multicast, servers, voters };
+    Ok(chunkcast_voter::found(&disk, &genesis, seat.id)?)
+}
+
+/// Runs a server until `stop` gives a message. `open_disk` opens a folder, usually as a
+/// [`RealDisk`].
+pub fn run(
+    file: &ServerFile,
+    open_disk: impl Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+    stop: mpsc::Receiver<()>,
+) -> Result<(), ServerError> {
+    abort_on_panic();
+    let cluster = ClusterFile::load(&file.cluster)?;
+    let location = file.location(&cluster)?;
+    let role = Role::Server(file.id);
+    let credential =
+        Credential::load(file.key.clone().unwrap_or_else(|| keys::path(&cluster.keys, role)))?;
+    if credential.role() != role {
+        return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
+    }
+    let path = file.data.join(CHUNKS_FOLDER);
+    let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
+    let (store, recovered) = Store::open(disk, StoreConfig::new(cluster.id, file.id))?;
+    let (listen, rack) = (Some(location.addr), Some(location.rack));
+    let config = EndpointConfig { listen, datagrams: true, place: None, rack };
+    let endpoint = Endpoint::bind(&cluster, &credential, config)?;
+
+    let (events, inbox) = mpsc::channel();
+    let mut host = SeatHost {
+        cluster: &cluster,
+        credential: &credential,
+        location,
+        folder: file.data.join(VOTER_FOLDER),
+        open_disk: &open_disk,
+        events: events.clone(),
+        trust_disk: file.trust_disk,
+        seat: None,
+        voter: None,
+    };
+    complain(host.resume());
+
+    let config = file.config(location, endpoint.socket_bytes());
+    let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
+    let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
+    let driver = Driver::new(endpoint);
+    let handle = driver.handle();
+    let serving = serve(driver, core, store, events.clone())?;
+    tracing::info!(server = %file.id, addr = %location.addr, "serving");
+    spawn("stop", move || drop(stop.recv().map(|()| events.send(Event::Stop(Ok(()))))))?;
+
+    let result = keep_seat(&mut host, &inbox);
+    host.hand_over();
+    handle.stop();
+    host.halt();
+    drop(serving.join());
+    Ok(result?)
+}
+
+fn serve(
+    driver: Driver<JobDone>,
+    core: ServerCore,
+    store: Store,
+    events: mpsc::Sender<Event>,
+) -> Result<JoinHandle<()>, ServerError> {
+    let handle = driver.handle();
+    let workers = Workers::spawn(store, move |tag, result| {
+        handle.send(JobDone { tag, result });
+    });
+    spawn("server", move || {
+        let tell = |event| drop(events.send(event));
+        let result = driver.run(core, |effect| match effect {
+            ServerEffect::Job { tag, job } => workers.submit(tag, job),
+            ServerEffect::TakeSeat { seat, map } => tell(Event::TakeSeat(seat, map)),
+            ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
+        });
+        tell(Event::Stop(result.map(drop)));
+    })
+}
+
+/// Returns when the server is to stop. Trouble with the seat never stops it: it stores chunks all
+/// the same, and the leader gives the seat to another.
+fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(), NetError> {
+    let mut retry_at = Instant::now() + RETRY_VOTER_EVERY;
+    loop {
+        let event = match host.is_stalled() {
+            true => inbox.recv_timeout(retry_at.saturating_duration_since(Instant::now())).ok(),
+            false => inbox.recv().ok(),
+        };
+        match event {
+            Some(Event::Stop(result)) => return result,
+            Some(Event::TakeSeat(seat, map)) => complain(host.take(seat, &map)),
+            Some(Event::LeaveSeatBelow(seat)) if host.seat.is_some_and(|own| own < seat) => {
+                tracing::info!("the log has removed this server's seat");
+                complain(host.leave());
+            }
+            Some(Event::VoterFailed(seat, reason)) if host.seat == Some(seat) => {
+                tracing::error!("the voter has stopped, and will be tried again: {reason}");
+                host.halt();
+                retry_at = Instant::now() + RETRY_VOTER_EVERY;
+            }
+            Some(_) => {}
+            None => {
+                complain(host.resume());
+                retry_at = Instant::now() + RETRY_VOTER_EVERY;
+            }
+        }
+    }
+}
+
+fn complain(result: Result<(), ServerError>) {
+    if let Err(error) = result {
+        tracing::error!("this server cannot vote now: {error}");
+    }
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, ServerError> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map_err(ServerError::Thread)
+}
+
+/// The cluster copes with a dead server far better than with one that has lost a thread.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,143 @@
+//! Running a voter inside the server's process, for as long as the server has a seat.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fs, io};
+
+use chunkcast_disk::Disk;
+use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_voter::{LANES, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
+use chunkcast_wire::{ClusterMap, Location, SeatId};
+
+use super::{Event, ServerError, spawn};
+
+/// Time for a leader that is stopped on purpose to pass the lead on.
+const HAND_OVER_TIME: Duration = Duration::from_millis(150);
+
+/// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
+/// network like any other, so neither one's load or failure stalls the other.
+pub struct SeatHost<'a> {
+    pub cluster: &'a ClusterFile,
+    pub credential: &'a Credential,
+    pub location: Location,
+    pub folder: PathBuf,
+    pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+    pub events: mpsc::Sender<Event>,
+    pub trust_disk: bool,
+    pub seat: Option<SeatId>,
+    pub voter: Option<Voter>,
+}
+
+pub struct Voter {
+    handle: Handle<VoterInput>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl SeatHost<'_> {
+    /// Starts the voter, if the folder holds a seat and it is not running.
+    pub fn resume(&mut self) -> Result<(), ServerError> {
+        if self.voter.is_some() || !self.folder.exists() {
+            return Ok(());
+        }
+        let disk = self.open()?;
+        self.seat = chunkcast_voter::seat_on(&*disk);
+        if let Some(seat) = self.seat {
+            self.voter = Some(self.start(disk, seat)?);
+            self.trust_disk = false;
+        }
+        Ok(())
+    }
+
+    /// Whether there is a seat whose voter has failed or could not start.
+    pub fn is_stalled(&self) -> bool {
+        self.seat.is_some() && self.voter.is_none()
+    }
+
+    pub fn take(&mut self, seat: SeatId, map: &ClusterMap) -> Result<(), ServerError> {
+        if self.seat >= Some(seat) {
+            return Ok(());
+        }
+        self.leave()?;
+        tracing::info!(seat = seat.0, "taking a seat on the log");
+        chunkcast_voter::join(&*self.open()?, self.cluster.id, seat, map)?;
+        self.resume()
+    }
+
+    pub fn leave(&mut self) -> Result<(), ServerError> {
+        self.halt();
+        self.seat = None;
+        // Renamed first, so that a crash leaves the whole folder or none.
+        let doomed = self.folder.with_extension("removed");
+        let absent_is_fine = |result: io::Result<()>| match result {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(ServerError::Folder { path: self.folder.clone(), error })
+            }
+            _ => Ok(()),
+        };
+        absent_is_fine(fs::remove_dir_all(&doomed))?;
+        absent_is_fine(fs::rename(&self.folder, &doomed))?;
+        absent_is_fine(fs::remove_dir_all(&doomed))
+    }
+
+    pub fn hand_over(&self) {
+        if let Some(voter) = &self.voter {
+            voter.handle.send(VoterInput::HandOver);
+            std::thread::sleep(HAND_OVER_TIME);
+        }
+    }
+
+    pub fn halt(&mut self) {
+        let Some(voter) = self.voter.take() else { return };
+        voter.handle.stop();
+        // A thread that panics ends the process, so there is no result to look at.
+        voter.threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+
+    fn open(&self) -> Result<Arc<dyn Disk>, ServerError> {
+        let path = self.folder.clone();
+        (self.open_disk)(&self.folder).map_err(|error| ServerError::Folder { path, error })
+    }
+
+    fn start(&self, disk: Arc<dyn Disk>, seat: SeatId) -> Result<Voter, ServerError> {
+        let config = VoterConfig {
+            cluster: self.cluster.id,
+            me: self.location.server,
+            seed: rand::random(),
+            repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
+            trust_disk: self.trust_disk,
+        };
+        let (core, voter_disk) = VoterCore::open(disk, config, chunkcast_net::now())?;
+        let (listen, rack) = (Some(self.location.voter_addr()), Some(self.location.rack));
+        let config = EndpointConfig { listen, rack, ..EndpointConfig::default() };
+        let driver = Driver::new(Endpoint::bind(self.cluster, self.credential, config)?);
+        let handle = driver.handle();
+
+        // The core bounds the work that it has out. A lane ends when the voter's thread does.
+        let (mut lanes, mut threads) = (Vec::new(), Vec::new());
+        for _ in 0..LANES {
+            let (lane, queue) = mpsc::channel::<Work>();
+            let (disk, handle) = (voter_disk.clone(), handle.clone());
+            lanes.push(lane);
+            threads.push(spawn("voter-disk", move || {
+                for work in queue {
+                    handle.send(VoterInput::Worked(disk.run(work)));
+                }
+            })?);
+        }
+        let events = self.events.clone();
+        threads.push(spawn("voter", move || {
+            let tell = |event| drop(events.send(event));
+            let result = driver.run(core, |effect| match effect {
+                VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
+                VoterEffect::Unseated => tell(Event::LeaveSeatBelow(SeatId(seat.0 + 1))),
+                VoterEffect::Failed(reason) => tell(Event::VoterFailed(seat, reason)),
+            });
+            if let Err(error) = result {
+                tell(Event::VoterFailed(seat, error.to_string()));
+            }
+        })?);
+        Ok(Voter { handle, threads })
+    }
+}
