@@ -11,9 +11,8 @@ mod driver;
 mod endpoint;
 pub mod keys;
 mod stream;
-#[allow(unsafe_code)]
-mod sys;
 
+use chunkcast_sys as sys;
 pub use clock::now;
 pub use cluster::{ClusterFile, ClusterFileError, Fabric};
 pub use counters::NetCounters;
