@@ -56,13 +56,13 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// The space that the file takes, which holes do not.
     fn used_bytes(&self) -> io::Result<u64>;
-    /// Reserves space up to `size`. New space reads as zeros.
+    /// Reserves space up to `size`, where the file system allows. New space reads as zeros.
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Gives a range's space back. It then reads as zeros.
     fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
 }
 
-/// Keys to set, or with `None` to remove.
+/// Keys to set, or with `None` to remove. No key is empty.
 pub type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 /// Is shown keys and values in order, until it breaks.

@@ -16,6 +16,11 @@ use crate::{Access, Disk, File, Table};
 /// The most parts that Linux takes in one vectored write.
 const MAX_WRITE_PARTS: usize = 1024;
 
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+/// tmpfs has no extents to lay out. Reserving there only takes memory early and stalls the
+/// writer, so larger steps than this are left sparse.
+const MAX_TMPFS_RESERVATION_BYTES: u64 = 1 << 20;
+
 pub struct RealDisk {
     path: PathBuf,
     /// Holds the lock, which the kernel drops when the process dies.
@@ -203,7 +208,12 @@ impl File for RealFile {
 
     fn allocate(&self, size: u64) -> io::Result<()> {
         let old = self.size()?;
-        if size > old && !self.fallocate(FallocateFlags::empty(), old, size - old)? {
+        if size <= old {
+            return Ok(());
+        }
+        let sparse = size - old > MAX_TMPFS_RESERVATION_BYTES
+            && rustix::fs::fstatfs(&self.0)?.f_type == TMPFS_MAGIC;
+        if sparse || !self.fallocate(FallocateFlags::empty(), old, size - old)? {
             self.0.set_len(size)?;
         }
         Ok(())
