@@ -3,4 +3,5 @@
 mod datagrams;
 mod multicast;
 mod puppet;
+mod relay;
 mod streams;
