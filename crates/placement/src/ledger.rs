@@ -1,5 +1,6 @@
 //! The rule itself.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use chunkcast_wire::{
@@ -30,12 +31,13 @@ pub struct Ledger {
     index: u64,
     term: u64,
     atlas: Atlas,
-    accounts: std::collections::BTreeMap<ServerId, Account>,
+    accounts: BTreeMap<ServerId, Account>,
     pending: Pending,
     counters: Counters,
     last_placing_index: u64,
     upheavals: u64,
-    ever_damaged: bool,
+    /// Whether a record ever needed work for a reason that `upheavals` does not count.
+    ever_flagged: bool,
 }
 
 impl Ledger {
@@ -50,7 +52,7 @@ impl Ledger {
             counters: Counters::default(),
             last_placing_index: 0,
             upheavals: 0,
-            ever_damaged: false,
+            ever_flagged: false,
         }
     }
 
@@ -99,7 +101,7 @@ impl Ledger {
 
     /// Whether every record is known to be settled without looking at any.
     pub fn never_troubled(&self) -> bool {
-        self.counters.chunks == 0 || (self.upheavals == 0 && !self.ever_damaged)
+        self.counters.chunks == 0 || (self.upheavals == 0 && !self.ever_flagged)
     }
 
     /// Moves on to a log entry. Its commands, if it has any, follow.
@@ -263,6 +265,7 @@ impl Ledger {
         }));
         let condition = entry.condition(self.map());
         if condition != Condition::Settled {
+            self.ever_flagged = true;
             notices.push(Notice::Changed { id: id.clone(), condition });
         }
         records.put(id, entry);
@@ -286,7 +289,7 @@ impl Ledger {
         let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
         if kind == ClaimKind::Damaged {
             entry.damaged |= own.map_or(0, |place| 1 << place);
-            self.ever_damaged = true;
+            self.ever_flagged = true;
         } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server)) {
             entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
             entry.placement.holders[place] = claimant;
