@@ -62,14 +62,23 @@ impl VoterCore {
         config: VoterConfig,
         now: Time,
     ) -> Result<(VoterCore, VoterDisk), OpenError> {
-        consensus::seat_on(&*disk).ok_or(OpenError::NoSeat)?;
-        let missing = || OpenError::Damaged("its placement table is missing".into());
-        let slot = Slot::in_use(&*disk)?.ok_or_else(missing)?;
-        let (machine, position) = Machine::load(slot.open(&*disk)?)?;
         let log_config = consensus::Config {
             trust_disk: config.trust_disk,
             ..consensus::Config::new(config.cluster, config.seed)
         };
+        VoterCore::open_with(disk, config, log_config, now)
+    }
+
+    pub(crate) fn open_with(
+        disk: Arc<dyn Disk>,
+        config: VoterConfig,
+        log_config: consensus::Config,
+        now: Time,
+    ) -> Result<(VoterCore, VoterDisk), OpenError> {
+        consensus::seat_on(&*disk).ok_or(OpenError::NoSeat)?;
+        let missing = || OpenError::Damaged("its placement table is missing".into());
+        let slot = Slot::in_use(&*disk)?.ok_or_else(missing)?;
+        let (machine, position) = Machine::load(slot.open(&*disk)?)?;
         let (replica, log) = Replica::open(disk.clone(), log_config, position, now)?;
         slot.other().clear(&*disk)?;
         let core = VoterCore {

@@ -22,6 +22,7 @@ pub(crate) struct Office {
     pub healer: Healer,
     seating: Seating,
     repair_after: Duration,
+    last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
     milestones: VecDeque<(Time, u64)>,
 }
@@ -34,6 +35,7 @@ impl Office {
             healer: Healer::new(replica.term()),
             seating: Seating::new(replica.seat(), repair_after),
             repair_after,
+            last_tick: now,
             milestones: VecDeque::new(),
         }
     }
@@ -45,7 +47,7 @@ impl Office {
 
     /// A proposal that is refused or lost is made again on a later tick.
     pub fn tick(&mut self, now: Time, ledger: &Ledger, replica: &mut Replica) {
-        if self.milestones.back().is_some_and(|(at, _)| now - *at > PAUSED_AFTER) {
+        if now - std::mem::replace(&mut self.last_tick, now) > PAUSED_AFTER {
             self.liveness = Liveness::new(now);
             self.seating = Seating::new(replica.seat(), self.repair_after);
             self.milestones.clear();
@@ -64,8 +66,9 @@ impl Office {
         let is_up = |server| self.liveness.route(now, server).is_some();
         match self.seating.next_move(now, ledger, &replica.peers(), is_up) {
             Some(Move::Change(change, joining)) => {
-                if replica.change_seats(change, seating_entry(joining)).is_ok() {
-                    tracing::info!(?change, "changing the seats");
+                match replica.change_seats(change, seating_entry(joining)) {
+                    Ok(index) => tracing::info!(?change, index, "changing the seats"),
+                    Err(reason) => tracing::debug!(?change, %reason, "the seats cannot change yet"),
                 }
             }
             Some(Move::HandOver) => drop(replica.hand_over(now)),

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use chunkcast_disk::View;
+use chunkcast_disk::{Table, View};
 use chunkcast_wire::{ServerId, Time};
 
 use super::{MAX_PAGES_IN_FLIGHT, PAGE_BYTES, STALLED_AFTER, append_row};
@@ -14,9 +14,13 @@ use crate::council::Council;
 use crate::machine::Machine;
 use crate::work::Job;
 
+/// Frozen by the first read, because freezing waits for any checkpoint that is being written.
+type LazyView = Arc<OnceLock<Arc<dyn View>>>;
+
 pub(crate) struct PageRead {
     transfer: u64,
-    view: Arc<dyn View>,
+    table: Arc<dyn Table>,
+    view: LazyView,
     from: Vec<u8>,
 }
 
@@ -30,7 +34,7 @@ pub(crate) struct Page {
 impl PageRead {
     pub fn run(self) -> io::Result<Page> {
         let mut page = Page { transfer: self.transfer, rows: Vec::new(), next: None };
-        self.view.scan(&self.from, &mut |key, value| {
+        self.view.get_or_init(|| self.table.freeze()).scan(&self.from, &mut |key, value| {
             if page.rows.len() >= PAGE_BYTES {
                 page.next = Some(key.to_vec());
                 return ControlFlow::Break(());
@@ -46,7 +50,7 @@ struct Transfer {
     id: u64,
     /// The table must reach this index first, so that it knows of the receiver's seat.
     needs_saved: u64,
-    view: Option<Arc<dyn View>>,
+    view: LazyView,
     /// Where to read on; `None` during a read, and after the last.
     cursor: Option<Vec<u8>>,
     all_sent: bool,
@@ -71,7 +75,7 @@ impl Outbound {
         let transfer = Transfer {
             id: self.last_id,
             needs_saved: machine.save_soon().max(1),
-            view: None,
+            view: LazyView::default(),
             cursor: Some(Vec::new()),
             all_sent: false,
             sent: 0,
@@ -115,9 +119,8 @@ impl Outbound {
                 && transfer.sent - transfer.stored < MAX_PAGES_IN_FLIGHT
                 && let Some(from) = transfer.cursor.take()
             {
-                let view = transfer.view.get_or_insert_with(|| machine.records.table().freeze());
-                Job::ReadPage(PageRead { transfer: transfer.id, view: view.clone(), from })
-                    .submit(out);
+                let (table, view) = (machine.records.table().clone(), transfer.view.clone());
+                Job::ReadPage(PageRead { transfer: transfer.id, table, view, from }).submit(out);
             }
         }
         ended

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use chunkcast_consensus::Config;
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_wire::*;
 
@@ -101,7 +102,11 @@ impl Cluster {
             repair_after: REPAIR_AFTER,
             trust_disk: false,
         };
-        let (core, disk) = VoterCore::open(self.disks[&server].shared(), config, self.now).unwrap();
+        // With so short a log, most voters that were away need a snapshot.
+        let log =
+            Config { retain_bytes: 4096, segment_bytes: 1 << 16, ..Config::new(CLUSTER, seed) };
+        let (core, disk) =
+            VoterCore::open_with(self.disks[&server].shared(), config, log, self.now).unwrap();
         self.voters.insert(
             server,
             Voter { core, disk, out: Out::default(), work: vec![], wake: self.now },
@@ -203,6 +208,7 @@ impl Cluster {
         let mine =
             |seat: &&Seat| seat.server.0 == machine && seat.joining == Some(guest.incarnation);
         if let Some(seat) = guest.map.seats.iter().find(mine)
+            && !self.voters.contains_key(&machine)
             && seat_on(&*self.disks[&machine].shared()).is_none()
         {
             join(&*self.disks[&machine].shared(), CLUSTER, seat.id, &guest.map).unwrap();

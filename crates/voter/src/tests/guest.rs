@@ -91,7 +91,7 @@ impl Guest {
                 }
             },
             Message::SessionEnded { session } => {
-                drop(self.session.take_if(|mine| *mine == session))
+                self.session.take_if(|mine| *mine == session);
             }
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
                 for (number, outcome) in
