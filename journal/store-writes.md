@@ -28,13 +28,20 @@ which were interleaved. Repeat this on a quiet machine before tuning further.
 | Six stores, 3 lanes | 9409 / 6082 / 9467 | 5.7 / 10.2 / 5.6 |
 | Six stores, 3 lanes, sparse | 11252 / 12224 | 5.2 / 4.9 |
 
+A later run on tmpfs gave only 2307 MB/s, so the last two rows were measured again, alternating:
+sparse 3118 / 10248 / 15238 / 13999, `fallocate` 6657 / 10869 / 12662 / 13301. The first runs of a
+series are slow whichever variant goes first, probably because a virtual machine pays for memory
+that it has not touched lately. **Warm tmpfs up before measuring**; the table's gaps are overstated.
+
 **Choices.**
 
 - **`fallocate` and `fdatasync`** on a disk: each beat its alternative in all three rounds.
-- **No large `fallocate` on tmpfs.** We expected it to cost nothing there; sparse was faster in both
-  rounds. Steps up to 1 MiB are still reserved, so the journal keeps its spare pages.
-- **Three lanes, a segment each.** Lanes more than double tmpfs and let hashing overlap writing. On
-  a disk that six stores saturate they add nothing clear, and they lengthen the device's queue, in
+- **No large `fallocate` on tmpfs.** We expected it to cost nothing there. Once warm, throughput is
+  within the noise, but sparse takes 4.2 to 4.3 s of system time against 4.7 to 5.0, and its p99
+  for a keep is 21 to 41 ms against 54 to 61. Steps up to 1 MiB are still reserved, so the
+  journal keeps its spare pages.
+- **Three lanes, a segment each.** Lanes about doubled tmpfs (one run each, not warmed) and let hashing
+  overlap writing. On a disk that six stores saturate they add nothing clear, and they lengthen the device's queue, in
   which a note waits though it has its own file and thread. `write_lanes` is the knob.
 - **No zeros ahead of the journal.** A lone note took 0.19 / 0.18 ms with them and 0.29 / 0.33 ms
   without, presumably as ext4 has no extent to convert. But they double the journal's writes and
