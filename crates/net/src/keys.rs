@@ -116,12 +116,12 @@ pub(crate) fn random<const N: usize>() -> [u8; N] {
 }
 
 /// Writes a new file that only its owner can read.
-fn write_private(path: &Path, content: &impl Serialize) -> Result<(), KeyError> {
+fn write_private(path: &Path, content: &impl Serialize) -> Result<fs::File, KeyError> {
     let text = toml::to_string(content).expect("key files hold only strings and small numbers");
     let write = || {
         let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("# Secret.\n{text}").as_bytes())?;
-        file.sync_all()
+        Ok(file)
     };
     write().map_err(|error: io::Error| match error.kind() {
         io::ErrorKind::AlreadyExists => KeyError::Exists(path.into()),

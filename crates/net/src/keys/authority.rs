@@ -54,7 +54,12 @@ impl Authority {
             private_key: key.serialize_der(),
             certificate: authority_params(cluster).self_signed(&key)?.der().to_vec(),
         };
-        super::write_private(&folder.join(FILE), &file)?;
+        // Only this file is synced: a credential that a power cut takes can be issued again.
+        let path = folder.join(FILE);
+        let synced = super::write_private(&path, &file)?.sync_all();
+        synced
+            .and_then(|()| fs::File::open(folder)?.sync_all())
+            .map_err(|error| KeyError::Write { path, error })?;
         Ok(Authority::new(folder, file, key))
     }
 

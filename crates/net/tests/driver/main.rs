@@ -1,6 +1,7 @@
 //! Real drivers on real sockets.
 
 mod datagrams;
+mod hiccups;
 mod multicast;
 mod puppet;
 mod relay;
