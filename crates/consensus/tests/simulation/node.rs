@@ -1,0 +1,76 @@
+//! One machine: a replica, and the smallest state machine that can show a wrong history.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use chunkcast_consensus::{Committed, Config, LogWriter, Position, Replica, seat_on};
+use chunkcast_disk::sim::SimDisk;
+use chunkcast_wire::{Time, codec};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct State {
+    pub position: Position,
+    /// Of every entry so far.
+    pub digest: u64,
+}
+
+pub struct Process {
+    pub number: u64,
+    pub replica: Replica,
+    pub writer: LogWriter,
+    pub digest: u64,
+    pub checkpoint: u64,
+    pub wake: Time,
+}
+
+pub struct Node {
+    pub disk: SimDisk,
+    pub process: Option<Process>,
+    pub paused_until: Time,
+    /// Each write takes up to this many microseconds, and at least half as many.
+    pub fsync_micros: u64,
+}
+
+impl Node {
+    pub fn new(seed: u64) -> Node {
+        Node {
+            disk: SimDisk::new(seed),
+            process: None,
+            paused_until: Time::ZERO,
+            fsync_micros: 1000,
+        }
+    }
+
+    pub fn has_seat(&self) -> bool {
+        seat_on(&*self.disk.shared()).is_some()
+    }
+
+    pub fn start(&mut self, number: u64, config: Config, now: Time) {
+        let disk = self.disk.shared();
+        let saved = disk.table("state", 0).unwrap().get(b"state").unwrap();
+        let saved: Option<State> = saved.map(|bytes| codec::decode(&bytes).unwrap());
+        let digest = saved.as_ref().map_or(0, |state| state.digest);
+        let (replica, writer) =
+            Replica::open(disk, config, saved.map(|state| state.position), now).unwrap();
+        let checkpoint = replica.position().index;
+        self.process = Some(Process { number, replica, writer, digest, checkpoint, wake: now });
+    }
+
+    /// Returns whether the disk took it.
+    pub fn save(&self, state: &State) -> bool {
+        let changes = vec![(b"state".to_vec(), Some(codec::encode(state)))];
+        self.disk.shared().table("state", 0).and_then(|table| table.commit(changes)).is_ok()
+    }
+}
+
+impl Process {
+    pub fn apply(&mut self, entry: &Committed) {
+        let mut hasher = DefaultHasher::new();
+        (self.digest, entry.index, entry.term, &entry.command).hash(&mut hasher);
+        self.digest = hasher.finish();
+    }
+
+    pub fn state(&self) -> State {
+        State { position: self.replica.position(), digest: self.digest }
+    }
+}

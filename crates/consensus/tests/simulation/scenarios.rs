@@ -1,0 +1,344 @@
+//! One promise or one hazard each, in virtual time.
+
+use std::time::Duration;
+
+use chunkcast_consensus::{PeerMessage, Refused, Replica, SeatChange, join};
+use chunkcast_wire::plant::{Flaw, plant};
+use chunkcast_wire::{SeatId, codec};
+
+use crate::world::{CLUSTER, MACHINES, World, ms, server};
+
+/// Five voters at rest: the leader, then the followers.
+fn settled(seed: u64) -> (World, [usize; 5]) {
+    let mut world = World::new(seed, 5);
+    commit(&mut world, ms(1000)).expect("a new cluster elects a leader");
+    world.run(ms(1000));
+    let leader = world.leader().unwrap();
+    (world, std::array::from_fn(|at| (leader + at) % 5))
+}
+
+/// Proposes everywhere until something new is committed. Returns how long that took.
+fn commit(world: &mut World, limit: Duration) -> Option<Duration> {
+    let last = (0..MACHINES).filter_map(|node| world.replica(node)).map(Replica::last_index).max();
+    let (goal, terms) = (last.unwrap_or(1), world.leaders.len());
+    let before = world.applied();
+    world.run_until(limit, |world| {
+        (0..MACHINES).for_each(|node| _ = world.propose(node));
+        world.applied() > if world.leaders.len() > terms { before } else { goal }
+    })
+}
+
+fn load(world: &mut World, span: Duration) {
+    world.run_until(span, |world| {
+        (0..MACHINES).for_each(|node| _ = world.propose(node));
+        false
+    });
+}
+
+/// The median and the longest stall over 200 seeds, in milliseconds.
+fn stalls(fault: impl Fn(&mut World, [usize; 5])) -> (u128, u128) {
+    let stall = |seed| {
+        let (mut world, nodes) = settled(seed);
+        world.run(ms(seed % 50));
+        fault(&mut world, nodes);
+        let elected = |world: &mut World| world.leader().is_some_and(|leader| leader != nodes[0]);
+        let election = world.run_until(ms(20_000), elected).expect("another leads");
+        (election + commit(&mut world, ms(20_000)).expect("it commits")).as_millis()
+    };
+    let mut stalls: Vec<_> = (0..200).map(stall).collect();
+    stalls.sort();
+    println!("stalls: median {} ms, longest {} ms", stalls[100], stalls[199]);
+    (stalls[100], stalls[199])
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_600_ms() {
+    assert!(stalls(|world, [leader, ..]| world.cut_power(leader)).1 < 600);
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_100_ms() {
+    assert!(stalls(|world, [leader, ..]| world.kill(leader)).1 < 100);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced_within_600_ms() {
+    let deafen = |world: &mut World, [leader, ..]: [usize; 5]| {
+        world.cuts.extend((0..5).map(|from| (from, leader)));
+    };
+    assert!(stalls(deafen).1 < 600);
+}
+
+#[test]
+fn a_hand_over_takes_a_few_round_trips() {
+    let hand_over = |world: &mut World, [leader, ..]: [usize; 5]| {
+        assert_eq!(world.call(leader, Replica::hand_over), Some(true));
+    };
+    assert!(stalls(hand_over).1 < 30);
+}
+
+#[test]
+fn an_election_outlasts_slow_disks() {
+    let (_, longest) = stalls(|world, [leader, ..]| {
+        world.nodes.iter_mut().for_each(|node| node.fsync_micros = 800_000);
+        world.cut_power(leader);
+    });
+    assert!(longest < 6000);
+}
+
+#[test]
+fn slow_disks_pauses_and_a_restarted_follower_cost_no_election() {
+    for seed in 0..20 {
+        let (mut world, [leader, a, b, dead, _]) = settled(seed);
+        let term = world.replica(leader).unwrap().term();
+        world.nodes.iter_mut().for_each(|node| node.fsync_micros = 900_000);
+        world.cut_power(dead);
+        load(&mut world, ms(2000));
+        let until = world.now + ms(3000);
+        world.nodes.iter_mut().for_each(|node| node.paused_until = until);
+        load(&mut world, ms(4000));
+        world.nodes[a].paused_until = world.now + ms(1000);
+        load(&mut world, ms(2000));
+        world.kill(b);
+        world.start(b);
+        load(&mut world, ms(4000));
+        assert!(!world.replica(b).unwrap().is_recovering());
+        assert_eq!(world.replica(b).unwrap().leader_in_touch(), Some(term), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_leaders_fsync_is_not_on_the_commit_path() {
+    let (mut world, [leader, ..]) = settled(1);
+    world.nodes[leader].fsync_micros = 2_000_000;
+    let index = world.propose(leader).unwrap();
+    world.run(ms(10));
+    assert_eq!(world.replica(leader).unwrap().position().index, index);
+}
+
+#[test]
+fn a_minority_knows_it_within_700_ms_and_fails_its_reads() {
+    for with_leader in [true, false] {
+        let (mut world, [leader, a, b, ..]) = settled(2);
+        let side = [a, if with_leader { leader } else { b }];
+        world.isolate(&side);
+        side.into_iter().for_each(|node| world.read(node));
+        world.run(ms(700));
+        assert_eq!(side.map(|node| world.replica(node).unwrap().leader_in_touch()), [None; 2]);
+        world.run(ms(400));
+        assert_eq!((world.counts.reads_ready, world.counts.reads_failed), (0, 2));
+    }
+}
+
+#[test]
+fn a_follower_that_is_not_heard_is_out_of_touch() {
+    let (mut world, [leader, mute, ..]) = settled(2);
+    world.cuts.insert((mute, leader));
+    world.run(ms(700));
+    assert_eq!(world.replica(mute).unwrap().leader_in_touch(), None);
+}
+
+#[test]
+fn a_power_cut_needs_four_back_or_an_operators_word() {
+    let (mut world, _) = settled(3);
+    (0..5).for_each(|node| world.cut_power(node));
+    (0..3).for_each(|node| world.start(node));
+    assert_eq!(commit(&mut world, ms(10_000)), None);
+    world.start(3);
+    assert!(commit(&mut world, ms(2000)).is_some());
+
+    (0..5).for_each(|node| world.cut_power(node));
+    world.config.trust_disk = true;
+    (0..3).for_each(|node| world.start(node));
+    assert!(commit(&mut world, ms(2000)).is_some());
+}
+
+#[test]
+fn a_floor_whose_only_owner_dies_is_lowered() {
+    let (mut world, [leader, others @ ..]) = settled(4);
+    world.isolate(&[leader]);
+    world.propose(leader).unwrap();
+    world.run(ms(10));
+    (0..5).for_each(|node| world.cut_power(node));
+    world.cuts.clear();
+    (0..5).for_each(|node| world.start(node));
+    world.run(ms(50));
+    world.cut_power(leader);
+    assert!(others.iter().all(|node| world.replica(*node).unwrap().is_recovering()));
+    assert!(commit(&mut world, ms(3000)).is_some());
+}
+
+/// An entry is committed on three voters. One of them forgets it, and meets the two that never had it.
+fn forget_a_commit() {
+    let (mut world, [leader, a, old, b, c]) = settled(5);
+    let copy = world.nodes[old].disk.snapshot();
+    world.isolate(&[b, c]);
+    commit(&mut world, ms(100)).unwrap();
+    world.cut_power(old);
+    world.nodes[old].disk.restore(&copy);
+    world.cuts.clear();
+    world.isolate(&[leader, a]);
+    world.start(old);
+    load(&mut world, ms(5000));
+    world.cuts.clear();
+    commit(&mut world, ms(3000)).unwrap();
+}
+
+#[test]
+fn an_old_disk_loses_no_commit() {
+    forget_a_commit();
+}
+
+#[test]
+#[should_panic(expected = "violation: entry")]
+fn an_old_disk_that_is_trusted_loses_a_commit() {
+    plant(Some(Flaw::WipedVoterVotes));
+    forget_a_commit();
+}
+
+#[test]
+fn two_old_disks_lose_no_commit_while_the_others_answer() {
+    let (mut world, [leader, a, b, c, d]) = settled(6);
+    let copies = [a, b].map(|node| (node, world.nodes[node].disk.snapshot()));
+    world.isolate(&[c, d]);
+    commit(&mut world, ms(100)).unwrap();
+    (0..5).for_each(|node| world.cut_power(node));
+    copies.iter().for_each(|(node, copy)| world.nodes[*node].disk.restore(copy));
+    world.cuts.clear();
+    [a, b, c, d].into_iter().for_each(|node| world.start(node));
+    world.run(ms(500));
+    world.start(leader);
+    commit(&mut world, ms(3000)).unwrap();
+}
+
+/// The three that are asked have not seen the entry, and the forgotten acknowledgement is in flight.
+#[test]
+fn an_acknowledgement_from_before_the_restart_commits_nothing_behind_the_surveys_back() {
+    let (mut world, [leader, old, late, b, c]) = settled(7);
+    let copy = world.nodes[old].disk.snapshot();
+    world.cuts.extend([(leader, b), (leader, c)]);
+    world.stalls.insert((leader, late), world.now + ms(100));
+    world.propose(leader).unwrap();
+    world.run(ms(10));
+    world.cut_power(old);
+    world.nodes[old].disk.restore(&copy);
+    world.cuts.extend([(old, leader), (leader, old)]);
+    world.start(old);
+    world.run(ms(120));
+    world.isolate(&[leader, late]);
+    load(&mut world, ms(5000));
+    world.cuts.clear();
+    commit(&mut world, ms(3000)).unwrap();
+}
+
+/// A candidate holds a vote that its giver has forgotten, and that nobody else has heard of.
+#[test]
+fn a_vote_from_before_the_restart_elects_nobody_behind_the_surveys_back() {
+    let (mut world, [leader, mut others @ ..]) = settled(7);
+    others.sort();
+    let [old, late, other, heir] = others;
+    let copy = world.nodes[old].disk.snapshot();
+    world.cuts.extend([(heir, leader), (heir, other)]);
+    world.stalls.insert((heir, late), world.now + ms(900));
+    world.call(leader, Replica::hand_over);
+    world.run(ms(10));
+    let term = |world: &World, node| world.replica(node).unwrap().term();
+    assert_eq!(term(&world, old), term(&world, leader) + 1, "it has voted for the heir");
+    world.nodes[heir].paused_until = world.now + ms(1000);
+    world.cut_power(old);
+    world.nodes[old].disk.restore(&copy);
+    world.start(old);
+    world.run(ms(800));
+    world.cuts.extend([(leader, late), (late, leader)]);
+    commit(&mut world, ms(50)).expect("the old leader still commits");
+    world.cuts.insert((leader, heir));
+    load(&mut world, ms(3000));
+    world.cuts.clear();
+    commit(&mut world, ms(3000)).unwrap();
+}
+
+fn change(world: &mut World, change: SeatChange) {
+    let done = world.run_until(ms(5000), |world| {
+        let leader = world.leader().unwrap();
+        let result = world.call(leader, |replica, _| replica.change_seats(change, "seats".into()));
+        assert!(!matches!(result, Some(Err(Refused::Invalid(_)))), "{result:?}");
+        result.is_some_and(|result| result.is_ok())
+    });
+    done.expect("the change is taken");
+    world.run(ms(100));
+}
+
+fn replace(world: &mut World, gone: usize, new: usize) {
+    let seat = SeatId(new as u64 + 1);
+    change(world, SeatChange::AddLearner(seat, server(new)));
+    join(&*world.nodes[new].disk.shared(), CLUSTER, seat).unwrap();
+    world.start(new);
+    change(world, SeatChange::Promote(seat));
+    change(world, SeatChange::Remove(SeatId(gone as u64 + 1)));
+}
+
+#[test]
+fn an_old_disk_finds_new_voters_and_removed_ones_do_not_disturb() {
+    let (mut world, [leader, old, gone @ ..]) = settled(8);
+    let term = world.replica(leader).unwrap().term();
+    let copy = world.nodes[old].disk.snapshot();
+    for (gone, new) in gone.into_iter().zip(5..) {
+        world.cut_power(gone);
+        replace(&mut world, gone, new);
+    }
+    world.cut_power(old);
+    world.nodes[old].disk.restore(&copy);
+    gone.into_iter().chain([old]).for_each(|node| world.start(node));
+    load(&mut world, ms(5000));
+    assert_eq!(world.counts.unseated, 3);
+    assert!(!world.replica(old).unwrap().is_recovering());
+    assert_eq!(world.replica(old).unwrap().leader_in_touch(), Some(term));
+}
+
+#[test]
+fn the_log_waits_for_a_snapshot_so_that_one_is_enough() {
+    let (mut world, [_, away, ..]) = settled(9);
+    world.cut_power(away);
+    load(&mut world, ms(3000));
+    world.start(away);
+    load(&mut world, ms(4000));
+    assert_eq!(world.counts.snapshots, 1);
+    assert!(world.replica(away).unwrap().position().index + 5 > world.applied());
+}
+
+#[test]
+fn a_failed_fsync_stops_the_replica() {
+    let (mut world, [leader, failing, ..]) = settled(10);
+    world.nodes[failing].disk.fail_next_sync();
+    world.propose(leader).unwrap();
+    world.run(ms(10));
+    assert!(world.replica(failing).is_none());
+}
+
+#[test]
+fn one_or_two_voters_work_too() {
+    for voters in [1, 2] {
+        let mut world = World::new(11, voters);
+        commit(&mut world, ms(1000)).unwrap();
+        world.read(0);
+        world.run(ms(10));
+        assert_eq!(world.counts.reads_ready, 1);
+    }
+}
+
+/// Voters are trusted not to lie, but nothing that decodes may panic a leader or a follower.
+#[test]
+fn fuzz_peer_message() {
+    bolero::check!().for_each(|bytes: &[u8]| {
+        let _ = codec::decode::<PeerMessage>(bytes);
+        // Small numbers make plausible seats, terms and indexes.
+        let small: Vec<u8> = bytes.iter().take(24).map(|byte| byte % 16).collect();
+        let framed = [&[1, 2, 0], &small[..]].concat();
+        let decode = |end| codec::decode::<PeerMessage>(&framed[..end]).ok();
+        if let Some(message) = (0..=framed.len()).find_map(decode) {
+            let mut world = World::new(small[0].into(), 2);
+            world.run(ms(450));
+            world.call(1, |replica, now| replica.on_message(now, server(0), message));
+        }
+    });
+}
