@@ -85,6 +85,9 @@ impl Replica {
         if taken.index < log.base().index {
             return Err(OpenError::Damaged("it starts after the checkpoint".into()));
         }
+        if taken != Position::default() && !taken.seats.is_sane() {
+            return Err(OpenError::Damaged("the checkpoint names impossible seats".into()));
+        }
         let start = LogId { term: taken.term, index: taken.index };
         if !log.holds(start) {
             log = Log::starting_after(start);
@@ -225,6 +228,10 @@ impl Replica {
     pub fn installed(&mut self, now: Time, position: Position) {
         self.clock.advance(now);
         assert!(position.index >= self.checkpoint, "a snapshot never undoes a checkpoint");
+        if !position.seats.is_sane() {
+            let reason = "a snapshot names impossible seats; replace this voter";
+            return self.stop(Output::Failed(reason.into()));
+        }
         let id = LogId { term: position.term, index: position.index };
         if self.log().holds(id) {
             self.raft.raft_log.commit_to(id.index);
