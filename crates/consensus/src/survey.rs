@@ -170,3 +170,70 @@ impl Survey {
         Some(floor)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::SeatChange;
+
+    const ME: SeatId = SeatId(1);
+    const LATE: Time = Time(10_000_000_000);
+
+    fn seats(voters: u16) -> Seats {
+        Seats::founding(&(1..=voters).map(|n| (SeatId(n.into()), ServerId(n))).collect::<Vec<_>>())
+    }
+
+    fn report(seats: &Seats, term: u64, index: u64) -> Report {
+        let (last, seats) = (LogId { term: 1, index }, seats.clone());
+        Report { term, last, leading: false, led: false, whole: true, seats, pending: vec![] }
+    }
+
+    /// Tells the survey what these seats say, and returns the floor's index if that settles it.
+    fn tell(survey: &mut Survey, own: &Seats, from: &[u64], said: &Report) -> Option<u64> {
+        from.iter().for_each(|seat| survey.on_report(LATE, SeatId(*seat), 0, said.clone()));
+        let timing = Timing::new(Duration::from_millis(50));
+        survey.conclude(LATE, &report(own, 1, 1), &timing).map(|finding| finding.floor.index)
+    }
+
+    #[test]
+    fn a_cover_meets_every_majority() {
+        for (voters, cover) in [(3, 2), (4, 2), (5, 3), (6, 3)] {
+            let (seats, mut survey) = (seats(voters), Survey::new(ME, 0, Time::ZERO));
+            let leader = Report { leading: true, ..report(&seats, 2, 9) };
+            let settled =
+                (2..).position(|seat| tell(&mut survey, &seats, &[seat], &leader).is_some());
+            assert_eq!(settled, Some(cover - 1));
+        }
+    }
+
+    #[test]
+    fn without_the_leader_the_cover_promises_a_higher_term() {
+        let (seats, mut survey) = (seats(5), Survey::new(ME, 0, Time::ZERO));
+        assert_eq!(tell(&mut survey, &seats, &[2, 3, 4], &report(&seats, 7, 5)), None);
+        assert_eq!(survey.promise(), Some(8));
+        assert_eq!(tell(&mut survey, &seats, &[2, 3], &report(&seats, 8, 5)), None);
+        assert_eq!(tell(&mut survey, &seats, &[4], &report(&seats, 8, 6)), Some(6));
+    }
+
+    #[test]
+    fn seats_that_may_have_been_committed_need_a_cover_too() {
+        let four = seats(4).after(SeatChange::AddLearner(SeatId(5), ServerId(5))).unwrap();
+        let five = four.after(SeatChange::Promote(SeatId(5))).unwrap();
+        let said = Report { leading: true, pending: vec![five], ..report(&four, 2, 9) };
+        let mut survey = Survey::new(ME, 0, Time::ZERO);
+        assert_eq!(tell(&mut survey, &four, &[2, 3], &said), None);
+        assert_eq!(tell(&mut survey, &four, &[4], &said), Some(9));
+    }
+
+    #[test]
+    fn a_learner_that_awaits_promotion_does_not_raise_the_floor_needlessly() {
+        let five = seats(5).after(SeatChange::AddLearner(SeatId(6), ServerId(6))).unwrap();
+        let six = five.after(SeatChange::Promote(SeatId(6))).unwrap();
+        let said = Report { pending: vec![six], ..report(&five, 2, 9) };
+        let mut survey = Survey::again(ME, 0, Time::ZERO, 2);
+        assert_eq!(tell(&mut survey, &five, &[6], &report(&five, 2, 12)), None);
+        assert_eq!(tell(&mut survey, &five, &[2, 3, 4], &said), Some(9));
+    }
+}
