@@ -119,3 +119,38 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_wire::{ClusterId, SeatId, ServerId};
+
+    use super::*;
+    use crate::message::{PeerMessage, VoteKind};
+    use crate::{Config, Output, found};
+
+    #[test]
+    fn a_restarted_voter_gives_no_vote_in_the_term_that_it_finds() {
+        let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
+        found(&*disk, cluster, me, &[1, 2, 3].map(|n| (SeatId(n), ServerId(n as u16)))).unwrap();
+        let (mut replica, _) =
+            Replica::open(disk, Config::new(cluster, 1), None, Time::ZERO).unwrap();
+        let tell = |replica: &mut Replica, from: u16, term, body| {
+            let message = PeerMessage { from: SeatId(from.into()), to: me, boot: 1, term, body };
+            replica.on_message(Time::ZERO, ServerId(from), message);
+            replica.poll(Time::ZERO);
+        };
+        replica.poll(Time::ZERO);
+        let Some(Output::Send { message, .. }) = replica.next_output() else { panic!("it asks") };
+        let Body::Survey { nonce, .. } = message.body else { panic!("it asks") };
+        for from in [2, 3] {
+            let report = Box::new(Report { term: 7, leading: from == 2, ..replica.report() });
+            tell(&mut replica, from, 7, Body::Report { nonce, report });
+        }
+        let last = replica.log().last();
+        for (term, granted) in [(7, false), (8, true)] {
+            tell(&mut replica, 3, term, Body::AskVote { kind: VoteKind::Real, last, commit: last });
+            assert_eq!(replica.raft.vote == 3, granted);
+        }
+    }
+}

@@ -231,6 +231,28 @@ fn an_acknowledgement_from_before_the_restart_commits_nothing_behind_the_surveys
     commit(&mut world, ms(3000)).unwrap();
 }
 
+#[test]
+fn the_leader_counts_no_acknowledgement_of_an_earlier_boot_however_late_it_comes() {
+    for delay in [0, 100] {
+        let (mut world, [leader, old, slow, b, c]) = settled(7);
+        let copy = world.nodes[old].disk.snapshot();
+        world.nodes[slow].fsync_micros = 400_000;
+        [b, c].into_iter().for_each(|node| world.nodes[node].fsync_micros = 4_000_000);
+        world.stalls.insert((old, leader), world.now + ms(delay));
+        let index = world.propose(leader).unwrap();
+        world.run(ms(10));
+        world.cut_power(old);
+        world.nodes[old].disk.restore(&copy);
+        world.nodes[old].fsync_micros = 4_000_000;
+        world.stalls.clear();
+        world.start(old);
+        world.run(ms(1000));
+        assert!(world.applied() < index, "only two disks have it");
+        world.run(ms(8000));
+        assert_eq!(world.replica(old).unwrap().position().index, index);
+    }
+}
+
 /// A candidate holds a vote that its giver has forgotten, and that nobody else has heard of.
 #[test]
 fn a_vote_from_before_the_restart_elects_nobody_behind_the_surveys_back() {
