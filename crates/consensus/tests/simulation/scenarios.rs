@@ -233,7 +233,7 @@ fn an_acknowledgement_from_before_the_restart_commits_nothing_behind_the_surveys
 
 #[test]
 fn the_leader_counts_no_acknowledgement_of_an_earlier_boot_however_late_it_comes() {
-    for delay in [0, 100] {
+    for delay in (0..400).step_by(10) {
         let (mut world, [leader, old, slow, b, c]) = settled(7);
         let copy = world.nodes[old].disk.snapshot();
         world.nodes[slow].fsync_micros = 400_000;
