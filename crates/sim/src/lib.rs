@@ -1,1 +1,27 @@
-//! A whole cluster in one seeded process.
+//! A whole cluster in one seeded thread, with virtual time.
+//!
+//! The protocol cores, the store, the voters' files and the switch model are the real ones. The
+//! simulator supplies what a kernel would: clocks that disagree, streams, disks that take time and
+//! tear, and processes that die or freeze. A workload and its seed replay exactly.
+//!
+//! Not modelled: processor time (every turn of a core takes the same few microseconds), keys and
+//! handshakes beyond one round trip, and TCP's own timers.
+
+mod chunk_disk;
+mod client;
+mod disk_work;
+mod draw;
+mod ending;
+mod faults;
+mod hollow;
+mod machine;
+mod network;
+mod process;
+mod seeds;
+mod trial;
+mod world;
+
+pub use chunkcast_transfer::Transport;
+pub use draw::draw;
+pub use seeds::{Crash, transport_of, try_seed, try_seeds};
+pub use trial::{CannotRun, run};

@@ -84,7 +84,14 @@ impl SimDisk {
     /// Lets so many more changes succeed and cuts the power at the next. Every call then fails
     /// until [`SimDisk::revive`].
     pub fn lose_power_after(&self, operations: u64) {
-        self.state().operations_left = Some(operations);
+        let mut state = self.state();
+        (state.operations_left, state.power_stays) = (Some(operations), false);
+    }
+
+    /// Likewise, but only the process dies, and its unsynced writes stay as they are.
+    pub fn kill_after(&self, operations: u64) {
+        let mut state = self.state();
+        (state.operations_left, state.power_stays) = (Some(operations), true);
     }
 
     pub fn is_powered(&self) -> bool {

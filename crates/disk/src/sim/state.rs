@@ -54,6 +54,8 @@ pub(super) struct State {
     pub capacity_bytes: u64,
     pub powered: bool,
     pub operations_left: Option<u64>,
+    /// When those have run out, only the process dies.
+    pub power_stays: bool,
     pub error_chance: f64,
     pub fail_next_sync: bool,
 }
@@ -70,6 +72,7 @@ impl State {
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             powered: true,
             operations_left: None,
+            power_stays: false,
             error_chance: 0.0,
             fail_next_sync: false,
         }
@@ -89,7 +92,11 @@ impl State {
         self.counters.operations += 1;
         match &mut self.operations_left {
             Some(0) => {
-                self.cut_power(None);
+                if self.power_stays {
+                    self.end_process()
+                } else {
+                    self.cut_power(None)
+                }
                 self.powered = false;
             }
             Some(left) => *left -= 1,

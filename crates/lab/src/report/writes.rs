@@ -31,8 +31,8 @@ impl Writes {
     pub fn of(history: &History) -> Writes {
         let size = |op: &Op| if let Call::Put(content) = op.call { content.size } else { 0 };
         let acked = |op: &&&Op| matches!(op.outcome, Outcome::Acked(_));
-        let mut puts: Vec<&Op> =
-            history.ops.iter().filter(|op| matches!(op.call, Call::Put(_))).collect();
+        let is_load = |op: &&Op| matches!(op.call, Call::Put(_)) && op.host != Host::Conductor;
+        let mut puts: Vec<&Op> = history.ops.iter().filter(is_load).collect();
         puts.sort_by_key(|op| (&op.id, op.due_ns, op.host));
         let run_end = puts.iter().map(|op| op.return_ns).max().unwrap_or(0);
 

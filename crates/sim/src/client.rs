@@ -1,0 +1,200 @@
+//! A writer's or reader's host: a client core, the load that calls it, and the conductor's calls.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use chunkcast_check::{Content, Outcome, Unsynced};
+use chunkcast_client::Error;
+use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
+use chunkcast_lab::{self as lab, Action, Host, Load, Payload, mix};
+use chunkcast_transfer::{SenderConfig, SenderCounters};
+use chunkcast_wire::{Addr, Chunk, ChunkId, Core, KeyId, Placement, Role, Time};
+use rand::Rng;
+
+use crate::hollow;
+use crate::machine::seed_map;
+use crate::network::Socket;
+use crate::process::{Pid, Program, running};
+use crate::world::World;
+
+const CLIENTS: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
+/// The conductor's tokens start here, far above any load's.
+const FIRST_ERRAND: u64 = 1 << 62;
+/// Seeing what a power cut would leave means recovering a copy of the store. So with real stores,
+/// one acknowledgement in so many is looked into.
+const AUDIT_ONE_ACK_IN: u64 = 16;
+
+#[derive(Default)]
+pub struct ClientHost {
+    pub pid: Option<Pid>,
+    pub paused: bool,
+    pub load: Option<Load>,
+    /// Of its last process.
+    pub counters: SenderCounters,
+    /// The answers to [`World::start_errand`], and when they came.
+    pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
+    errands: u64,
+    puts: BTreeMap<u64, Chunk>,
+}
+
+impl World {
+    pub fn client(&mut self, host: Host) -> &mut ClientHost {
+        self.clients.entry(host).or_default()
+    }
+
+    pub fn start_client(&mut self, host: Host) {
+        let role = match host {
+            Host::Writer(_) => Role::Writer,
+            Host::Reader(_) => Role::Reader,
+            _ => Role::Admin,
+        };
+        let sender = SenderConfig {
+            transport: self.transport,
+            mtu: self.workload.fabric.mtu.into(),
+            rate_limit_bits: self.workload.writer_bound_bits(),
+            seed: self.rng.random(),
+        };
+        let (config, clock) =
+            (ClientConfig { sender, may_write: role.may_write() }, self.new_clock());
+        let core = ClientCore::new(config, seed_map(&self.workload), clock.read(self.now));
+        self.client(host);
+        let number = self.clients.range(..host).count() as u32;
+        let ip = Ipv4Addr::from_bits(CLIENTS.to_bits() + number);
+        let socket = Socket {
+            addr: Addr::new(ip, self.rng.random_range(32_768..61_000)),
+            place: self.place(host),
+            role,
+            key: Some(KeyId::new(number + 1, role.may_write())),
+        };
+        let pid = self.spawn(host, Program::Client(running(core)), clock, socket);
+        self.client(host).pid = Some(pid);
+    }
+
+    pub fn end_client(&mut self, host: Host) {
+        let now = self.elapsed();
+        let client = self.client(host);
+        client.puts.clear();
+        client.load.iter_mut().for_each(|load| load.abandon(now));
+        if let Some(pid) = client.pid.take() {
+            self.end_process(pid);
+        }
+    }
+
+    /// Makes a call outside the load, and returns the token of its answer.
+    pub fn start_errand(&mut self, host: Host, call: Call, timeout: Duration) -> u64 {
+        let client = self.client(host);
+        client.errands += 1;
+        let (token, pid) = (FIRST_ERRAND + client.errands, client.pid);
+        self.start_call(host, token, call, timeout);
+        pid.into_iter().for_each(|pid| self.stir(pid));
+        token
+    }
+
+    fn start_call(&mut self, host: Host, token: u64, call: Call, timeout: Duration) {
+        let now = self.now;
+        let Some(process) = self.client(host).pid.and_then(|pid| self.process_mut(pid)) else {
+            return;
+        };
+        let (command, now) = (Command::Start { token, call, timeout }, process.clock.read(now));
+        if let Program::Client(client) = &mut process.program {
+            client.core.on_input(now, command, &mut client.out);
+        }
+    }
+
+    pub fn offer_load(&mut self, host: Host) {
+        let now = self.elapsed();
+        while let Some(request) = self.client(host).load.as_mut().and_then(|load| load.next(now)) {
+            tracing::debug!("starts {request:?}");
+            let call = match request.action {
+                Action::Put(payload) => {
+                    let (chunk, bytes) = self.make_chunk(request.id, &payload);
+                    self.client(host).puts.insert(request.token, chunk.clone());
+                    Call::Put { chunk, bytes }
+                }
+                Action::Get => Call::Get(request.id),
+                Action::Locate => Call::Locate(request.id),
+            };
+            self.start_call(host, request.token, call, request.timeout);
+        }
+    }
+
+    pub fn load_wakes_at(&self, host: Host) -> Time {
+        let load = self.clients[&host].load.as_ref().filter(|load| !load.is_done(self.elapsed()));
+        load.map_or(Time::NEVER, |load| Time(self.origin.0 + load.wake_at()))
+    }
+
+    pub fn on_finished(&mut self, host: Host, Finished { token, result, counters }: Finished) {
+        let (now, elapsed) = (self.now, self.elapsed());
+        let client = self.client(host);
+        client.counters = counters;
+        if token > FIRST_ERRAND {
+            client.answers.insert(token, (now, result));
+            return;
+        }
+        if let (Some(chunk), Ok(Answer::Placed(placement))) = (client.puts.remove(&token), &result)
+        {
+            self.audit_ack(&chunk, placement);
+        }
+        let outcome = self.outcome(result);
+        tracing::debug!("token {token} ends: {outcome:?}");
+        self.client(host)
+            .load
+            .iter_mut()
+            .for_each(|load| load.answer(elapsed, token, outcome.clone()));
+    }
+
+    pub fn make_chunk(&self, id: ChunkId, payload: &Payload) -> (Chunk, bytes::Bytes) {
+        let size = payload.size;
+        if self.hollow {
+            return (
+                Chunk { id, digest: hollow::digest(payload), size },
+                hollow::bytes(size as usize),
+            );
+        }
+        let bytes = payload.bytes();
+        (Chunk { id, digest: chunkcast_wire::Digest::of(&bytes), size }, bytes.into())
+    }
+
+    pub fn content(&self, payload: &Payload) -> Content {
+        match self.hollow {
+            true => Content {
+                digest: chunkcast_check::Digest(hollow::digest(payload).0),
+                size: payload.size,
+            },
+            false => payload.content(),
+        }
+    }
+
+    pub fn outcome(&self, result: Result<Answer, Error>) -> Outcome {
+        match result {
+            Ok(Answer::Placed(placement)) => lab::acked(&placement),
+            Ok(Answer::Located(located)) => lab::located(&located.record, located.confirmed),
+            Ok(Answer::Fetched(fetched)) if self.hollow => {
+                Outcome::Read(lab::content(&fetched.chunk))
+            }
+            // Not verified first, as a real client would: no holder should send wrong bytes at all.
+            Ok(Answer::Fetched(fetched)) => Outcome::Read(lab::content_of(&fetched.unchecked())),
+            Ok(Answer::Reply(reply)) => Outcome::Failed(format!("{reply:?}")),
+            Err(Error::NotFound) => Outcome::NotFound,
+            Err(Error::Unavailable) => Outcome::Unavailable,
+            Err(Error::NoMajority) => Outcome::NoMajority,
+            Err(Error::Busy | Error::NoSpace) => Outcome::Busy,
+            Err(Error::Conflict) => Outcome::Conflict,
+            Err(other) => Outcome::Failed(other.to_string()),
+        }
+    }
+
+    fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {
+        if !self.hollow && !mix(&[self.now.0]).is_multiple_of(AUDIT_ONE_ACK_IN) {
+            return;
+        }
+        for server in placement.servers() {
+            if !self.machine(server.0).chunks.has_synced(chunk) {
+                let (at_ns, id, generation) =
+                    (self.elapsed(), chunk.id.to_string(), placement.generation);
+                self.history.unsynced.push(Unsynced { at_ns, id, generation, server: server.0 });
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Draws a small cluster, a load and a mix of faults from a seed.
+//!
+//! Each seed turns on only some kinds of trouble. Rare bugs show sooner under a few kinds of fault
+//! in plenty than under a little of everything.
+
+use chunkcast_lab::{
+    Cluster, Disk, Fabric, FaultKind, FaultSpec, Pick, Readers, Target, Targets, Workload, Writers,
+    mix,
+};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// Long enough for the last fault to end, and for the checker to insist that every write settles.
+const DRAIN_S: f64 = 25.0;
+const KINDS: [FaultKind; 12] = {
+    use FaultKind::*;
+    [
+        Kill, Pause, PowerLoss, Wipe, Rollback, SlowLink, SlowDisk, DiskFull, BitRot, Partition,
+        BurstLoss, AddServers,
+    ]
+};
+
+struct Dice(SmallRng);
+
+pub fn draw(seed: u64) -> Workload {
+    let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed])));
+    let duration_s = dice.one_of(&[2.0, 4.0, 6.0, 12.0]);
+    let mut workload = Workload {
+        duration_s,
+        drain_s: DRAIN_S,
+        seed,
+        cluster: Cluster {
+            servers: dice.one_of(&[3, 4, 5, 6, 6, 7, 8, 9, 12, 12, 18]),
+            racks: dice.one_of(&[1, 2, 3, 6, 6]),
+            repair_after_s: dice.one_of(&[1.0, 2.0, 4.0, 10.0]),
+        },
+        fabric: dice.fabric(),
+        disk: Disk {
+            write_mb_s: dice.one_of(&[100.0, 1500.0]),
+            fsync_us: dice.one_of(&[50, 500, 500, 8000]),
+        },
+        writers: dice.writers(duration_s),
+        readers: Readers {
+            count: dice.one_of(&[1, 2]),
+            reads_per_s: dice.one_of(&[100.0, 400.0]) / duration_s,
+            pick: dice.one_of(&[Pick::Latest, Pick::Zipf, Pick::Uniform]),
+            absent_share: dice.one_of(&[0.1, 0.5]),
+            ..Readers::default()
+        },
+        ..Workload::default()
+    };
+    let kinds: Vec<FaultKind> =
+        (0..dice.one_of(&[1, 2, 3, 5, 12])).map(|_| dice.one_of(&KINDS)).collect();
+    for _ in 0..dice.one_of(&[1, 2, 3, 5, 8]) {
+        let kind = dice.one_of(&kinds);
+        let fault = dice.fault(kind, &workload);
+        workload.faults.push(fault);
+    }
+    workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    workload
+}
+
+impl Dice {
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.0).expect("there are choices")
+    }
+
+    fn fabric(&mut self) -> Fabric {
+        let link_mbit = self.one_of(&[0.0, 100.0, 1000.0, 10_000.0]);
+        let delay_us = self.one_of(&[5, 100, 100, 2000]);
+        Fabric {
+            writer_link_mbit: link_mbit,
+            server_link_mbit: link_mbit,
+            uplink_mbit: link_mbit * self.one_of(&[0.0, 0.0, 2.0]),
+            buffer_kib: self.one_of(&[256, 4096]),
+            delay_us,
+            jitter_us: delay_us * self.one_of(&[0, 1]),
+            loss: self.one_of(&[0.0, 0.001, 0.01, 0.05]),
+            duplicate: self.one_of(&[0.0, 0.0, 0.02]),
+            reorder: self.one_of(&[0.0, 0.0, 0.05]),
+            corrupt: self.one_of(&[0.0, 0.0, 0.005]),
+            mtu: self.one_of(&[1500, 9000]),
+        }
+    }
+
+    fn writers(&mut self, duration_s: f64) -> Writers {
+        let bursts = self.0.random_bool(0.3);
+        let chunks_per_s = self.one_of(&[60.0, 200.0, 400.0]) / duration_s;
+        Writers {
+            count: self.one_of(&[1, 2, 3, 4]),
+            chunks_per_s: chunks_per_s * if bursts { 20.0 } else { 1.0 },
+            sizes: vec![(0, 0.03), (1, 0.03), (3000, 0.6), (20_000, 0.3), (150_001, 0.04)],
+            skew: self.one_of(&[0.0, 1.0]),
+            on_ms: if bursts { 10.0 } else { 0.0 },
+            off_ms: if bursts { 190.0 } else { 0.0 },
+            rate_limit_mbit: self.one_of(&[0.0, 0.0, 80.0]),
+            retry_share: self.one_of(&[0.0, 0.1, 0.4]),
+            conflict_share: self.one_of(&[0.0, 0.1, 0.4]),
+            ..Writers::default()
+        }
+    }
+
+    fn fault(&mut self, kind: FaultKind, workload: &Workload) -> FaultSpec {
+        let at_s = (self.0.random_range(0.0..workload.duration_s) * 1e3).floor() / 1e3;
+        let lasts = !matches!(kind, FaultKind::AddServers | FaultKind::BitRot);
+        let for_s = self.one_of(&[0.002, 0.05, 0.3, 1.0, 2.5, 6.0]);
+        let repeats = lasts && for_s < 2.0 && self.0.random_bool(0.25);
+        FaultSpec {
+            at_s,
+            // One that stays takes the whole drain, so few do.
+            for_s: (lasts && (repeats || self.0.random_bool(0.95))).then_some(for_s),
+            every_s: if repeats { for_s + self.one_of(&[0.2, 0.7, 1.5]) } else { 0.0 },
+            kind,
+            target: self.targets(kind, workload),
+            factor: self.one_of(&[0.02, 0.2]),
+            one_way: kind == FaultKind::Partition && self.0.random_bool(0.3),
+            count: if kind == FaultKind::AddServers { self.one_of(&[1, 3]) } else { 0 },
+        }
+    }
+
+    fn targets(&mut self, kind: FaultKind, workload: &Workload) -> Targets {
+        use Target::*;
+        let servers = workload.cluster.servers;
+        if kind.destroys() {
+            // Only drawn targets, which the schedule keeps from destroying a last copy, and only
+            // one at a time where two voters with lost disks would leave no majority for good.
+            let most = if servers >= 5 { 2 } else { 1 };
+            let count = self.0.random_range(1..=most);
+            return Targets(vec![self.one_of(&[Random(count), Voters(count)])]);
+        }
+        let (some, voters) = (self.0.random_range(1..servers), self.0.random_range(1..=3));
+        let mut targets = vec![self.one_of(&[
+            Leader,
+            Leader,
+            Random(1),
+            Random(2),
+            Random(some),
+            Voters(voters),
+            NonLeaders(2),
+            Rack(0),
+            All,
+        ])];
+        let share = match kind {
+            FaultKind::SlowDisk | FaultKind::DiskFull | FaultKind::AddServers => 0.0,
+            FaultKind::Partition => 0.5,
+            _ => 0.1,
+        };
+        targets.extend(workload.clients().filter(|_| self.0.random_bool(share)).map(Target::Host));
+        Targets(targets)
+    }
+}

@@ -1,0 +1,183 @@
+//! After the faults: the cluster must heal, take writes, give every chunk back, and pass an audit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chunkcast_check::{self as check, Audit, DiskCopy, Op};
+use chunkcast_client::Error;
+use chunkcast_client::core::{Answer, Call};
+use chunkcast_lab::{self as lab, FaultKind, Host, Payload, READ_TIMEOUT};
+use chunkcast_wire::{ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Reply, Request, ServerId, Time};
+use rand::Rng;
+
+use crate::process::Program;
+use crate::world::World;
+
+const HEAL_WITHIN: Duration = Duration::from_secs(120);
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const AWAIT_EVERY: Duration = Duration::from_micros(500);
+const MAX_OPEN_READS: usize = 64;
+const LAST_WRITE_BYTES: u32 = 20_000;
+
+impl World {
+    /// Every fault must have been undone, and the history must have the loads' operations.
+    pub fn conclude(&mut self) {
+        self.history.healed_ns = Some(self.elapsed());
+        self.await_healing();
+        // Rot lies still until something reads it, and the routine scrub takes days.
+        let rot = self.history.faults.iter().filter(|fault| fault.kind == FaultKind::BitRot);
+        let rotten: BTreeSet<Host> = rot.flat_map(|fault| fault.targets.clone()).collect();
+        for server in rotten.into_iter().filter_map(Host::server).map(ServerId) {
+            let scrub = Call::AskServer(server, Request::Scrub);
+            if let Err(why) = self.call(Host::Conductor, scrub, HEAL_WITHIN) {
+                self.complain(&server.to_string(), format!("does not scrub: {why}"));
+            }
+        }
+        (0..self.workload.writers.count).for_each(|writer| self.write_once(Host::Writer(writer)));
+        self.await_healing();
+        self.read_back();
+        self.await_healing();
+        match self.audit() {
+            Ok(audit) => self.history.audit = Some(audit),
+            Err(why) => self.complain("audit", why),
+        }
+    }
+
+    /// Runs the world until the call has ended.
+    fn call(&mut self, host: Host, call: Call, timeout: Duration) -> Result<Answer, Error> {
+        let token = self.start_errand(host, call, timeout);
+        let ended = |world: &mut World| world.client(host).answers.contains_key(&token);
+        self.run_until(AWAIT_EVERY, timeout + ANSWER_WITHIN, ended);
+        self.client(host).answers.remove(&token).map_or(Err(Error::Stopped), |(_, result)| result)
+    }
+
+    pub fn status(&mut self) -> Result<ClusterStatus, String> {
+        match self.call(Host::Conductor, Call::AskVoter(Request::Status), ANSWER_WITHIN) {
+            Ok(Answer::Reply(Reply::Status(status))) => Ok(*status),
+            other => Err(format!("status answers {other:?}")),
+        }
+    }
+
+    /// What is still amiss, if anything.
+    pub fn health(&mut self) -> Result<(), String> {
+        let unsettled = |number: &usize| {
+            let process = self.machines[*number].server.and_then(|pid| self.process(pid));
+            !matches!(process.map(|it| &it.program), Some(Program::Server(it)) if it.core.is_settled())
+        };
+        if let Some(number) = (0..self.machines.len()).find(unsettled) {
+            return Err(format!("server:{number} has not settled"));
+        }
+        let ClusterStatus { leader, seats, servers, pending_claims, healing, .. } =
+            self.status()?;
+        let up = servers.iter().filter(|server| server.up && !server.member.fenced).count();
+        let voters = self.voters().map(|(number, core)| (ServerId(number), core.seat()));
+        let voters: BTreeSet<_> = voters.collect();
+        let seated =
+            seats.iter().filter(|it| it.joining.is_none() && voters.contains(&(it.server, it.id)));
+        let wanted = usize::from(self.workload.cluster.servers).min(chunkcast_wire::VOTERS);
+        if leader.is_none() || seated.count() < wanted {
+            Err(format!("the leader is {leader:?}, of {seats:?}, while these run: {voters:?}"))
+        } else if up < self.machines.len() {
+            Err(format!("only {up} servers are up"))
+        } else if pending_claims > 0 || !healing.surveyed || healing.short[1..] != [0, 0] {
+            Err(format!("{pending_claims} claims are pending, and {healing:?}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Chunks with no copy left cannot heal. The checker says whether faults excuse them.
+    fn await_healing(&mut self) {
+        let mut health = Ok(());
+        self.run_until(LOOK_EVERY, HEAL_WITHIN, |world| {
+            health = world.health();
+            health.is_ok()
+        });
+        if let Err(why) = health {
+            self.complain("healing", format!("not over after {HEAL_WITHIN:?}: {why}"));
+        }
+    }
+
+    fn write_once(&mut self, host: Host) {
+        let id = ChunkId::new(&format!("after/{host}")).expect("a short, plain ID");
+        let payload = Payload { key: self.rng.random(), size: LAST_WRITE_BYTES };
+        let (chunk, bytes) = self.make_chunk(id.clone(), &payload);
+        let (invoked, content) = (self.now, lab::content(&chunk));
+        let result = self.call(host, Call::Put { chunk, bytes }, ANSWER_WITHIN);
+        if let Err(why) = &result {
+            self.complain(&host.to_string(), format!("cannot write after healing: {why}"));
+        }
+        // Recorded as the conductor's, so that it is checked but is not one of the load's frames.
+        self.record(id.as_str(), check::Call::Put(content), (invoked, self.now), result);
+    }
+
+    fn record(
+        &mut self,
+        id: &str,
+        call: check::Call,
+        span: (Time, Time),
+        result: Result<Answer, Error>,
+    ) {
+        let (invoke_ns, return_ns) = (span.0.0 - self.origin.0, span.1.0 - self.origin.0);
+        let (host, id, outcome) = (Host::Conductor, id.into(), self.outcome(result));
+        self.history.ops.push(Op {
+            host,
+            id,
+            call,
+            due_ns: invoke_ns,
+            invoke_ns,
+            return_ns,
+            outcome,
+        });
+    }
+
+    fn read_back(&mut self) {
+        let ids = self.history.promised_ids().into_iter().filter_map(|id| ChunkId::new(id).ok());
+        let mut ids = ids.collect::<Vec<_>>().into_iter();
+        let mut open = BTreeMap::new();
+        loop {
+            for id in ids.by_ref().take(MAX_OPEN_READS - open.len()) {
+                let token = self.start_errand(Host::Conductor, Call::Get(id.clone()), READ_TIMEOUT);
+                open.insert(token, (id, self.now));
+            }
+            let answered = |world: &mut World| !world.client(Host::Conductor).answers.is_empty();
+            if open.is_empty()
+                || !self.run_until(AWAIT_EVERY, READ_TIMEOUT + ANSWER_WITHIN, answered)
+            {
+                return;
+            }
+            for (token, (ended, result)) in
+                std::mem::take(&mut self.client(Host::Conductor).answers)
+            {
+                if let Some((id, invoked)) = open.remove(&token) {
+                    self.record(id.as_str(), check::Call::Get, (invoked, ended), result);
+                }
+            }
+        }
+    }
+
+    fn audit(&mut self) -> Result<Audit, String> {
+        let mut audit = Audit::default();
+        let mut after = None;
+        loop {
+            let list = Request::List { prefix: String::new(), after, limit: MAX_PAGE_RECORDS };
+            let page = self.call(Host::Conductor, Call::AskVoter(list), ANSWER_WITHIN);
+            let Ok(Answer::Reply(Reply::Listed { records, more })) = page else {
+                return Err(format!("listing answers {page:?}"));
+            };
+            audit.records.extend(records.iter().map(lab::record));
+            after = records.last().map(|record| record.chunk.id.clone());
+            if !more {
+                break;
+            }
+        }
+        for (server, machine) in (0..).zip(&self.machines) {
+            audit.servers.push(server);
+            audit.copies.extend(machine.chunks.audit()?.into_iter().map(|(chunk, good)| {
+                DiskCopy { server, id: chunk.id.to_string(), content: lab::content(&chunk), good }
+            }));
+        }
+        Ok(audit)
+    }
+}

@@ -1,0 +1,176 @@
+//! Carries out the steps of a fault schedule.
+
+use std::time::Duration;
+
+use chunkcast_check::ROLLBACK_NS;
+use chunkcast_fabric::{Fault, FaultId};
+use chunkcast_lab::{Council, FaultKind, Host, Step, seconds};
+use chunkcast_voter::VoterCore;
+use rand::Rng;
+
+use crate::process::{Pid, Program};
+use crate::world::World;
+
+/// A crash lets up to so many of the disk operations that are under way happen first.
+const MAX_OPERATIONS_BEFORE_CRASH: u64 = 5;
+const ROLLBACK: Duration = Duration::from_nanos(ROLLBACK_NS);
+
+impl World {
+    pub fn carry_out(&mut self, step: &Step) {
+        let Step { number, apply, kind, factor, one_way, .. } = *step;
+        let verb = if apply { "begins" } else { "ends" };
+        tracing::info!("at {:.6}, {kind} {verb}: {:?}", seconds(self.elapsed()), step.targets);
+        let targets = step.targets.iter().map(|&host| self.place(host)).collect();
+        let on_network = match kind {
+            FaultKind::Partition => Fault::Partition { targets, one_way },
+            FaultKind::BurstLoss => Fault::BurstLoss { targets },
+            FaultKind::SlowLink => Fault::SlowLink { targets, factor },
+            _ => return step.targets.iter().for_each(|&host| self.strike(host, step)),
+        };
+        let id = FaultId(number as u64);
+        match apply {
+            true => self.network.fabric.apply(self.now, id, on_network, None),
+            false => self.network.fabric.undo(self.now, id),
+        }
+    }
+
+    fn strike(&mut self, host: Host, step: &Step) {
+        let Step { apply, kind, factor, .. } = *step;
+        match (kind, host) {
+            (FaultKind::AddServers, _) => self.add_machine(),
+            (FaultKind::Pause, _) => self.set_paused(host, apply),
+            _ if kind.stops() && apply => self.stop(host, kind),
+            _ if kind.stops() => {
+                self.network.power_on(self.now, self.place(host));
+                host.server().into_iter().for_each(|number| self.machine(number).up = true);
+                self.resume(host);
+            }
+            (FaultKind::SlowDisk, Host::Server(number)) => {
+                self.machine(number).disk_speed = if apply { factor } else { 1.0 };
+            }
+            (FaultKind::DiskFull, Host::Server(number)) => {
+                let machine = self.machine(number);
+                machine.full = apply;
+                machine.chunks.set_full(apply);
+                machine.voter_folder.set_full(apply);
+            }
+            (FaultKind::BitRot, Host::Server(number)) => {
+                let seed = self.rng.random();
+                if let Err(why) = self.machine(number).chunks.rot(seed) {
+                    tracing::warn!("{host} has no store to rot: {why}");
+                }
+            }
+            _ => unreachable!("a valid workload aims no {kind} at {host}"),
+        }
+    }
+
+    fn pids(&mut self, host: Host) -> Vec<Pid> {
+        match host {
+            Host::Server(number) => self.machine(number).pids().collect(),
+            _ => self.client(host).pid.into_iter().collect(),
+        }
+    }
+
+    fn set_paused(&mut self, host: Host, paused: bool) {
+        match host {
+            Host::Server(number) => self.machine(number).paused = paused,
+            _ => self.client(host).paused = paused,
+        }
+        for pid in self.pids(host) {
+            if paused { self.freeze(pid) } else { self.thaw(pid) }
+        }
+        if let (Host::Server(number), false) = (host, paused) {
+            self.start_processes(number);
+        }
+    }
+
+    fn resume(&mut self, host: Host) {
+        if let Host::Server(number) = host {
+            return self.start_processes(number);
+        }
+        if self.client(host).pid.is_none() {
+            self.start_client(host);
+            let paused = self.client(host).paused;
+            self.set_paused(host, paused);
+        }
+    }
+
+    fn stop(&mut self, host: Host, kind: FaultKind) {
+        if kind == FaultKind::PowerLoss {
+            self.network.power_off(self.place(host));
+        }
+        let Host::Server(number) = host else { return self.end_client(host) };
+        let operations = [(); 2].map(|()| self.rng.random_range(0..=MAX_OPERATIONS_BEFORE_CRASH));
+        let machine = self.machine(number);
+        machine.up = false;
+        let folders = [machine.chunks.folder.clone(), machine.voter_folder.clone()];
+        for (folder, operations) in folders.iter().zip(operations) {
+            match kind {
+                FaultKind::PowerLoss => folder.lose_power_after(operations),
+                _ => folder.kill_after(operations),
+            }
+        }
+        machine.run_work_under_way();
+        for folder in &folders {
+            if kind == FaultKind::PowerLoss {
+                folder.power_loss()
+            } else {
+                folder.kill()
+            }
+            folder.revive();
+        }
+        self.end_processes(number);
+        let machine = self.machine(number);
+        match (kind, machine.backups.front().cloned()) {
+            (FaultKind::Wipe, _) | (FaultKind::Rollback, None) => {
+                machine.chunks.wipe();
+                machine.voter_folder.wipe();
+            }
+            (FaultKind::Rollback, Some((_, chunks, voter_folder))) => {
+                machine.chunks.restore(chunks);
+                machine.voter_folder.restore(&voter_folder);
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps copies of every disk for a rollback. The oldest is as old as a rollback goes.
+    pub fn take_backups(&mut self) {
+        if !self.workload.faults.iter().any(|fault| fault.kind == FaultKind::Rollback) {
+            return;
+        }
+        for machine in &mut self.machines {
+            let backups = &mut machine.backups;
+            backups.push_back((
+                self.now,
+                machine.chunks.snapshot(),
+                machine.voter_folder.snapshot(),
+            ));
+            while backups.get(1).is_some_and(|&(taken, ..)| self.now - taken >= ROLLBACK) {
+                backups.pop_front();
+            }
+        }
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = (u16, &VoterCore)> {
+        (0..).zip(&self.machines).filter_map(|(number, machine)| {
+            match &self.process(machine.voter.as_ref()?.0)?.program {
+                Program::Voter(voter) => Some((number, &voter.core)),
+                _ => None,
+            }
+        })
+    }
+
+    /// The leader of the newest term, and the newest seats that any voter has known.
+    pub fn council(&mut self) -> Council {
+        let leaders = self.voters().filter(|(_, core)| core.is_leader());
+        let leader = leaders.max_by_key(|(_, core)| core.ledger().term()).map(|(number, _)| number);
+        let newest =
+            self.voters().map(|(_, core)| core.ledger()).max_by_key(|ledger| ledger.index());
+        if let Some(ledger) = newest.filter(|ledger| ledger.index() >= self.seats.0) {
+            let servers = ledger.map().seats.iter().map(|seat| seat.server.0);
+            self.seats = (ledger.index(), servers.collect());
+        }
+        Council { leader, voters: self.seats.1.clone() }
+    }
+}

@@ -1,0 +1,130 @@
+//! Stand-ins for chunks' bytes, for runs that write more than memory could hold.
+//!
+//! Every packet still goes through the real protocol. Only payloads are not made, copied or hashed.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use chunkcast_lab::{Payload, mix};
+use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered};
+use chunkcast_wire::{
+    Assembler, Assembly, Chunk, ChunkId, Digest, MAX_CHUNK_BYTES, Mark, Placement, Record,
+};
+
+/// What the real store rounds a record up to, header included.
+const RECORD_BYTES: u64 = chunkcast_disk::BLOCK_BYTES as u64;
+
+pub fn bytes(size: usize) -> Bytes {
+    static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
+    Bytes::from_static(&ZEROS[..size])
+}
+
+pub fn digest(payload: &Payload) -> Digest {
+    let word = |at: usize| mix(&[payload.key, payload.size.into(), at as u64]).to_le_bytes();
+    Digest(std::array::from_fn(|at| word(at / 8)[at % 8]))
+}
+
+struct Nothing(usize);
+
+impl Assembly for Nothing {
+    fn put(&mut self, _offset: usize, _piece: &[u8]) {}
+
+    fn finish(self: Box<Self>) -> Bytes {
+        bytes(self.0)
+    }
+}
+
+pub fn assembler() -> Assembler {
+    Box::new(|size| Box::new(Nothing(size)))
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    noted: Option<Placement>,
+    pub rotten: bool,
+}
+
+/// A store that is only an index. Each job is durable as soon as it is run.
+#[derive(Clone, Default)]
+pub struct HollowStore {
+    pub copies: BTreeMap<Chunk, Held>,
+    identity: Identity,
+    writes: u64,
+    map: Option<Bytes>,
+}
+
+impl HollowStore {
+    pub fn recovered(&self) -> Recovered {
+        let undecided = self.copies.iter().filter(|(_, held)| held.noted.is_none());
+        let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
+        Recovered { identity: self.identity, mark: self.mark(), map: self.map.clone(), undecided }
+    }
+
+    /// Adds what the real store would have written to `bytes_written`.
+    pub fn run(&mut self, job: Job, full: bool, bytes_written: &mut u64) -> Result<Done, Failure> {
+        match job {
+            Job::Keep { chunk, .. } if self.good(&chunk).is_ok() => {
+                Ok(Done::Kept { mark: self.mark() })
+            }
+            Job::Keep { .. } | Job::SaveMap(_) if full => Err(Failure::Full),
+            Job::Keep { chunk, .. } => {
+                *bytes_written += (u64::from(chunk.size) + 1).next_multiple_of(RECORD_BYTES);
+                self.writes += 1;
+                self.copies.entry(chunk).or_default().rotten = false;
+                Ok(Done::Kept { mark: self.mark() })
+            }
+            Job::Verify(chunk) => self.good(&chunk).map(|_| Done::Kept { mark: self.mark() }),
+            Job::Note(Record { chunk, placement }) => {
+                self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);
+                *bytes_written += RECORD_BYTES;
+                Ok(Done::Saved)
+            }
+            Job::Free(chunk) => {
+                self.copies.remove(&chunk);
+                Ok(Done::Saved)
+            }
+            Job::Read(chunk) => {
+                let noted = self.good(&chunk)?.noted.is_some();
+                Ok(Done::Read { bytes: bytes(chunk.size as usize), noted })
+            }
+            Job::Lookup(id) => Ok(Done::Found(self.lookup(id))),
+            Job::List { after, limit } => {
+                let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+                let copies = self.copies.range((from, Bound::Unbounded)).take(limit);
+                let copy = |(chunk, held): (&Chunk, &Held)| Copy {
+                    chunk: chunk.clone(),
+                    noted: held.noted,
+                };
+                Ok(Done::Listed(copies.map(copy).collect()))
+            }
+            Job::SaveIdentity(identity) => {
+                self.identity = identity;
+                Ok(Done::Saved)
+            }
+            Job::SaveMap(map) => {
+                self.map = Some(map);
+                Ok(Done::Saved)
+            }
+        }
+    }
+
+    pub fn good(&self, chunk: &Chunk) -> Result<Held, Failure> {
+        match self.copies.get(chunk) {
+            Some(held) if held.rotten => Err(Failure::Damaged),
+            held => held.copied().ok_or(Failure::Missing),
+        }
+    }
+
+    fn lookup(&self, id: ChunkId) -> Option<Record> {
+        let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
+        let mut of_id = self.copies.range(first..).take_while(|(chunk, _)| chunk.id == id);
+        of_id
+            .find_map(|(chunk, held)| Some(Record { chunk: chunk.clone(), placement: held.noted? }))
+    }
+
+    fn mark(&self) -> Mark {
+        Mark { session: self.identity.session, writes: self.writes }
+    }
+}

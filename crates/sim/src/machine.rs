@@ -1,0 +1,216 @@
+//! A server's machine: its two folders, and the processes on it.
+
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use chunkcast_disk::sim::{SimDisk, Snapshot};
+use chunkcast_fabric::Class;
+use chunkcast_lab::{Host, Workload};
+use chunkcast_server::{ServerConfig, ServerCore, ServerEffect};
+use chunkcast_voter::{self as voter, Genesis, VoterConfig, VoterCore, VoterDisk, VoterEffect};
+use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, Time, VOTERS};
+use rand::Rng;
+
+use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
+use crate::disk_work::Queues;
+use crate::network::Socket;
+use crate::process::{Pid, Program, SOCKET_BYTES, running};
+use crate::world::World;
+
+pub const CLUSTER: ClusterId = ClusterId(0x5151_5151);
+const MULTICAST: Addr = Addr::new(Ipv4Addr::new(239, 192, 0, 0), 7399);
+const SERVERS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
+const SERVER_PORT: u16 = 7400;
+
+pub struct Machine {
+    pub chunks: ChunkDisk,
+    pub voter_folder: SimDisk,
+    pub server: Option<Pid>,
+    pub voter: Option<(Pid, VoterDisk)>,
+    /// Whether its processes should run.
+    pub up: bool,
+    pub paused: bool,
+    pub full: bool,
+    /// A share of the disk's normal speed.
+    pub disk_speed: f64,
+    pub backups: VecDeque<(Time, ChunkSnapshot, Snapshot)>,
+    pub queues: Queues,
+}
+
+impl Machine {
+    pub fn pids(&self) -> impl Iterator<Item = Pid> + use<> {
+        self.server.into_iter().chain(self.voter.as_ref().map(|&(pid, _)| pid))
+    }
+}
+
+fn location(workload: &Workload, number: u16) -> Location {
+    let addr = Addr::new(Ipv4Addr::from_bits(SERVERS.to_bits() + u32::from(number)), SERVER_PORT);
+    Location { server: ServerId(number), rack: workload.rack_of(number), addr }
+}
+
+/// Servers are dealt to racks in turn, so the first five are in as many racks as there can be.
+fn genesis(workload: &Workload) -> Genesis {
+    let servers: Vec<Location> =
+        (0..workload.cluster.servers).map(|at| location(workload, at)).collect();
+    let voters = servers.iter().take(VOTERS).map(|at| at.server).collect();
+    Genesis { cluster: CLUSTER, multicast: MULTICAST, servers, voters }
+}
+
+/// What a cluster file would say.
+pub fn seed_map(workload: &Workload) -> ClusterMap {
+    let Genesis { multicast, servers, voters, .. } = genesis(workload);
+    ClusterMap::seed(multicast, &servers, &voters)
+}
+
+impl World {
+    /// Racks the next server, founds its seat if it is a first voter, and starts it.
+    pub fn add_machine(&mut self) {
+        let number = self.machines.len() as u16;
+        let (at, place) = (location(&self.workload, number), self.place(Host::Server(number)));
+        self.network.add_port(at.addr, place, Class::Bulk);
+        self.network.add_port(at.voter_addr(), place, Class::Urgent);
+        let voter_folder = SimDisk::new(self.rng.random());
+        if number < self.workload.cluster.servers.min(VOTERS as u16) {
+            voter::found(&voter_folder, &genesis(&self.workload), SeatId(u64::from(number) + 1))
+                .expect("a new simulated disk takes a seat");
+        }
+        self.machines.push(Machine {
+            chunks: ChunkDisk::new(at.server, self.hollow, self.rng.random()),
+            voter_folder,
+            server: None,
+            voter: None,
+            up: true,
+            paused: false,
+            full: false,
+            disk_speed: 1.0,
+            backups: VecDeque::new(),
+            queues: Queues::default(),
+        });
+        self.start_processes(number);
+    }
+
+    pub fn machine(&mut self, number: u16) -> &mut Machine {
+        &mut self.machines[usize::from(number)]
+    }
+
+    pub fn supervise(&mut self) {
+        (0..self.machines.len() as u16).for_each(|number| self.start_processes(number));
+        self.take_backups();
+    }
+
+    /// Starts whatever should run on the machine and does not.
+    pub fn start_processes(&mut self, number: u16) {
+        let Machine { up: true, paused: false, server, .. } = *self.machine(number) else { return };
+        let mut started = if server.is_none() { self.start_server(number) } else { Ok(()) };
+        let machine = self.machine(number);
+        if started.is_ok()
+            && machine.voter.is_none()
+            && voter::seat_on(&machine.voter_folder).is_some()
+        {
+            started = self.start_voter(number);
+        }
+        if let Err(why) = started
+            && !self.machine(number).full
+        {
+            self.complain(&ServerId(number).to_string(), format!("cannot start: {why}"));
+        }
+    }
+
+    fn socket(&self, number: u16, addr: Addr) -> Socket {
+        let (place, role) = (self.place(Host::Server(number)), Role::Server(ServerId(number)));
+        Socket { addr, place, role, key: None }
+    }
+
+    fn start_server(&mut self, number: u16) -> Result<(), String> {
+        let (recovered, assembler) = self.machine(number).chunks.open()?;
+        let (at, clock) = (location(&self.workload, number), self.new_clock());
+        let link_bits = (self.workload.fabric.server_link_mbit * 1e6) as u64;
+        let config = ServerConfig {
+            socket_bytes: SOCKET_BYTES,
+            link_bits: (link_bits > 0).then_some(link_bits),
+            ..ServerConfig::new(at, self.rng.random())
+        };
+        let map = seed_map(&self.workload);
+        let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));
+        let (program, socket) = (Program::Server(running(core)), self.socket(number, at.addr));
+        self.machine(number).server =
+            Some(self.spawn(Host::Server(number), program, clock, socket));
+        Ok(())
+    }
+
+    fn start_voter(&mut self, number: u16) -> Result<(), String> {
+        let config = VoterConfig {
+            cluster: CLUSTER,
+            me: ServerId(number),
+            seed: self.rng.random(),
+            repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
+            trust_disk: false,
+        };
+        let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());
+        let (core, disk) =
+            VoterCore::open(folder, config, clock.read(self.now)).map_err(|why| why.to_string())?;
+        let socket = self.socket(number, location(&self.workload, number).voter_addr());
+        let pid = self.spawn(Host::Server(number), Program::Voter(running(core)), clock, socket);
+        self.machine(number).voter = Some((pid, disk));
+        Ok(())
+    }
+
+    pub fn end_processes(&mut self, number: u16) {
+        self.end_voter(number);
+        let machine = self.machine(number);
+        machine.queues = Queues::default();
+        if let Some(pid) = machine.server.take() {
+            self.end_process(pid);
+        }
+    }
+
+    fn end_voter(&mut self, number: u16) {
+        let machine = self.machine(number);
+        machine.queues.work = Default::default();
+        if let Some((pid, _)) = machine.voter.take() {
+            self.end_process(pid);
+        }
+    }
+
+    fn leave_seat(&mut self, number: u16) {
+        self.end_voter(number);
+        self.machine(number).voter_folder.wipe();
+    }
+
+    /// Does what a server's process does with these.
+    pub fn on_server_effect(&mut self, number: u16, pid: Pid, effect: ServerEffect) {
+        let folder = self.machine(number).voter_folder.clone();
+        match effect {
+            ServerEffect::Job { tag, job } => self.submit_job(number, pid, tag, job),
+            ServerEffect::TakeSeat { seat, map } if voter::seat_on(&folder) < Some(seat) => {
+                tracing::info!("takes {seat:?}");
+                self.leave_seat(number);
+                if voter::join(&folder, CLUSTER, seat, &map).is_ok() {
+                    self.start_processes(number);
+                }
+            }
+            ServerEffect::LeaveSeatBelow(seat)
+                if voter::seat_on(&folder).is_some_and(|own| own < seat) =>
+            {
+                tracing::info!("leaves its seat");
+                self.leave_seat(number);
+            }
+            ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
+        }
+    }
+
+    pub fn on_voter_effect(&mut self, number: u16, pid: Pid, effect: VoterEffect) {
+        match effect {
+            _ if self.process(pid).is_none() => {}
+            VoterEffect::Work(work) => self.submit_work(number, pid, work),
+            VoterEffect::Unseated => self.leave_seat(number),
+            VoterEffect::Failed(why) => {
+                self.end_voter(number);
+                if !self.machine(number).full {
+                    self.complain(&ServerId(number).to_string(), why);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! Sockets on the switch model: datagrams as they are, and streams as whole messages.
+//!
+//! A stream is reset when its process dies, and falls silent when its machine loses power, freezes
+//! or is cut off. A machine that has power again resets the streams that are still written to.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use chunkcast_fabric::{Arrival, Class, Delivery, Fabric, FabricConfig, PipeId, Run};
+use chunkcast_wire::frame::Kind;
+use chunkcast_wire::relay::Place;
+use chunkcast_wire::{
+    Addr, Body, KeyId, Message, NetOut, Reply, Role, StreamEvent, StreamId, StreamOp, Time,
+    Transmit, codec,
+};
+
+use crate::process::Pid;
+
+/// What TLS and our framing add to a message.
+const MESSAGE_OVERHEAD_BYTES: usize = 26;
+const HANDSHAKE_BYTES: usize = 600;
+/// What a kernel still sends of a stream that its process has closed.
+const SOCKET_BYTES: u64 = 256 << 10;
+
+/// Where a process is plugged in, and whom its key makes it.
+#[derive(Clone, Copy, Debug)]
+pub struct Socket {
+    pub addr: Addr,
+    pub place: Place,
+    pub role: Role,
+    /// A client's key. Servers name one for each datagram.
+    pub key: Option<KeyId>,
+}
+
+/// What the network has for a process.
+pub enum Incoming {
+    Datagrams(Delivery<Transmit>),
+    /// Somebody connects. Nothing more happens until [`Network::accept`].
+    Knock(EndId),
+    Stream(StreamId, StreamEvent),
+}
+
+/// A stream's two ends differ in the lowest bit, which is 0 for the one that opened it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EndId(u64);
+
+impl EndId {
+    fn peer(self) -> EndId {
+        EndId(self.0 ^ 1)
+    }
+}
+
+pub enum Segment {
+    Connect(Addr),
+    Accept(Role),
+    Message(Message),
+    Reset,
+}
+
+struct End {
+    /// `None` before it is accepted, and after its process has let go of it.
+    owner: Option<(Pid, StreamId)>,
+    role: Option<Role>,
+    place: Place,
+    peer_place: Place,
+    class: Class,
+    /// Toward the peer.
+    pipe: PipeId,
+    /// Messages that wait for the handshake.
+    early: Option<Vec<Message>>,
+}
+
+pub struct Network {
+    pub fabric: Fabric<Transmit, (EndId, Segment)>,
+    /// Every address that streams may be opened to, whether or not anybody listens.
+    ports: HashMap<Addr, (Place, Class)>,
+    listeners: HashMap<Addr, Pid>,
+    sockets: HashMap<Pid, Socket>,
+    ends: HashMap<EndId, End>,
+    owned: BTreeMap<(Pid, StreamId), EndId>,
+    /// Machines without power, and their ends that have been written to since.
+    dark: BTreeMap<Place, Vec<EndId>>,
+    streams_opened: u64,
+    incoming: VecDeque<(Pid, Incoming)>,
+    scratch: Vec<u8>,
+}
+
+impl Network {
+    pub fn new(config: FabricConfig, seed: u64) -> Network {
+        Network {
+            fabric: Fabric::new(config, seed),
+            ports: HashMap::new(),
+            listeners: HashMap::new(),
+            sockets: HashMap::new(),
+            ends: HashMap::new(),
+            owned: BTreeMap::new(),
+            dark: BTreeMap::new(),
+            streams_opened: 0,
+            incoming: VecDeque::new(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn add_port(&mut self, addr: Addr, place: Place, class: Class) {
+        self.ports.insert(addr, (place, class));
+    }
+
+    pub fn bind(&mut self, pid: Pid, socket: Socket) {
+        self.fabric.plug(socket.addr, socket.place, &[]);
+        self.listeners.insert(socket.addr, pid);
+        self.sockets.insert(pid, socket);
+    }
+
+    /// The process has ended. Its peers hear so, unless its machine has no power.
+    pub fn unbind(&mut self, now: Time, pid: Pid) {
+        let Some(socket) = self.sockets.remove(&pid) else { return };
+        self.fabric.unplug(socket.addr);
+        self.listeners.remove(&socket.addr);
+        let its = (pid, StreamId::Opened(0))..=(pid, StreamId::Accepted(u64::MAX));
+        for end in self.owned.range(its).map(|(_, &end)| end).collect::<Vec<_>>() {
+            self.disown(end);
+            match self.dark.contains_key(&socket.place) {
+                true => self.drop_unsent(end),
+                false => self.reset(now, end),
+            }
+        }
+    }
+
+    pub fn power_off(&mut self, place: Place) {
+        self.dark.entry(place).or_default();
+    }
+
+    pub fn power_on(&mut self, now: Time, place: Place) {
+        for end in self.dark.remove(&place).unwrap_or_default() {
+            self.reset(now, end);
+        }
+    }
+
+    pub fn next_at(&self, now: Time) -> Time {
+        if self.incoming.is_empty() { self.fabric.next_at() } else { now }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<(Pid, Incoming)> {
+        while self.incoming.is_empty() {
+            match self.fabric.poll(now)? {
+                // The seal of a damaged packet would not verify.
+                Arrival::Datagrams(delivery) if delivery.flipped_bit.is_some() => {}
+                Arrival::Datagrams(delivery) => {
+                    if let Some(&pid) = self.listeners.get(&delivery.to) {
+                        return Some((pid, Incoming::Datagrams(delivery)));
+                    }
+                }
+                Arrival::Written(_, (end, segment)) => self.receive(now, end, segment),
+            }
+        }
+        self.incoming.pop_front()
+    }
+
+    /// Carries out all that a core has asked for.
+    pub fn flush(&mut self, now: Time, pid: Pid, net: &mut NetOut) {
+        let socket = self.sockets[&pid];
+        if let Some(joins) = net.joins.take() {
+            self.fabric.plug(socket.addr, socket.place, &joins);
+        }
+        for mut transmit in net.transmits.drain(..) {
+            transmit.key = socket.key.unwrap_or(transmit.key);
+            let run = match &transmit.body {
+                Body::Burst(burst) => Run::burst(socket.addr, transmit.to, burst),
+                Body::Control(control) => {
+                    self.scratch.clear();
+                    codec::encode_into(control, &mut self.scratch);
+                    let kind = Kind::of_control(control);
+                    Run::control(socket.addr, transmit.to, kind, self.scratch.len())
+                }
+            };
+            self.fabric.send(now, run, transmit);
+        }
+        for (stream, op) in net.stream_ops.drain(..) {
+            match (op, self.owned.get(&(pid, stream)).copied()) {
+                (StreamOp::Open(to), _) => self.open(now, pid, stream, to),
+                (StreamOp::Send(message), Some(end)) => self.send(now, end, message),
+                (StreamOp::Close, Some(end)) => {
+                    self.disown(end);
+                    self.reset(now, end);
+                }
+                (_, None) => {}
+            }
+        }
+    }
+
+    /// Answers a knock. Returns the new stream and its peer, unless the peer has given up.
+    pub fn accept(&mut self, now: Time, pid: Pid, id: EndId) -> Option<(StreamId, Role)> {
+        let peer = self.ends.get(&id.peer())?.role?;
+        let stream = StreamId::Accepted(id.0);
+        self.ends.get_mut(&id)?.owner = Some((pid, stream));
+        self.owned.insert((pid, stream), id);
+        self.write(now, id, HANDSHAKE_BYTES, Segment::Accept(self.sockets[&pid].role));
+        Some((stream, peer))
+    }
+
+    fn open(&mut self, now: Time, pid: Pid, stream: StreamId, to: Addr) {
+        let Some(&(theirs, class)) = self.ports.get(&to) else {
+            let closed = StreamEvent::Closed { denied: false };
+            return self.incoming.push_back((pid, Incoming::Stream(stream, closed)));
+        };
+        let Socket { place: ours, role, .. } = self.sockets[&pid];
+        self.streams_opened += 1;
+        let id = EndId(self.streams_opened * 2);
+        let mut end = |place, peer_place| {
+            let pipe = self.fabric.open_pipe(place, peer_place, class);
+            End { owner: None, role: None, place, peer_place, class, pipe, early: None }
+        };
+        let (owner, role, early) = (Some((pid, stream)), Some(role), Some(Vec::new()));
+        let ends =
+            [(id, End { owner, role, early, ..end(ours, theirs) }), (id.peer(), end(theirs, ours))];
+        self.ends.extend(ends);
+        self.owned.insert((pid, stream), id);
+        self.write(now, id, HANDSHAKE_BYTES, Segment::Connect(to));
+    }
+
+    fn send(&mut self, now: Time, id: EndId, message: Message) {
+        if let Some(early) = self.ends.get_mut(&id).and_then(|end| end.early.as_mut()) {
+            return early.push(message);
+        }
+        let bytes = chunk_bytes(&message).unwrap_or_else(|| {
+            self.scratch.clear();
+            codec::encode_into(&message, &mut self.scratch);
+            self.scratch.len()
+        });
+        self.write(now, id, bytes + MESSAGE_OVERHEAD_BYTES, Segment::Message(message));
+    }
+
+    fn write(&mut self, now: Time, from: EndId, bytes: usize, segment: Segment) {
+        if let Some(end) = self.ends.get(&from) {
+            self.fabric.write(now, end.pipe, bytes, (from.peer(), segment));
+        }
+    }
+
+    fn receive(&mut self, now: Time, id: EndId, segment: Segment) {
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        let event = match (segment, end.owner) {
+            (Segment::Reset, owner) => {
+                self.forget(id);
+                let closed = StreamEvent::Closed { denied: false };
+                let tell = |(pid, stream)| (pid, Incoming::Stream(stream, closed));
+                return self.incoming.extend(owner.map(tell));
+            }
+            (Segment::Connect(to), _) if self.listeners.contains_key(&to) => {
+                return self.incoming.push_back((self.listeners[&to], Incoming::Knock(id)));
+            }
+            (Segment::Connect(_), _) | (_, None) => {
+                return match self.dark.get_mut(&end.place) {
+                    Some(unanswered) => unanswered.push(id),
+                    None => self.reset(now, id),
+                };
+            }
+            (Segment::Accept(peer), _) => {
+                for message in end.early.take().unwrap_or_default() {
+                    self.send(now, id, message);
+                }
+                StreamEvent::Up { peer }
+            }
+            (Segment::Message(message), _) => {
+                let sent = chunk_bytes(&message).map(StreamEvent::BytesSent);
+                sent.into_iter().for_each(|sent| self.tell(id.peer(), sent));
+                StreamEvent::Message(message)
+            }
+        };
+        self.tell(id, event);
+    }
+
+    fn tell(&mut self, id: EndId, event: StreamEvent) {
+        if let Some((pid, stream)) = self.ends.get(&id).and_then(|end| end.owner) {
+            self.incoming.push_back((pid, Incoming::Stream(stream, event)));
+        }
+    }
+
+    fn disown(&mut self, id: EndId) {
+        if let Some(owner) = self.ends.get_mut(&id).and_then(|end| end.owner.take()) {
+            self.owned.remove(&owner);
+        }
+    }
+
+    fn reset(&mut self, now: Time, id: EndId) {
+        if self.ends.get(&id).is_some_and(|end| self.fabric.pipe_backlog(end.pipe) > SOCKET_BYTES) {
+            self.drop_unsent(id);
+        }
+        self.write(now, id, 1, Segment::Reset);
+    }
+
+    fn drop_unsent(&mut self, id: EndId) {
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        self.fabric.close_pipe(end.pipe);
+        end.pipe = self.fabric.open_pipe(end.place, end.peer_place, end.class);
+    }
+
+    fn forget(&mut self, id: EndId) {
+        for id in [id, id.peer()] {
+            self.disown(id);
+            if let Some(end) = self.ends.remove(&id) {
+                self.fabric.close_pipe(end.pipe);
+            }
+        }
+    }
+}
+
+fn chunk_bytes(message: &Message) -> Option<usize> {
+    match message {
+        Message::Reply { reply: Reply::Bytes(bytes), .. } => Some(bytes.len()),
+        _ => None,
+    }
+}
