@@ -1,0 +1,168 @@
+//! One transfer, as a member sees it.
+
+use std::time::Duration;
+
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Time};
+use rand::rngs::SmallRng;
+
+use super::Ticket;
+use super::gaps::Gaps;
+
+/// A writer repeats an open offer twice a second at least.
+const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Credit lasts this long at the granted pace, so that neither a lost status nor a process that
+/// is slow to wake stalls the writer.
+const CREDIT_SECONDS: f64 = 0.02;
+/// Every open transfer has this much credit whatever others hold, which rules out deadlock.
+const LEAST_CREDIT_PIECES: u32 = 4;
+
+/// What one transfer may have under way.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    /// Its part of the socket buffer, in bytes.
+    pub room: usize,
+    /// Its writer's part of the port, in bytes a second.
+    pub share: f64,
+}
+
+pub enum State {
+    Receiving { assembly: Box<dyn Assembly>, gaps: Gaps },
+    Handed { ticket: Ticket, stage: Option<Stage> },
+}
+
+pub struct Inbound {
+    pub chunk: Chunk,
+    pub state: State,
+    pub serial: u32,
+    pub keep: bool,
+    /// The writer has asked for a status, and so hears of every step. Until then it hears only the
+    /// end, which is all that a small chunk needs.
+    pub talkative: bool,
+    /// Counted among the transfers that share the port and the socket.
+    pub flowing: bool,
+    pub timer: Time,
+    piece_bytes: usize,
+    pieces: u32,
+    heard_at: Time,
+    /// The least difference seen between our clock and a stamp: that of a packet that met no queue.
+    base_delay_us: i32,
+    limit: u32,
+    renew_at: u32,
+    told_share: f64,
+}
+
+impl Inbound {
+    pub fn new(now: Time, offer: &Offer, assembly: Box<dyn Assembly>) -> Inbound {
+        let pieces = offer.chunk.size.div_ceil(offer.piece_bytes.into());
+        Inbound {
+            chunk: offer.chunk.clone(),
+            state: State::Receiving { assembly, gaps: Gaps::new(pieces, offer.stamp) },
+            serial: 0,
+            keep: false,
+            talkative: false,
+            flowing: false,
+            timer: Time::NEVER,
+            piece_bytes: offer.piece_bytes.into(),
+            pieces,
+            heard_at: now,
+            base_delay_us: Stamp::of(now).since(offer.stamp),
+            limit: 0,
+            renew_at: 0,
+            told_share: 0.0,
+        }
+    }
+
+    pub fn gaps(&self) -> Option<&Gaps> {
+        match &self.state {
+            State::Receiving { gaps, .. } => Some(gaps),
+            State::Handed { .. } => None,
+        }
+    }
+
+    pub fn gaps_mut(&mut self) -> Option<&mut Gaps> {
+        match &mut self.state {
+            State::Receiving { gaps, .. } => Some(gaps),
+            State::Handed { .. } => None,
+        }
+    }
+
+    pub fn on_offer(&mut self, now: Time, offer: &Offer, duty: Duty, queueing: Duration) {
+        self.heard(now, offer.stamp);
+        self.serial = offer.serial;
+        self.keep = duty.keep;
+        self.talkative |= duty.answer;
+        let keepers = offer.duties.iter().filter(|duty| duty.keep).count();
+        let asks = duty.keep || planted(Flaw::NoNackSuppression);
+        if let Some(gaps) = self.gaps_mut() {
+            gaps.on_offer(now, offer, if asks { keepers.max(1) } else { 0 }, queueing);
+        }
+    }
+
+    /// Notes a packet from the writer. Returns how many microseconds it spent in queues.
+    pub fn heard(&mut self, now: Time, stamp: Stamp) -> u32 {
+        self.heard_at = now;
+        let delay_us = Stamp::of(now).since(stamp).wrapping_sub(self.base_delay_us);
+        self.base_delay_us = self.base_delay_us.wrapping_add(delay_us.min(0));
+        delay_us.max(0) as u32
+    }
+
+    /// Takes a piece if it fits the offer. Returns how many pieces it skipped.
+    pub fn on_piece(&mut self, now: Time, data: Data<'_>, rng: &mut SmallRng) -> u32 {
+        let State::Receiving { assembly, gaps } = &mut self.state else { return 0 };
+        let offset = data.index as usize * self.piece_bytes;
+        if data.index >= self.pieces
+            || data.payload.len() != self.piece_bytes.min(self.chunk.size as usize - offset)
+        {
+            return 0;
+        }
+        let skipped = data.index.saturating_sub(gaps.frontier());
+        if gaps.on_piece(now, data.index, data.stamp, rng) {
+            assembly.put(offset, data.payload);
+        }
+        skipped
+    }
+
+    pub fn is_ready_to_keep(&self) -> bool {
+        self.keep && self.gaps().is_some_and(Gaps::is_whole)
+    }
+
+    /// Whether the writer's credit runs low, or its share has moved by a sixteenth.
+    pub fn owes_credit(&self, share: f64) -> bool {
+        let moved = share > self.told_share * 1.0625 || share < self.told_share * 0.9375;
+        self.talkative
+            && self.gaps().is_some_and(|gaps| {
+                gaps.expects_more() && (moved || gaps.frontier() >= self.renew_at)
+            })
+    }
+
+    pub fn room_in_pieces(&self, allowance: Allowance) -> u32 {
+        ((allowance.room / self.piece_bytes).min(1 << 20) as u32).max(LEAST_CREDIT_PIECES)
+    }
+
+    /// The progress to tell the writer, with fresh credit.
+    pub fn grant(&mut self, allowance: Allowance) -> Progress {
+        let (have, frontier) = match &self.state {
+            State::Receiving { gaps, .. } => (gaps.have(), gaps.frontier()),
+            State::Handed { stage, .. } => {
+                return stage.map_or(Progress::Writing, Progress::Reached);
+            }
+        };
+        let paced = (allowance.share * CREDIT_SECONDS / self.piece_bytes as f64) as u32;
+        let window =
+            paced.clamp(2 * LEAST_CREDIT_PIECES, u32::MAX).min(self.room_in_pieces(allowance));
+        self.limit = self.limit.max(frontier + window).min(self.pieces);
+        self.renew_at =
+            if self.limit == self.pieces { u32::MAX } else { self.limit - window * 2 / 3 };
+        self.told_share = allowance.share;
+        Progress::Receiving { have, limit: self.limit }
+    }
+
+    pub fn expires_at(&self) -> Time {
+        self.heard_at + WRITER_TIMEOUT
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.gaps().map_or(Time::NEVER, Gaps::wake_at).min(self.expires_at())
+    }
+}

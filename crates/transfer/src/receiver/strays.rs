@@ -1,0 +1,84 @@
+//! Packets that come before their transfer begins, or after it has ended.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chunkcast_wire::{Data, Refusal, Stamp, Time};
+
+use super::Key;
+
+const MAX_EARLY_PIECES: usize = 256;
+const MAX_EARLY_BYTES: usize = 512 << 10;
+const EARLY_LIFE: Duration = Duration::from_millis(200);
+const MAX_ENDED: usize = 4096;
+
+pub struct EarlyPiece {
+    key: Key,
+    at: Time,
+    pub index: u32,
+    pub stamp: Stamp,
+    pub payload: Vec<u8>,
+}
+
+/// Data whose offer was lost or overtaken. The oldest makes way, and can be repaired.
+#[derive(Default)]
+pub struct Early {
+    pieces: VecDeque<EarlyPiece>,
+    bytes: usize,
+}
+
+impl Early {
+    pub fn hold(&mut self, at: Time, key: Key, data: Data<'_>) {
+        let (index, stamp, payload) = (data.index, data.stamp, data.payload.to_vec());
+        self.bytes += payload.len();
+        self.pieces.push_back(EarlyPiece { key, at, index, stamp, payload });
+        self.trim(at);
+    }
+
+    pub fn take(&mut self, now: Time, key: Key) -> VecDeque<EarlyPiece> {
+        self.trim(now);
+        if !self.pieces.iter().any(|piece| piece.key == key) {
+            return VecDeque::new();
+        }
+        let taken: VecDeque<EarlyPiece>;
+        (taken, self.pieces) = self.pieces.drain(..).partition(|piece| piece.key == key);
+        self.bytes -= taken.iter().map(|piece| piece.payload.len()).sum::<usize>();
+        taken
+    }
+
+    fn trim(&mut self, now: Time) {
+        while let Some(oldest) = self.pieces.front()
+            && (self.pieces.len() > MAX_EARLY_PIECES
+                || self.bytes > MAX_EARLY_BYTES
+                || now - oldest.at > EARLY_LIFE)
+        {
+            self.bytes -= oldest.payload.len();
+            self.pieces.pop_front();
+        }
+    }
+}
+
+/// The latest transfers that ended here, so that their late packets do not start them again.
+#[derive(Default)]
+pub struct Ended {
+    refusals: BTreeMap<Key, Option<Refusal>>,
+    order: VecDeque<Key>,
+}
+
+impl Ended {
+    pub fn insert(&mut self, key: Key, refusal: Option<Refusal>) {
+        if self.refusals.insert(key, refusal).is_none() {
+            self.order.push_back(key);
+        }
+        if self.order.len() > MAX_ENDED
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.refusals.remove(&oldest);
+        }
+    }
+
+    /// Whether the transfer has ended, and if so, the refusal that the writer may yet need to hear.
+    pub fn get(&self, key: Key) -> Option<Option<Refusal>> {
+        self.refusals.get(&key).copied()
+    }
+}

@@ -1,0 +1,321 @@
+//! One transfer: a chunk on its way to one address, be that a group, a half or a single server.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{
+    Addr, Burst, Chunk, Control, Duty, Nack, NetOut, Offer, REPLICAS, ServerId, Stamp, Time,
+    TransferId,
+};
+
+use super::Shared;
+use super::member::{Member, Question, Step};
+use super::peers::Peers;
+use super::repairs::Repairs;
+
+/// Members drop a transfer whose writer is silent for six times this.
+const KEEPALIVE: Duration = Duration::from_millis(500);
+/// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
+const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
+const PREFIX_SECONDS: f64 = 0.001;
+/// A burst is this long at its pace, and fits one segmented send.
+const BURST_SECONDS: f64 = 0.0005;
+const MOST_BURST_BYTES: f64 = 60_000.0;
+const MOST_BURST_PIECES: u32 = 64;
+/// A member is asked this often before it is taken for silent.
+const LEAST_TRIES: u32 = 3;
+
+/// Why an offer is sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Occasion {
+    /// We have run out of things to send, so a lost tail would not show otherwise.
+    Marker,
+    /// Duties have changed, or we have waited long enough for news.
+    Poll,
+}
+
+pub struct Leg {
+    pub id: TransferId,
+    pub to: Addr,
+    pub members: Vec<Member>,
+    /// Every piece below this has been sent once.
+    pub sent: u32,
+    pub pieces: u32,
+    /// When the last new piece left.
+    pub sent_all_at: Option<Time>,
+    repairs: Repairs,
+    /// All of it goes unasked, and members stay quiet unless something goes wrong.
+    small: bool,
+    serial: u32,
+    offered_at: Time,
+    /// Polls since data last left.
+    polls: u32,
+    owed: Option<Occasion>,
+    blocked_since: Option<Time>,
+}
+
+impl Leg {
+    /// Sends the first offer.
+    pub fn open(
+        now: Time,
+        (id, to): (TransferId, Addr),
+        (servers, keepers): (&[ServerId], &[ServerId]),
+        chunk: &Chunk,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> Leg {
+        let peers = servers.iter().map(|&server| &shared.peers[server]);
+        let pace = peers.map(|peer| if peer.is_fresh(now) { peer.share } else { 0.0 });
+        let prefix = pace.fold(f64::INFINITY, f64::min) * PREFIX_SECONDS;
+        let prefix = prefix.clamp(PREFIX_BYTES.0, PREFIX_BYTES.1) as u32;
+        let piece_bytes = u32::from(shared.piece_bytes);
+        let pieces = chunk.size.div_ceil(piece_bytes);
+        let small = chunk.size <= prefix.max(piece_bytes);
+        let prefix = if small { pieces } else { (prefix / piece_bytes).max(1) };
+        let member =
+            |server: &ServerId| Member::new(now, *server, keepers.contains(server), prefix);
+        let mut leg = Leg {
+            id,
+            to,
+            members: servers.iter().map(member).collect(),
+            sent: 0,
+            pieces,
+            sent_all_at: (pieces == 0).then_some(now),
+            repairs: Repairs::default(),
+            small,
+            serial: 0,
+            offered_at: now,
+            polls: 0,
+            owed: None,
+            blocked_since: None,
+        };
+        leg.leave_out_slow(now, shared);
+        let asked = leg.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
+        leg.offer(now, asked.collect(), chunk, shared, net);
+        leg
+    }
+
+    pub fn is_multicast(&self) -> bool {
+        self.to.ip().is_multicast()
+    }
+
+    /// Makes a spare a keeper.
+    pub fn promote(&mut self, now: Time, at: usize) {
+        let member = &mut self.members[at];
+        (member.keep, member.lagging, member.late, member.step_since) = (true, false, false, now);
+        member.needed = true;
+        (self.owed, self.polls) = (Some(Occasion::Poll), 0);
+    }
+
+    fn paced(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_paced())
+    }
+
+    fn limit(&self) -> u32 {
+        let granted = self.paced().map(|member| member.limit).min().unwrap_or(0);
+        if planted(Flaw::NoRateControl) { self.pieces } else { granted.min(self.pieces) }
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.sent < self.limit()
+    }
+
+    /// Whether data is still to be sent, with credit for it or not.
+    pub fn has_unsent(&self) -> bool {
+        (self.sent < self.pieces || !self.repairs.is_empty()) && self.paced().next().is_some()
+    }
+
+    /// When the pace set next lets a burst go.
+    pub fn next_burst_at(&self, peers: &Peers) -> Time {
+        if self.repairs.is_empty() && !self.has_credit() {
+            return Time::NEVER;
+        }
+        let at = self.paced().map(|member| peers[member.server].next_burst_at()).max();
+        at.map_or(Time::NEVER, |at| if planted(Flaw::NoRateControl) { Time::ZERO } else { at })
+    }
+
+    /// The most pieces in the next burst.
+    pub fn burst_pieces(&self, shared: &Shared) -> u32 {
+        let shares = self.paced().map(|member| shared.peers[member.server].share);
+        let bytes = shares.fold(shared.outlet.rate(), f64::min) * BURST_SECONDS;
+        let pieces = bytes.min(MOST_BURST_BYTES) as u32 / u32::from(shared.piece_bytes);
+        pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
+    }
+
+    /// Sends repairs if any wait, else new pieces. Returns whether it has run out of both.
+    pub fn send_burst(
+        &mut self,
+        now: Time,
+        bytes: &Bytes,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> bool {
+        let (most, stamp) = (self.burst_pieces(shared), Stamp::of(now));
+        let repair = !self.repairs.is_empty();
+        let run = self.repairs.next_run(most, stamp);
+        let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
+        let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
+        let offset = |piece| bytes.len().min(piece as usize * usize::from(piece_bytes));
+        let payload = bytes.slice(offset(run.start)..offset(run.end));
+        if repair {
+            shared.counters.repair_bytes += payload.len() as u64;
+        } else {
+            (self.sent, self.blocked_since) = (run.end, None);
+            self.sent_all_at = (self.sent == self.pieces).then_some(now);
+        }
+        let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
+        let wire_bytes = shared.outlet.burst(self.to, burst, net);
+        for member in self.paced() {
+            shared.peers[member.server].on_burst(shared.due, wire_bytes);
+        }
+        self.polls = 0;
+        if !self.has_unsent() && (repair || !self.small) {
+            self.owed = self.owed.max(Some(Occasion::Marker));
+        }
+        self.repairs.is_empty() && !self.has_credit()
+    }
+
+    pub fn on_nack(&mut self, now: Time, nack: &Nack, shared: &mut Shared, net: &mut NetOut) {
+        let pieces = self.repairs.on_nack(nack, self.sent);
+        if !pieces.bits.is_empty() {
+            let echo = Control::Repairing { transfer: self.id, pieces };
+            shared.outlet.control(now, self.to, echo, net);
+        }
+    }
+
+    /// Finds the members to do without. Returns whether one has fallen silent.
+    pub fn judge_members(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+        let mut fell_silent = false;
+        for member in self.members.iter_mut().filter(|member| !member.silent) {
+            let Some(question) = member.question.filter(|q| q.tries >= LEAST_TRIES) else {
+                continue;
+            };
+            let patience = shared.timing.patience() + 2 * shared.peers[member.server].round_trip;
+            // Unless others answer meanwhile, it is as likely that we are the ones cut off.
+            if shared.peers.heard_at > question.since + patience {
+                (member.silent, fell_silent) = (true, true);
+                shared.peers[member.server].on_silent(now);
+            } else if now - shared.peers.heard_at > patience {
+                shared.sweep(now, net);
+            }
+        }
+        if self.sent < self.pieces {
+            self.leave_out_slow(now, shared);
+            self.leave_out_blockers(now, shared.timing.patience());
+        }
+        if self.paced().count() < REPLICAS {
+            self.members.iter_mut().for_each(|member| member.lagging = false);
+        }
+        for member in &mut self.members {
+            if member.keep && !member.is_paced() && member.step == Step::Receiving && !self.small {
+                (member.keep, self.owed) = (false, Some(Occasion::Poll));
+            }
+        }
+        fell_silent
+    }
+
+    /// A member that leaves the pace set stays out: otherwise all six could end up with holes.
+    fn leave_out(&mut self, unfit: impl Fn(&Member) -> bool) {
+        let unfit = |member: &Member| !member.needed && unfit(member);
+        if self.paced().filter(|member| !unfit(member)).count() >= REPLICAS {
+            self.members.iter_mut().for_each(|member| member.lagging |= unfit(member));
+        }
+    }
+
+    fn leave_out_slow(&mut self, now: Time, shared: &Shared) {
+        let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
+        let slow = shared.peers.slow_among(now, &paced, shared.outlet.rate());
+        self.leave_out(|member| slow.contains(&member.server));
+    }
+
+    fn leave_out_blockers(&mut self, now: Time, patience: Duration) {
+        let sent = self.sent;
+        if !self.has_credit() && now - *self.blocked_since.get_or_insert(now) >= patience {
+            self.leave_out(|member| member.limit <= sent);
+        }
+        if self.has_credit() {
+            self.blocked_since = None;
+        }
+    }
+
+    /// Sends an offer if one is due. Returns when the leg next needs a review.
+    pub fn keep_in_touch(
+        &mut self,
+        now: Time,
+        chunk: &Chunk,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> Time {
+        let due = (self.poll_at(chunk, shared) <= now).then_some(Occasion::Poll);
+        if let Some(occasion) = self.owed.take().max(due) {
+            let poll = occasion == Occasion::Poll;
+            self.polls += u32::from(poll);
+            let blocks = |member: &Member| member.is_paced() && member.limit <= self.sent;
+            let asked = self.members.iter().map(|member| {
+                let unfinished = self.sent < self.pieces;
+                member.question.is_some()
+                    || (poll && (member.is_awaited() || (unfinished && blocks(member))))
+            });
+            self.offer(now, asked.collect(), chunk, shared, net);
+        }
+        let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
+        self.poll_at(chunk, shared).min(gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER))
+    }
+
+    fn poll_at(&self, chunk: &Chunk, shared: &Shared) -> Time {
+        let retry = |backoff: u32| shared.timing.retry() * (1 << backoff.min(9));
+        let live = || self.members.iter().filter(|member| !member.silent);
+        let tries =
+            live().filter_map(|member| member.question).map(|question| question.tries).min();
+        let settling = shared.class(chunk).settling();
+        let (from, wait) = match (tries, self.blocked_since, self.sent_all_at) {
+            (Some(tries), ..) => (self.offered_at, retry(tries.saturating_sub(8))),
+            (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls)),
+            (_, _, Some(at)) if self.repairs.is_empty() && live().any(Member::is_awaited) => {
+                let wait = if self.small && self.serial == 1 {
+                    settling * 3 / 2 + retry(0)
+                } else if live().any(|member| member.keep && member.step == Step::Receiving) {
+                    retry(self.polls + 1)
+                } else {
+                    ((self.offered_at - at) / 2).max(shared.timing.patience())
+                };
+                (self.offered_at.max(at), wait)
+            }
+            _ => (self.offered_at, KEEPALIVE),
+        };
+        (from + wait).min(self.offered_at + KEEPALIVE)
+    }
+
+    fn offer(
+        &mut self,
+        now: Time,
+        asked: Vec<bool>,
+        chunk: &Chunk,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) {
+        self.serial += 1;
+        self.offered_at = now;
+        let first = Question { since: now, serial: self.serial, tries: 0 };
+        let duties = self.members.iter_mut().zip(asked).map(|(member, answer)| {
+            if answer {
+                member.question.get_or_insert(first).tries += 1;
+            }
+            Duty { server: member.server, keep: member.keep, answer }
+        });
+        let offer = Offer {
+            transfer: self.id,
+            serial: self.serial,
+            chunk: chunk.clone(),
+            piece_bytes: shared.piece_bytes,
+            duties: duties.collect(),
+            sent: self.sent,
+            repaired: self.repairs.is_empty(),
+            stamp: Stamp::of(now),
+            round_trip_us: shared.timing.round_trip().as_micros() as u32,
+            oldest_open: shared.ids_back_to_oldest(self.id),
+        };
+        shared.outlet.control(now, self.to, Control::Offer(offer), net);
+    }
+}

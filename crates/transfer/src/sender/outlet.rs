@@ -1,0 +1,92 @@
+//! The one token bucket through which everything that a writer emits must pass.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_wire::{Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Time, codec};
+
+/// Depth and debt together stay under the promised 256 KiB.
+const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
+/// Control packets borrow this much, so that they do not wait behind data.
+const MOST_DEBT_BYTES: f64 = 16.0 * 1024.0;
+/// The bucket makes up for a process that wakes this late.
+const DEPTH_SECONDS: f64 = 0.002;
+/// Packets bunch up on their way, and the bound should hold wherever it is measured. Also, a bound
+/// equal to the link's rate would never let the link's queue drain.
+const PART_OF_BOUND: f64 = 0.985;
+/// Control packets beyond this are dropped. The network may do so too, and all are repeated.
+const MAX_WAITING: usize = 4096;
+
+pub struct Outlet {
+    /// Wire bytes a second.
+    rate: f64,
+    depth: f64,
+    tokens: f64,
+    filled_at: Time,
+    waiting: VecDeque<(Addr, Control, usize)>,
+    scratch: Vec<u8>,
+}
+
+impl Outlet {
+    pub fn new(bound_bits: Option<u64>, mtu: usize) -> Outlet {
+        let rate =
+            bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
+        let depth = (rate * DEPTH_SECONDS).max(2.0 * mtu as f64).min(MOST_DEPTH_BYTES);
+        let (waiting, scratch) = (VecDeque::new(), Vec::new());
+        Outlet { rate, depth, tokens: depth, filled_at: Time::ZERO, waiting, scratch }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn control(&mut self, now: Time, to: Addr, control: Control, net: &mut NetOut) {
+        if self.rate.is_infinite() {
+            return net.control(to, KeyId::default(), control);
+        }
+        if self.waiting.len() < MAX_WAITING {
+            self.scratch.clear();
+            codec::encode_into(&control, &mut self.scratch);
+            self.waiting.push_back((to, control, self.scratch.len() + DATA_OVERHEAD_BYTES));
+        }
+        self.flush(now, net);
+    }
+
+    /// Sends the control packets that may go. If some must wait, returns until when.
+    pub fn flush(&mut self, now: Time, net: &mut NetOut) -> Option<Time> {
+        while let Some(&(_, _, bytes)) = self.waiting.front() {
+            let at = self.holds_at(now, bytes as f64 - MOST_DEBT_BYTES);
+            if at > now {
+                return Some(at);
+            }
+            let (to, control, _) = self.waiting.pop_front()?;
+            self.tokens -= bytes as f64;
+            net.control(to, KeyId::default(), control);
+        }
+        None
+    }
+
+    /// When a burst of this many wire bytes may go.
+    pub fn burst_at(&mut self, now: Time, wire_bytes: usize) -> Time {
+        self.holds_at(now, wire_bytes as f64)
+    }
+
+    /// Returns the burst's wire bytes.
+    pub fn burst(&mut self, to: Addr, burst: Burst, net: &mut NetOut) -> usize {
+        let bytes = burst.payload.len();
+        let wire_bytes = bytes + bytes.div_ceil(burst.piece_bytes.into()) * DATA_OVERHEAD_BYTES;
+        self.tokens -= wire_bytes as f64;
+        net.burst(to, burst);
+        wire_bytes
+    }
+
+    fn holds_at(&mut self, now: Time, tokens: f64) -> Time {
+        if self.rate.is_infinite() {
+            return now;
+        }
+        self.tokens =
+            self.depth.min(self.tokens + (now - self.filled_at).as_secs_f64() * self.rate);
+        self.filled_at = self.filled_at.max(now);
+        now + Duration::from_nanos(((tokens - self.tokens) / self.rate * 1e9).ceil() as u64)
+    }
+}

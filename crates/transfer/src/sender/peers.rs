@@ -1,0 +1,215 @@
+//! What a writer remembers of each server between transfers.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
+
+use crate::from_kb_s;
+
+/// An older report is no ground to prefer or to avoid a server.
+const REPORT_LIFE: Duration = Duration::from_secs(2);
+const FIRST_REST: Duration = Duration::from_millis(4);
+const LONGEST_REST_IF_BUSY: Duration = Duration::from_millis(128);
+const LONGEST_REST: Duration = Duration::from_millis(512);
+/// A server is slow if its whole port, or our share of it, is under this part of the third best's.
+const SLOW_CAPACITY: f64 = 0.75;
+const SLOW_SHARE: f64 = 0.2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Health {
+    /// Or never heard from.
+    Good,
+    Silent,
+    Refusing(Refusal),
+}
+
+#[derive(Clone)]
+pub struct Peer {
+    pub addr: Addr,
+    pub rack: u16,
+    takes_writes: bool,
+    health: Health,
+    /// It is left alone until then, and if it is not in good health, probed next.
+    rests_until: Time,
+    rest: Duration,
+    heard_at: Option<Time>,
+    /// When it last ended a silence. Answers to older questions measure that, not the network.
+    back_at: Option<Time>,
+    pub round_trip: Duration,
+    /// Wire bytes a second.
+    pub share: f64,
+    pub capacity: f64,
+    pub load: f64,
+    pub disk: Duration,
+    /// The last burst towards it, which the share must pay off before the next.
+    paced_from: Time,
+    paced_bytes: usize,
+}
+
+impl Peer {
+    fn unknown() -> Peer {
+        Peer {
+            addr: Addr::new(0.into(), 0),
+            rack: 0,
+            takes_writes: false,
+            health: Health::Good,
+            rests_until: Time::ZERO,
+            rest: FIRST_REST,
+            heard_at: None,
+            back_at: None,
+            round_trip: Duration::ZERO,
+            share: f64::INFINITY,
+            capacity: f64::INFINITY,
+            load: 0.0,
+            disk: Duration::ZERO,
+            paced_from: Time::ZERO,
+            paced_bytes: 0,
+        }
+    }
+
+    pub fn is_usable(&self, now: Time) -> bool {
+        self.takes_writes && self.health == Health::Good && now >= self.rests_until
+    }
+
+    pub fn is_fresh(&self, now: Time) -> bool {
+        self.was_heard_within(now, REPORT_LIFE)
+    }
+
+    pub fn was_heard_within(&self, now: Time, span: Duration) -> bool {
+        self.heard_at.is_some_and(|at| now - at < span)
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        if let Health::Refusing(refusal) = self.health { Some(refusal) } else { None }
+    }
+
+    pub fn on_silent(&mut self, now: Time) {
+        if self.health != Health::Silent {
+            self.health = Health::Silent;
+            self.begin_rest(now);
+        }
+    }
+
+    pub fn on_refused(&mut self, now: Time, refusal: Refusal) {
+        self.health = Health::Refusing(refusal);
+        if now >= self.rests_until {
+            self.begin_rest(now);
+        }
+    }
+
+    pub fn on_stored(&mut self) {
+        self.rest = FIRST_REST;
+    }
+
+    /// Whether to send it a probe now. Probes grow rarer for as long as it stays out of use.
+    pub fn take_probe(&mut self, now: Time) -> bool {
+        let due = self.takes_writes && self.health != Health::Good && now >= self.rests_until;
+        if due {
+            self.begin_rest(now);
+        }
+        due
+    }
+
+    fn begin_rest(&mut self, now: Time) {
+        let busy = self.health == Health::Refusing(Refusal::Busy);
+        let rest = self.rest.min(if busy { LONGEST_REST_IF_BUSY } else { LONGEST_REST });
+        (self.rests_until, self.rest) = (now + rest, 2 * rest);
+    }
+
+    pub fn next_burst_at(&self) -> Time {
+        Time(self.paced_from.0 + self.pace_ns())
+    }
+
+    /// `due` is when the burst would have left had the process been on time.
+    pub fn on_burst(&mut self, due: Time, wire_bytes: usize) {
+        // Half a gap is forgiven, as a burst waits for the bucket and for other members too.
+        let earliest = Time(due.0.saturating_sub(self.pace_ns() / 2));
+        (self.paced_from, self.paced_bytes) = (self.next_burst_at().max(earliest), wire_bytes);
+    }
+
+    fn pace_ns(&self) -> u64 {
+        (self.paced_bytes as f64 / self.share * 1e9) as u64
+    }
+}
+
+/// Indexed by server number. Every server that a map has ever named has an entry.
+#[derive(Default)]
+pub struct Peers {
+    peers: Vec<Peer>,
+    /// When any server was last heard. Silence means little while we hear nobody.
+    pub heard_at: Time,
+    /// The load of the ports that we send to, smoothed over their reports.
+    pub load: f64,
+}
+
+impl Peers {
+    pub fn set_map(&mut self, map: &ClusterMap) {
+        let count = map.members.last_key_value().map_or(0, |(id, _)| usize::from(id.0) + 1);
+        self.peers.resize(count.max(self.peers.len()), Peer::unknown());
+        self.peers.iter_mut().for_each(|peer| peer.takes_writes = false);
+        for (&server, member) in &map.members {
+            let peer = &mut self[server];
+            (peer.addr, peer.rack) = (member.location.addr, member.location.rack);
+            peer.takes_writes = member.takes_writes();
+        }
+    }
+
+    pub fn knows(&self, server: ServerId) -> bool {
+        usize::from(server.0) < self.peers.len()
+    }
+
+    /// Returns the round trip that the report measures, if it does.
+    pub fn on_report(&mut self, now: Time, report: &Report) -> Option<Duration> {
+        self.heard_at = now;
+        let load = f64::from(report.load_percent) / 100.0;
+        self.load += (load - self.load) / 64.0;
+        let peer = &mut self[report.server];
+        peer.heard_at = Some(now);
+        (peer.share, peer.capacity) =
+            (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
+        (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
+
+        let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());
+        let took = echo.map(Duration::from_micros);
+        let took = took.filter(|&took| peer.back_at.is_none_or(|at| took <= now - at));
+        if peer.health == Health::Silent {
+            (peer.back_at, peer.rests_until) = (Some(now), now);
+        } else if let Some(took) = took {
+            peer.round_trip =
+                (peer.round_trip * 7 + took.min(2 * peer.round_trip + FIRST_REST)) / 8;
+        }
+        peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
+        took
+    }
+
+    /// Those of `servers` that would hold the best three back. `bound` is our own highest rate.
+    pub fn slow_among(&self, now: Time, servers: &[ServerId], bound: f64) -> Vec<ServerId> {
+        let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
+        let third_best = |rate: fn(&Peer) -> f64| {
+            let mut best = [0.0; REPLICAS];
+            for server in known() {
+                best[0] = rate(&self[server]).max(best[0]);
+                best.sort_by(f64::total_cmp);
+            }
+            bound.min(best[0])
+        };
+        let capacity = SLOW_CAPACITY * third_best(|peer| peer.capacity);
+        let share = SLOW_SHARE * third_best(|peer| peer.share);
+        known().filter(|&s| self[s].capacity < capacity || self[s].share < share).collect()
+    }
+}
+
+impl Index<ServerId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, server: ServerId) -> &Peer {
+        &self.peers[usize::from(server.0)]
+    }
+}
+
+impl IndexMut<ServerId> for Peers {
+    fn index_mut(&mut self, server: ServerId) -> &mut Peer {
+        &mut self.peers[usize::from(server.0)]
+    }
+}

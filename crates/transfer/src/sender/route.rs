@@ -1,0 +1,216 @@
+//! Which servers a chunk goes to, and which of them keep it.
+
+use std::time::Duration;
+
+use chunkcast_wire::{Addr, ChunkId, ClusterMap, Digest, Lane, REPLICAS, ServerId, Time};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::peers::Peers;
+
+/// How many groups, in the order that an ID ranks them, a writer chooses from.
+const GROUP_CHOICES: usize = 4;
+/// How many usable servers it chooses from when it sends by unicast.
+const SERVER_CHOICES: usize = 12;
+/// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
+const NARROWING_LOADS: (f64, f64) = (0.68, 0.76);
+
+/// A multicast address and the usable servers behind it.
+pub struct Route {
+    pub to: Addr,
+    pub servers: Vec<ServerId>,
+    pub narrowed: bool,
+}
+
+struct Group {
+    number: u64,
+    members: Vec<ServerId>,
+    /// All members, the first half, the second half.
+    lanes: [Addr; 3],
+}
+
+#[derive(Default)]
+pub struct Router {
+    groups: Vec<Group>,
+    pub servers: Vec<ServerId>,
+}
+
+/// What a choice depends on besides the map.
+pub struct Outlook<'a> {
+    pub now: Time,
+    pub peers: &'a Peers,
+    /// Our own highest rate.
+    pub bound: f64,
+    /// The members of the transfers that we are sending now, once for each.
+    pub engaged: &'a [ServerId],
+    pub rng: &'a mut SmallRng,
+    /// Gathers the servers that were passed over as unusable, which are the ones worth a probe.
+    pub passed_over: Vec<ServerId>,
+}
+
+impl Router {
+    pub fn new(map: &ClusterMap) -> Router {
+        let lanes = [Lane::All, Lane::FirstHalf, Lane::SecondHalf];
+        let known = |members: &[ServerId]| members.iter().all(|id| map.members.contains_key(id));
+        let groups = map.groups.iter().filter(|(_, group)| known(&group.members));
+        let groups = groups.map(|(&id, group)| Group {
+            number: mix(id.0.into()),
+            members: group.members.clone(),
+            lanes: lanes.map(|lane| map.group_addr(id, lane)),
+        });
+        Router { groups: groups.collect(), servers: map.members.keys().copied().collect() }
+    }
+
+    /// The idlest usable group of those that `id` ranks first.
+    pub fn group(&self, id: &ChunkId, may_narrow: bool, outlook: &mut Outlook) -> Option<Route> {
+        let hash = Digest::of(id.as_str().as_bytes());
+        let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.0[at]));
+        let (low, high) = NARROWING_LOADS;
+        let narrow = may_narrow && outlook.peers.load > outlook.rng.random_range(low..high);
+        outlook.idlest(&first_few(hash, self.groups.iter()), narrow).or_else(|| {
+            let usable = |group: &&Group| {
+                let members = group.members.iter();
+                members.filter(|&&id| outlook.peers[id].is_usable(outlook.now)).count() >= REPLICAS
+            };
+            let groups = first_few(hash, self.groups.iter().filter(usable));
+            outlook.idlest(&groups, narrow)
+        })
+    }
+
+    /// Up to `count` servers to send to by unicast, none of them in `taken`. With `proven`, it looks
+    /// through the whole map for servers that have answered lately.
+    pub fn singles(
+        &self,
+        count: usize,
+        taken: &[ServerId],
+        proven: bool,
+        outlook: &mut Outlook,
+    ) -> Vec<ServerId> {
+        let start = outlook.rng.random_range(0..self.servers.len().max(1));
+        let (before, after) = self.servers.split_at(start);
+        let (mut choices, mut unproven) = (Vec::new(), Vec::new());
+        for &server in after.iter().chain(before).filter(|server| !taken.contains(server)) {
+            let peer = &outlook.peers[server];
+            match (peer.is_usable(outlook.now), !proven || peer.is_fresh(outlook.now)) {
+                (false, _) => outlook.passed_over.push(server),
+                (true, false) => unproven.push(server),
+                (true, true) => choices.push(server),
+            }
+            if choices.len() == SERVER_CHOICES {
+                break;
+            }
+        }
+        choices.extend(unproven.into_iter().take(count.saturating_sub(choices.len())));
+        outlook.best(choices, count, taken, true)
+    }
+}
+
+impl Outlook<'_> {
+    /// The three of a route's servers that should write the chunk to disk.
+    pub fn keepers(&mut self, servers: &[ServerId]) -> Vec<ServerId> {
+        self.best(servers.to_vec(), REPLICAS, &[], false)
+    }
+
+    /// Picks in turn the cheapest of `choices`, in racks that `beside` and earlier picks are not in.
+    fn best(
+        &mut self,
+        choices: Vec<ServerId>,
+        count: usize,
+        beside: &[ServerId],
+        ports_count: bool,
+    ) -> Vec<ServerId> {
+        let slow = self.peers.slow_among(self.now, &choices, self.bound);
+        let mut costs = Vec::with_capacity(choices.len());
+        for server in choices {
+            // Chance decides between disks within a factor of about two, which balances them.
+            let peer = &self.peers[server];
+            let disk = if peer.is_fresh(self.now) { peer.disk } else { Duration::ZERO };
+            let cost = (disk.as_secs_f64() + 0.005).log2() + 1.5 * self.rng.random::<f64>();
+            let port = if ports_count { 4.0 * self.port_cost(server) } else { 0.0 };
+            costs.push((server, cost + port + if slow.contains(&server) { 200.0 } else { 0.0 }));
+        }
+        let mut picks = Vec::with_capacity(count);
+        while picks.len() < count {
+            let cost = |&(server, cost): &(ServerId, f64)| {
+                let same_rack =
+                    |&other: &ServerId| self.peers[other].rack == self.peers[server].rack;
+                cost + if picks.iter().chain(beside).any(same_rack) { 100.0 } else { 0.0 }
+            };
+            let cheapest =
+                (0..costs.len()).min_by(|&a, &b| cost(&costs[a]).total_cmp(&cost(&costs[b])));
+            let Some(cheapest) = cheapest else { break };
+            picks.push(costs.swap_remove(cheapest).0);
+        }
+        picks
+    }
+
+    /// About 0 for an idle port, and 1 for a full one that four writers share.
+    fn port_cost(&self, server: ServerId) -> f64 {
+        let peer = &self.peers[server];
+        let ours = self.engaged.iter().filter(|&&engaged| engaged == server).count() as f64;
+        if !peer.is_fresh(self.now) {
+            return ours / 2.0 + self.peers.load;
+        }
+        let crowd = if peer.capacity.is_finite() { peer.capacity / peer.share } else { 1.0 };
+        ours / 2.0 + peer.load * (0.5 + crowd.min(32.0) / 8.0)
+    }
+
+    fn idlest(&mut self, groups: &[&Group], narrow: bool) -> Option<Route> {
+        for group in groups {
+            let members = group.members.iter().copied();
+            self.passed_over.extend(members.filter(|&id| !self.peers[id].is_usable(self.now)));
+        }
+        let halves = groups.iter().filter(|group| narrow && group.members.len() > REPLICAS);
+        let halves = halves.flat_map(|group| {
+            let (first, second) = group.members.split_at(REPLICAS);
+            let slow = self.peers.slow_among(self.now, &group.members, self.bound);
+            // Narrowing gains nothing unless the ports are what holds us back.
+            let held_back = group
+                .members
+                .iter()
+                .any(|&id| !slow.contains(&id) && self.peers[id].share < 0.75 * self.bound);
+            [(group.lanes[1], first), (group.lanes[2], second)]
+                .into_iter()
+                .filter(move |(_, half)| held_back && !half.iter().any(|id| slow.contains(id)))
+        });
+        let wholes = groups.iter().map(|group| (group.lanes[0], &group.members[..]));
+        self.cheapest(halves, true).or_else(|| self.cheapest(wholes, false))
+    }
+
+    fn cheapest<'a>(
+        &self,
+        lanes: impl Iterator<Item = (Addr, &'a [ServerId])>,
+        narrowed: bool,
+    ) -> Option<Route> {
+        let costed = lanes.filter_map(|(to, members)| {
+            let usable = members.iter().copied().filter(|&id| self.peers[id].is_usable(self.now));
+            let servers: Vec<ServerId> = usable.collect();
+            let slow = self.peers.slow_among(self.now, &servers, self.bound).len();
+            let ports: f64 = servers.iter().map(|&server| self.port_cost(server)).sum();
+            let flaws = 2.0 * (members.len() - servers.len() + slow) as f64;
+            let cost = (ports + flaws) / members.len() as f64;
+            (servers.len() >= REPLICAS).then_some((cost, Route { to, servers, narrowed }))
+        });
+        costed.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, route)| route)
+    }
+}
+
+/// Rendezvous hashing: a retry from any writer finds the groups that may hold the chunk already.
+fn first_few<'a>(hash: u64, groups: impl Iterator<Item = &'a Group>) -> Vec<&'a Group> {
+    let mut first: Vec<(u64, &Group)> = Vec::with_capacity(GROUP_CHOICES + 1);
+    for group in groups {
+        let rank = mix(hash ^ group.number);
+        if first.get(GROUP_CHOICES - 1).is_none_or(|last| rank < last.0) {
+            first.insert(first.partition_point(|other| other.0 < rank), (rank, group));
+            first.truncate(GROUP_CHOICES);
+        }
+    }
+    first.into_iter().map(|(_, group)| group).collect()
+}
+
+/// The SplitMix64 finaliser.
+fn mix(mut x: u64) -> u64 {
+    x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}

@@ -1,0 +1,128 @@
+//! What all of a writer's writes have in common.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chunkcast_wire::{
+    Chunk, Control, DATA_OVERHEAD_BYTES, NetOut, ServerId, Stamp, Time, TransferId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::outlet::Outlet;
+use super::peers::Peers;
+use super::route::{Outlook, Router};
+use super::timing::{SizeClass, Timing};
+use super::{SenderConfig, SenderCounters, SenderEvent, Transport};
+use crate::MIN_PIECE_BYTES;
+
+const MAX_PROBES_AT_ONCE: usize = 32;
+const SWEEP_GAP: Duration = Duration::from_millis(25);
+/// The largest IPv4 packet.
+const MAX_MTU: usize = 65_535;
+
+pub struct Shared {
+    pub transport: Transport,
+    pub piece_bytes: u16,
+    pub outlet: Outlet,
+    pub peers: Peers,
+    pub router: Router,
+    pub timing: Timing,
+    /// The number of the write that each open transfer belongs to.
+    pub transfers: BTreeMap<TransferId, u64>,
+    pub events: VecDeque<SenderEvent>,
+    pub counters: SenderCounters,
+    /// When the present poll was due. Pacing makes up for the time since.
+    pub due: Time,
+    classes: [SizeClass; SizeClass::COUNT],
+    last_transfer: u64,
+    next_sweep: Time,
+    swept: usize,
+    rng: SmallRng,
+}
+
+impl Shared {
+    pub fn new(config: SenderConfig) -> Shared {
+        let mtu = config.mtu.clamp(MIN_PIECE_BYTES + DATA_OVERHEAD_BYTES, MAX_MTU);
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        Shared {
+            transport: config.transport,
+            piece_bytes: (mtu - DATA_OVERHEAD_BYTES) as u16,
+            outlet: Outlet::new(config.rate_limit_bits, mtu),
+            peers: Peers::default(),
+            router: Router::default(),
+            timing: Timing::new(),
+            transfers: BTreeMap::new(),
+            events: VecDeque::new(),
+            counters: SenderCounters::default(),
+            due: Time::ZERO,
+            classes: [SizeClass::NEW; SizeClass::COUNT],
+            last_transfer: rng.random::<u64>() >> 2,
+            next_sweep: Time::ZERO,
+            swept: rng.random::<u16>().into(),
+            rng,
+        }
+    }
+
+    pub fn class(&self, chunk: &Chunk) -> &SizeClass {
+        &self.classes[SizeClass::of(chunk.size)]
+    }
+
+    pub fn class_mut(&mut self, chunk: &Chunk) -> &mut SizeClass {
+        &mut self.classes[SizeClass::of(chunk.size)]
+    }
+
+    pub fn new_transfer(&mut self, write: u64) -> TransferId {
+        self.last_transfer += 1;
+        self.transfers.insert(TransferId(self.last_transfer), write);
+        TransferId(self.last_transfer)
+    }
+
+    pub fn ids_back_to_oldest(&self, id: TransferId) -> u32 {
+        let oldest = self.transfers.first_key_value().map_or(id, |(oldest, _)| *oldest);
+        (id.0 - oldest.0).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Makes a choice of servers, and probes those that it had to pass over. So a server that is
+    /// out of use comes back as soon as it is wanted and well, and an idle writer sends nothing.
+    pub fn choose<T>(
+        &mut self,
+        now: Time,
+        engaged: &[ServerId],
+        net: &mut NetOut,
+        choice: impl FnOnce(&Router, &mut Outlook) -> T,
+    ) -> T {
+        let (peers, bound, rng) = (&self.peers, self.outlet.rate(), &mut self.rng);
+        let mut outlook = Outlook { now, peers, bound, engaged, rng, passed_over: Vec::new() };
+        let chosen = choice(&self.router, &mut outlook);
+        let due = outlook.passed_over.into_iter().filter(|&id| self.peers[id].take_probe(now));
+        for server in due.take(MAX_PROBES_AT_ONCE).collect::<Vec<_>>() {
+            self.probe(now, server, net);
+        }
+        chosen
+    }
+
+    /// Probes the next few servers that we have not heard from lately, to learn who is in reach.
+    pub fn sweep(&mut self, now: Time, net: &mut NetOut) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + SWEEP_GAP;
+        let (count, mut probes) = (self.router.servers.len(), 0);
+        for _ in 0..count {
+            self.swept = (self.swept + 1) % count;
+            let server = self.router.servers[self.swept];
+            if !self.peers[server].was_heard_within(now, SWEEP_GAP) {
+                self.probe(now, server, net);
+                probes += 1;
+            }
+            if probes == MAX_PROBES_AT_ONCE {
+                break;
+            }
+        }
+    }
+
+    fn probe(&mut self, now: Time, server: ServerId, net: &mut NetOut) {
+        self.outlet.control(now, self.peers[server].addr, Control::Probe(Stamp::of(now)), net);
+    }
+}

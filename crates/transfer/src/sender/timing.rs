@@ -1,0 +1,96 @@
+//! How long things usually take, from which every timer of a writer follows.
+
+use std::time::Duration;
+
+use chunkcast_wire::Time;
+
+const LEAST_RETRY: Duration = Duration::from_millis(1);
+const MOST_RETRY: Duration = Duration::from_millis(250);
+/// Longer than a switch's brief outage.
+const LEAST_PATIENCE: Duration = Duration::from_millis(4);
+const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
+
+/// The time that servers take to answer, scheduling noise included.
+pub struct Timing {
+    smoothed: Duration,
+    variation: Duration,
+    /// The slowest recent answer. Noise has a long tail that the variation does not show.
+    peak: Duration,
+    peak_at: Option<Time>,
+}
+
+impl Timing {
+    pub fn new() -> Timing {
+        let guess = Duration::from_millis(2);
+        Timing { smoothed: guess, variation: guess, peak: 5 * guess, peak_at: None }
+    }
+
+    pub fn on_answer(&mut self, now: Time, took: Duration) {
+        // Clipped, so that one server that wakes from a freeze does not slow every timer.
+        let (took, outlier) = (took.min(4 * self.retry()), took.min(self.patience()));
+        match self.peak_at.replace(now) {
+            None => (self.smoothed, self.variation) = (took, took / 2),
+            Some(at) => {
+                self.variation = (self.variation * 15 + self.smoothed.abs_diff(took)) / 16;
+                self.smoothed = (self.smoothed * 15 + took) / 16;
+                let half_lives = (now - at).as_secs_f64() / PEAK_HALF_LIFE_SECONDS;
+                self.peak = self.peak.mul_f64((-half_lives.min(0.5)).exp2());
+            }
+        }
+        self.peak = self.peak.max(outlier).min(MOST_RETRY);
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.smoothed
+    }
+
+    /// How long to wait for an answer before asking again.
+    pub fn retry(&self) -> Duration {
+        (self.smoothed + (4 * self.variation).max(self.smoothed)).clamp(LEAST_RETRY, MOST_RETRY)
+    }
+
+    /// How long to wait for a server before doing without it.
+    pub fn patience(&self) -> Duration {
+        (3 * self.retry() + self.peak).max(LEAST_PATIENCE)
+    }
+}
+
+/// Extra copies that may be written because a keeper is late, for each write: a thirtieth more disk
+/// bytes at most, however the timers are fooled.
+const HEDGES_PER_WRITE: f32 = 0.1;
+const MOST_HEDGES_SAVED: f32 = 6.0;
+
+/// What is learnt from chunks within a factor of 16 in size.
+#[derive(Clone, Copy)]
+pub struct SizeClass {
+    /// From the last piece sent to the verdict.
+    settling: Option<Duration>,
+    hedges: f32,
+}
+
+impl SizeClass {
+    pub const NEW: SizeClass = SizeClass { settling: None, hedges: MOST_HEDGES_SAVED };
+    pub const COUNT: usize = 8;
+
+    pub fn of(size: u32) -> usize {
+        size.max(1).ilog2() as usize / 4
+    }
+
+    pub fn settling(&self) -> Duration {
+        self.settling.unwrap_or(Duration::from_millis(20))
+    }
+
+    pub fn on_settled(&mut self, took: Duration) {
+        let clipped = took.min(4 * self.settling() + Duration::from_millis(1));
+        self.settling = Some(self.settling.map_or(clipped, |usual| (usual * 7 + clipped) / 8));
+        self.hedges = (self.hedges + HEDGES_PER_WRITE).min(MOST_HEDGES_SAVED);
+    }
+
+    pub fn may_hedge(&self) -> bool {
+        self.hedges >= 1.0
+    }
+
+    pub fn on_hedge(&mut self) {
+        self.hedges = (self.hedges - 1.0).max(0.0);
+    }
+}

@@ -1,0 +1,319 @@
+//! One chunk from its start to its verdict, over as many transfers as that takes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::{
+    Addr, Chunk, Control, NetOut, Placement, Progress, REPLICAS, Refusal, ServerId, Stage, Status,
+    Time, Verdict,
+};
+
+use super::leg::Leg;
+use super::member::{Member, Step};
+use super::{SenderEvent, Shared, Transport};
+
+/// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
+/// times as long, as more copies would only lengthen a queue that all servers may share.
+const STALL: Duration = Duration::from_secs(5);
+/// Spares of a chunk that three keepers have stored give their memory back after this long.
+const SPARE_LIFE: Duration = Duration::from_millis(100);
+/// After members have fallen silent this often, multicast itself may be what fails.
+const STRIKES_FOR_UNICAST: u32 = 2;
+const MAX_LEGS: usize = 12;
+
+pub struct Write {
+    pub token: u64,
+    pub chunk: Chunk,
+    pub bytes: Bytes,
+    /// Empty while the write waits in the queue.
+    pub legs: Vec<Leg>,
+    pub timer: Time,
+    /// The write's place in the order of starting.
+    number: u64,
+    verdicts: Vec<(ServerId, Verdict)>,
+    /// Its fate is known, and only holders' verdicts are still of interest.
+    settled: bool,
+    short: Option<Placement>,
+    refusal: Option<Refusal>,
+    strikes: u32,
+    progress_at: Time,
+}
+
+impl Write {
+    pub fn new(number: u64, token: u64, chunk: Chunk, bytes: Bytes) -> Write {
+        Write {
+            token,
+            chunk,
+            bytes,
+            legs: Vec::new(),
+            timer: Time::NEVER,
+            number,
+            verdicts: Vec::new(),
+            settled: false,
+            short: None,
+            refusal: None,
+            strikes: 0,
+            progress_at: Time::ZERO,
+        }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.legs.iter().flat_map(|leg| &leg.members)
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.settled && self.legs.iter().any(Leg::has_unsent)
+    }
+
+    /// Offers the chunk to a group, or else to three servers. Returns false if too few are usable.
+    pub fn open(
+        &mut self,
+        now: Time,
+        engaged: &[ServerId],
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> bool {
+        let (transport, strikes) = (shared.transport, self.strikes);
+        let routes = shared.choose(now, engaged, net, |router, outlook| {
+            let multicast = transport != Transport::Fanout && strikes < STRIKES_FOR_UNICAST;
+            let may_narrow = transport == Transport::Multicast && strikes == 0;
+            match multicast.then(|| router.group(&self.chunk.id, may_narrow, outlook)).flatten() {
+                Some(route) => Ok((outlook.keepers(&route.servers), route)),
+                None => Err(router.singles(REPLICAS, &[], strikes > 0, outlook)),
+            }
+        });
+        match routes {
+            Ok((keepers, route)) => {
+                shared.counters.narrowed += u64::from(route.narrowed);
+                self.add_leg(now, route.to, (&route.servers, &keepers), shared, net);
+            }
+            Err(servers) if servers.len() == REPLICAS => {
+                shared.counters.unicast += 1;
+                servers.into_iter().for_each(|server| self.add_single(now, server, shared, net));
+            }
+            Err(_) => return false,
+        }
+        shared.counters.transfers += 1;
+        self.progress_at = now;
+        true
+    }
+
+    /// Releases every member.
+    pub fn close(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) {
+        self.short = None;
+        self.close_legs(now, shared, net, |_| true);
+    }
+
+    pub fn on_refusal(&mut self, refusal: Refusal, shared: &mut Shared) {
+        if !self.settled && self.refusal.replace(refusal) != Some(refusal) {
+            shared.events.push_back(SenderEvent::Refused { token: self.token, refusal });
+        }
+    }
+
+    pub fn on_status(&mut self, now: Time, status: &Status, shared: &mut Shared) {
+        let server = status.report.server;
+        let Some(leg) = self.legs.iter_mut().find(|leg| leg.id == status.transfer) else { return };
+        let sent_all_at = leg.sent_all_at;
+        if let Some(at) = leg.members.iter().position(|member| member.server == server) {
+            if let Progress::Reached(Stage::Failed(refusal)) = status.progress {
+                leg.members.remove(at);
+                shared.peers[server].on_refused(now, refusal);
+                return self.on_refusal(refusal, shared);
+            }
+            if leg.members[at].on_status(now, status) {
+                self.progress_at = now;
+            }
+            if leg.members[at].cut_off {
+                self.on_refusal(Refusal::NoMajority, shared);
+            }
+        }
+        let Progress::Reached(Stage::Decided(verdict)) = status.progress else { return };
+        if self.verdicts.contains(&(server, verdict)) {
+            return;
+        }
+        self.verdicts.retain(|&(by, _)| by != server);
+        self.verdicts.push((server, verdict));
+        shared.events.push_back(SenderEvent::Decided { token: self.token, by: server, verdict });
+        shared.peers[server].on_stored();
+        if matches!(verdict, Verdict::Short(_)) || std::mem::replace(&mut self.settled, true) {
+            return;
+        }
+        if let Some(at) = sent_all_at {
+            shared.class_mut(&self.chunk).on_settled(now - at);
+        }
+    }
+
+    /// Acts on all that has changed or timed out. Returns when to review again. If no legs are left,
+    /// the write goes back to the queue.
+    pub fn review(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> Time {
+        for leg in &mut self.legs {
+            if leg.judge_members(now, shared, net) {
+                self.strikes += 1;
+                shared.sweep(now, net);
+            }
+        }
+        let mut wake = Time::NEVER;
+        if !self.settled {
+            if self.is_hopeless(now) {
+                self.close(now, shared, net);
+                return Time::NEVER;
+            }
+            self.note_short();
+            wake = self.mark_late(now, shared);
+            if !self.name_keepers(now, shared, net) {
+                wake = wake.min(now + ((now - self.progress_at) / 2).max(shared.timing.patience()));
+            }
+            self.dismiss_spares(now);
+        }
+        self.close_legs(now, shared, net, |leg| leg.members.is_empty());
+        for leg in &mut self.legs {
+            wake = wake.min(leg.keep_in_touch(now, &self.chunk, shared, net));
+        }
+        wake
+    }
+
+    /// Whether starting afresh is cheaper than mending, or all that is left to try.
+    fn is_hopeless(&mut self, now: Time) -> bool {
+        if self.legs.iter().any(Leg::has_credit) {
+            self.progress_at = now;
+        }
+        let writing = self.members().any(|member| member.counts() && member.step == Step::Writing);
+        if now - self.progress_at > if writing { 6 * STALL } else { STALL } {
+            self.strikes += 1;
+            return true;
+        }
+        let live = self.members().filter(|member| !member.silent).count();
+        let barely_begun = |leg: &Leg| leg.is_multicast() && leg.sent * 2 < leg.pieces;
+        self.members().all(|member| member.step == Step::Receiving)
+            && (live == 0 || (live < REPLICAS && self.legs.iter().all(barely_begun)))
+    }
+
+    fn note_short(&mut self) {
+        let short = self.members().filter_map(|member| match member.verdict {
+            Some(Verdict::Short(placement)) => Some(placement),
+            _ => None,
+        });
+        self.short = short.chain(self.short).max_by_key(|placement| placement.generation);
+    }
+
+    /// Marks a keeper that is late *compared with another*. What slows them all, such as a shared
+    /// disk or an election, marks none. Returns when the next one would be late.
+    fn mark_late(&mut self, now: Time, shared: &mut Shared) -> Time {
+        let mut wake = Time::NEVER;
+        for (leg, at) in self.places(Member::counts) {
+            let member = &self.legs[leg].members[at];
+            let ahead = self.members().filter(|other| other.keep && other.step > member.step);
+            let Some(took) = ahead.map(|other| other.took[member.step as usize]).max() else {
+                continue;
+            };
+            let class = shared.class(&self.chunk);
+            // Ports differ more than disks do, as they are shared with different writers.
+            let factor = if member.step == Step::Receiving { 4 } else { 2 };
+            let allowed = factor * took.max(class.settling()) + shared.timing.patience();
+            let deadline =
+                member.step_since + if class.may_hedge() { allowed } else { 8 * allowed };
+            if deadline <= now {
+                self.legs[leg].members[at].late = true;
+                shared.class_mut(&self.chunk).on_hedge();
+            } else {
+                wake = wake.min(deadline);
+            }
+        }
+        wake
+    }
+
+    /// The leg and the place in it of every member that `wanted` picks.
+    fn places(&self, wanted: impl Fn(&Member) -> bool) -> Vec<(usize, usize)> {
+        let mut places = Vec::new();
+        for (leg, Leg { members, .. }) in self.legs.iter().enumerate() {
+            places
+                .extend((0..members.len()).filter(|&at| wanted(&members[at])).map(|at| (leg, at)));
+        }
+        places
+    }
+
+    /// Makes up for the keepers that do not count. Returns false if nobody is left to ask.
+    fn name_keepers(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+        // A committed chunk that is short of copies takes one new holder at a time.
+        let short = self.short;
+        let useful = |member: &Member| {
+            short
+                .is_none_or(|placement| member.verdict.is_none() && !placement.names(member.server))
+        };
+        let counted = self.members().filter(|member| member.counts() && useful(member)).count();
+        for _ in counted..if short.is_some() { 1 } else { REPLICAS } {
+            let spares = self.places(|member| {
+                let willing =
+                    shared.peers[member.server].refusal().is_none_or(|r| r == Refusal::Busy);
+                !member.keep && !member.silent && willing && useful(member)
+            });
+            let spare = spares.into_iter().min_by_key(|&(leg, at)| {
+                let member = &self.legs[leg].members[at];
+                (member.lagging, member.question.is_some(), shared.peers[member.server].disk)
+            });
+            let fit = spare.is_some_and(|(leg, at)| !self.legs[leg].members[at].lagging);
+            if fit || !self.add_outsider(now, shared, net) {
+                let Some((leg, at)) = spare else { return false };
+                self.legs[leg].promote(now, at);
+            }
+            shared.counters.hedges += 1;
+        }
+        true
+    }
+
+    fn add_outsider(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+        // A silent member that answers probes may be deaf to the group, so it is fit for unicast.
+        let mut taken: Vec<ServerId> =
+            self.members().filter(|m| !m.silent).map(|m| m.server).collect();
+        taken.extend(self.short.iter().flat_map(Placement::servers));
+        taken.retain(|&server| shared.peers.knows(server));
+        let proven = self.strikes > 0;
+        let found = shared
+            .choose(now, &[], net, |router, outlook| router.singles(1, &taken, proven, outlook));
+        let (Some(&server), true) = (found.first(), self.legs.len() < MAX_LEGS) else {
+            return false;
+        };
+        self.legs.iter_mut().for_each(|leg| leg.members.retain(|member| member.server != server));
+        self.add_single(now, server, shared, net);
+        true
+    }
+
+    fn dismiss_spares(&mut self, now: Time) {
+        if self.members().filter(|m| m.counts() && m.step >= Step::Stored).count() >= REPLICAS {
+            let old = |leg: &&mut Leg| leg.sent_all_at.is_some_and(|at| now - at > SPARE_LIFE);
+            self.legs
+                .iter_mut()
+                .filter(old)
+                .for_each(|leg| leg.members.retain(|member| member.keep));
+        }
+    }
+
+    fn add_single(&mut self, now: Time, server: ServerId, shared: &mut Shared, net: &mut NetOut) {
+        self.add_leg(now, shared.peers[server].addr, (&[server], &[server]), shared, net);
+    }
+
+    fn add_leg(
+        &mut self,
+        now: Time,
+        to: Addr,
+        servers_and_keepers: (&[ServerId], &[ServerId]),
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) {
+        let id = shared.new_transfer(self.number);
+        self.legs.push(Leg::open(now, (id, to), servers_and_keepers, &self.chunk, shared, net));
+    }
+
+    fn close_legs(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        net: &mut NetOut,
+        which: fn(&Leg) -> bool,
+    ) {
+        for leg in self.legs.extract_if(.., |leg| which(leg)) {
+            shared.transfers.remove(&leg.id);
+            shared.outlet.control(now, leg.to, Control::Release(leg.id), net);
+        }
+    }
+}
