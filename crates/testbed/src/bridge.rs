@@ -117,11 +117,6 @@ impl Bridge {
         Some(Bridge { pid, handles: handles.into_iter().collect() })
     }
 
-    /// Must come before a new holder starts, or the last one's handles would pass for its own.
-    pub fn forget(slot: &Slot) {
-        let _ = fs::remove_file(handles_file(slot));
-    }
-
     pub fn namespace(&self, place: Place) -> Result<PathBuf> {
         let handle = self.handles.get(&place).with_context(|| {
             format!("this cluster has no port for {place}; choose a lower number")

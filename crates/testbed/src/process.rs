@@ -1,7 +1,7 @@
 //! Processes that one command starts and a later one finds again, through a file in their folder.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -145,7 +145,7 @@ impl Slot {
     }
 
     /// How the process ended, if it did so without being asked. It is told only once.
-    pub fn take_exit(&self) -> Option<Exit> {
+    fn take_exit(&self) -> Option<Exit> {
         if !self.identity_file().exists() || self.running().is_some() {
             return None;
         }
@@ -153,8 +153,26 @@ impl Slot {
         fs::remove_file(self.identity_file()).ok().map(|()| exit)
     }
 
+    /// The same in words, with the end of the log.
+    pub fn take_casualty(&self) -> Option<String> {
+        let exit = self.take_exit()?;
+        Some(format!("{} {exit} unasked. Its log ends:{}", self.name(), self.log_tail()))
+    }
+
+    /// The first panic in the log. A thread may have had it, and the process lived on.
+    pub fn first_panic(&self) -> Option<String> {
+        let lines = BufReader::new(File::open(self.log()).ok()?).lines().map_while(Result::ok);
+        let panic = lines.skip_while(|line| !line.contains("panicked at")).take(TAIL_LINES);
+        let panic: String = panic.map(|line| format!("\n    {line}")).collect();
+        (!panic.is_empty()).then(|| format!("{} panicked:{panic}", self.name()))
+    }
+
+    fn name(&self) -> String {
+        self.dir.file_name().unwrap_or_default().to_string_lossy().replace('-', ":")
+    }
+
     /// The end of the log, indented for an error message.
-    pub fn log_tail(&self) -> String {
+    fn log_tail(&self) -> String {
         let mut bytes = Vec::new();
         if let Ok(mut log) = File::open(self.log()) {
             let _ = log.seek(SeekFrom::End(-(TAIL_BYTES as i64)));
@@ -191,7 +209,7 @@ pub fn stop(slots: &[Slot], grace: Duration) -> Result<()> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
+enum Exit {
     Code(i32),
     Signal(i32),
     /// Only its parent can learn how a process ended.

@@ -1,0 +1,175 @@
+//! A whole run on this machine: cluster, load, faults, healing, read-back, audit and report.
+
+mod clients;
+mod conductor;
+mod meter;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_check::{Audit, History};
+use chunkcast_client::Client;
+use chunkcast_lab::{FaultKind, Report, Step, Workload};
+use serde::Serialize;
+
+use self::clients::Clients;
+pub(crate) use self::clients::run_client;
+use self::conductor::Conductor;
+use self::meter::Meter;
+use crate::scratch::Scratch;
+use crate::{
+    Clock, Cluster, FabricKind, Plan, Slot, TransportKind, aftermath, interrupt, parallel,
+};
+
+const READ_BACK_CLIENTS: usize = 4;
+
+pub struct Settings {
+    pub fabric: FabricKind,
+    pub transport: TransportKind,
+    /// The cluster lives in a new folder inside this one.
+    pub parent: PathBuf,
+    /// Leaves that folder, with its logs and data.
+    pub keep: bool,
+    pub history: Option<PathBuf>,
+}
+
+/// What a run is doing.
+pub enum Progress<'a> {
+    Phase(&'a str),
+    /// How far the load has come, and how much the log has committed.
+    Load {
+        at: Duration,
+        chunks: u64,
+        bytes: u64,
+    },
+    Fault {
+        at: Duration,
+        step: &'a Step,
+    },
+    Incident(&'a str),
+}
+
+#[derive(Serialize)]
+pub struct Outcome {
+    /// What went wrong that a history cannot show: a crash, a panic, healing that never ended.
+    pub incidents: Vec<String>,
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+impl Outcome {
+    pub fn passed(&self) -> bool {
+        self.report.violations == 0 && self.incidents.is_empty()
+    }
+}
+
+/// Passes progress on, and keeps the incidents.
+struct Journal<'a> {
+    tell: &'a dyn Fn(Progress<'_>),
+    incidents: Vec<String>,
+}
+
+impl Journal<'_> {
+    fn phase(&self, phase: &str) {
+        (self.tell)(Progress::Phase(phase));
+    }
+
+    fn incident(&mut self, incident: String) {
+        (self.tell)(Progress::Incident(&incident));
+        self.incidents.push(incident);
+    }
+
+    fn casualties(&mut self, slots: &[Slot]) {
+        slots.iter().filter_map(Slot::take_casualty).for_each(|it| self.incident(it));
+    }
+
+    /// A step that fails after the load must not cost the report, which says most about why.
+    fn survive<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
+        interrupt::check()?;
+        Ok(outcome.map_err(|error| self.incident(format!("{error:#}"))).ok())
+    }
+}
+
+pub fn run(
+    workload: &Workload,
+    settings: &Settings,
+    tell: &dyn Fn(Progress<'_>),
+) -> Result<Outcome> {
+    let plan = Plan::bench(workload, settings.fabric)?;
+    let create = |path: &PathBuf| {
+        File::create(path).with_context(|| format!("cannot write {}", path.display()))
+    };
+    let history_file = settings.history.as_ref().map(create).transpose()?;
+    let mut journal = Journal { tell, incidents: Vec::new() };
+    interrupt::catch()?;
+    let scratch = Scratch::new(&settings.parent, settings.keep)?;
+
+    journal.phase(&format!("Starting {} servers in {}", plan.servers, scratch.dir.display()));
+    let mut cluster = Cluster::create(&scratch.dir, plan)?;
+    cluster.up()?;
+    let admin = cluster.connect()?;
+    let clients = Clients::start(&cluster, workload, settings.transport)?;
+
+    journal.phase("Running the load");
+    let clock = clients.go(&cluster)?;
+    let mut meter = Meter::start(&cluster, &admin, clock)?;
+    let mut conductor = Conductor::new(workload, &admin, clock);
+    conductor.conduct(&mut cluster, &clients, &mut meter, &mut journal)?;
+    meter.stop(&cluster, workload)?;
+
+    journal.phase("Undoing faults, and waiting for healing to end");
+    let faults = conductor.heal(&cluster)?;
+    let mut history = History { faults, healed_ns: Some(clock.now()), ..History::default() };
+    history.header = workload.history_header();
+    let efforts = clients.collect(&cluster, &mut history)?;
+    journal.survive(settle(&cluster, &admin, &history))?;
+    let measured = meter.finish(&admin, &efforts, settings, &mut history);
+    examine(&cluster, &admin, clock, &mut history, &mut journal)?;
+
+    journal.phase("Checking the history");
+    history_file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
+    let slots = cluster.slots().into_iter().chain(workload.clients().map(|it| cluster.slot(it)));
+    slots.filter_map(|slot| slot.first_panic()).for_each(|panic| journal.incident(panic));
+    Ok(Outcome { report: Report::new(workload, &history, &measured), incidents: journal.incidents })
+}
+
+/// Waits until every server is back and has made good what the faults did to it.
+fn settle(cluster: &Cluster, admin: &Client, history: &History) -> Result<()> {
+    cluster.up()?;
+    let mild = [FaultKind::SlowLink, FaultKind::SlowDisk, FaultKind::AddServers];
+    if history.faults.iter().any(|fault| !mild.contains(&fault.kind)) {
+        aftermath::scrub(admin, &cluster.servers())?;
+    }
+    aftermath::await_healing(admin)
+}
+
+/// Reads everything back, then stops the cluster and audits its disks.
+fn examine(
+    cluster: &Cluster,
+    admin: &Client,
+    clock: Clock,
+    history: &mut History,
+    journal: &mut Journal<'_>,
+) -> Result<()> {
+    let ids = history.promised_ids();
+    journal.phase(&format!("Reading {} chunks back", ids.len()));
+    let readers = (0..READ_BACK_CLIENTS).map(|_| cluster.connect()).collect::<Result<Vec<_>>>()?;
+    let reads = aftermath::read_back(&readers, &ids, clock)?;
+    history.ops.extend(reads);
+    let records = journal.survive(aftermath::records(admin))?;
+
+    journal.phase("Auditing the disks");
+    journal.casualties(&cluster.slots());
+    cluster.down()?;
+    let servers = cluster.servers();
+    let copies = parallel::map(&servers, |&server| {
+        interrupt::check()?;
+        aftermath::copies(server, &cluster.data(server))
+    });
+    if let Some((records, copies)) = records.zip(journal.survive(copies)?) {
+        history.audit = Some(Audit { servers, records, copies: copies.concat() });
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! The processes of a local cluster: how each is asked for, and what it then does.
+//!
+//! All are the `chunkcast` binary under its hidden `lab` command, which keeps everything that
+//! exists only for tests out of `chunkcast server`.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::mpsc;
+
+use anyhow::Result;
+use chunkcast_fabric::{Relay, RelayFile};
+use chunkcast_lab::Host;
+use chunkcast_server::ServerFile;
+
+use crate::cluster::Cluster;
+use crate::lab_disk::LabDisk;
+use crate::process::{self, Lifetime};
+use crate::{bench, bridge};
+
+#[derive(Debug, clap::Args)]
+pub struct Invocation {
+    dir: PathBuf,
+    #[arg(long)]
+    tied_to: Option<u32>,
+    #[command(subcommand)]
+    child: Child,
+}
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Child {
+    Server { number: u16 },
+    Relay,
+    Bridge,
+    Client { host: Host },
+    Janitor,
+}
+
+impl Child {
+    pub(crate) fn command(&self, dir: &std::path::Path, lifetime: Lifetime) -> Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.arg("lab").arg(dir).current_dir("/");
+        if lifetime == Lifetime::Tied {
+            command.arg(format!("--tied-to={}", std::process::id()));
+        }
+        match self {
+            Child::Server { number } => command.args(["server", &number.to_string()]),
+            Child::Relay => command.arg("relay"),
+            Child::Bridge => command.arg("bridge"),
+            Child::Client { host } => command.args(["client", &host.to_string()]),
+            Child::Janitor => command.arg("janitor"),
+        };
+        Ok(command)
+    }
+}
+
+impl Invocation {
+    /// `stop` is called by a server alone, for the channel that tells it to stop.
+    pub fn run(self, stop: impl FnOnce() -> Result<mpsc::Receiver<()>>) -> Result<()> {
+        process::settle(self.tied_to)?;
+        let cluster = || Cluster::open(&self.dir);
+        match self.child {
+            Child::Server { number } => serve(&cluster()?, number, stop()?),
+            Child::Relay => Ok(Relay::run(&RelayFile::load(&cluster()?.relay_file())?)?),
+            Child::Bridge => {
+                let cluster = cluster()?;
+                let Cluster { plan, file, .. } = &cluster;
+                bridge::hold(&cluster.fabric_slot(), &plan.places(), file.mtu.into())
+            }
+            Child::Client { host } => bench::run_client(&cluster()?, host),
+            Child::Janitor => crate::scratch::sweep_when_abandoned(&self.dir),
+        }
+    }
+}
+
+fn serve(cluster: &Cluster, number: u16, stop: mpsc::Receiver<()>) -> Result<()> {
+    let host = Host::Server(number);
+    cluster.enter(cluster.plan.place(host))?;
+    let disk = LabDisk::attach(&cluster.slot(host), cluster.plan.volatile_disks)?;
+    let file = ServerFile::load(cluster.server_file(number))?;
+    Ok(chunkcast_server::run(&file, move |path| disk.open(path), stop)?)
+}

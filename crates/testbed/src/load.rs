@@ -1,0 +1,164 @@
+//! One writer's or reader's part of a workload, made through the public client.
+//!
+//! The host's own thread only keeps time and notes answers. Making, hashing and checking bytes
+//! happen on worker threads, so that no call is late because another was large.
+
+mod buffers;
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::Result;
+use chunkcast_check::Outcome;
+use chunkcast_client::{Client, ClusterFile, Error, Options, SenderCounters};
+use chunkcast_lab::{self as lab, Action, Host, Load, Request, Workload};
+use chunkcast_wire::ChunkId;
+use rustix::process::Signal;
+use signal_hook::iterator::Signals;
+use tokio::runtime::Runtime;
+
+use self::buffers::Buffers;
+use crate::{Clock, block_on};
+
+/// Kills a host's client, as a fault would. The process lives on, as it has the host's history.
+pub(crate) const CRASH: Signal = Signal::USR1;
+/// Gives such a host a new client.
+pub(crate) const REVIVE: Signal = Signal::USR2;
+
+const WORKERS_MAX: usize = 4;
+const ATTACH_PATIENCE: Duration = Duration::from_secs(60);
+
+enum Event {
+    Answer { token: u64, outcome: Outcome },
+    Crash,
+    Revive,
+}
+
+/// A client and the tasks that use it. Dropping it ends them all without a word to anybody.
+struct Life {
+    workers: Runtime,
+    client: Client,
+}
+
+/// A host that is attached to the cluster and waits for the start.
+pub struct Runner {
+    cluster: ClusterFile,
+    options: Options,
+    load: Load,
+    drain_end: lab::Nanos,
+    workers: usize,
+    life: Option<Life>,
+    buffers: Buffers,
+    events: (Sender<Event>, Receiver<Event>),
+}
+
+impl Runner {
+    /// The host's place and rate bound are filled into `options`.
+    pub fn attach(
+        cluster: &ClusterFile,
+        workload: &Workload,
+        host: Host,
+        options: Options,
+    ) -> Result<Runner> {
+        let writes = matches!(host, Host::Writer(_));
+        let rate_limit_bits = workload.writer_bound_bits().filter(|_| writes);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut runner = Runner {
+            cluster: cluster.clone(),
+            options: Options { place: Some(host.to_string()), rate_limit_bits, ..options },
+            load: Load::new(workload, host),
+            drain_end: workload.drain_end_ns(),
+            workers: (cores / workload.clients().count()).clamp(1, WORKERS_MAX),
+            life: None,
+            buffers: Buffers::default(),
+            events: mpsc::channel(),
+        };
+        let life = runner.be_born()?;
+        // Any answer from the log shows that the client has found a voter and has the map.
+        let probe = ChunkId::new("attach/probe")?;
+        match block_on(life.client.with_timeout(ATTACH_PATIENCE).locate(probe)) {
+            Ok(_) | Err(Error::NotFound) => runner.life = Some(life),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(runner)
+    }
+
+    fn be_born(&self) -> Result<Life> {
+        let workers =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(self.workers).build()?;
+        Ok(Life { workers, client: Client::connect(&self.cluster, self.options.clone())? })
+    }
+
+    /// Lets faults reach this host by signal. It must be the only host of its process.
+    pub(crate) fn accept_faults(&self) -> Result<()> {
+        let mut signals = Signals::new([CRASH.as_raw(), REVIVE.as_raw()])?;
+        let events = self.events.0.clone();
+        let event = |signal| if signal == CRASH.as_raw() { Event::Crash } else { Event::Revive };
+        std::thread::spawn(move || signals.forever().try_for_each(|it| events.send(event(it))));
+        Ok(())
+    }
+
+    /// Makes each call when it is due, until the load has drained. [`Load::finish`] gives the record.
+    pub fn run(mut self, clock: Clock) -> Result<(Load, SenderCounters)> {
+        std::thread::sleep(clock.until(0));
+        while !self.load.is_done(clock.now()) {
+            let wake = match &self.life {
+                Some(life) => {
+                    while let Some(request) = self.load.next(clock.now()) {
+                        let (client, buffers) = (life.client.clone(), self.buffers.clone());
+                        life.workers.spawn(answer(client, buffers, request, self.events.0.clone()));
+                    }
+                    self.load.wake_at()
+                }
+                None => self.drain_end,
+            };
+            match self.events.1.recv_timeout(clock.until(wake)) {
+                Ok(Event::Answer { token, outcome }) => {
+                    self.load.answer(clock.now(), token, outcome);
+                }
+                Ok(Event::Crash) => {
+                    self.life = None;
+                    self.load.abandon(clock.now());
+                }
+                Ok(Event::Revive) if self.life.is_none() => self.life = Some(self.be_born()?),
+                Ok(Event::Revive) | Err(_) => {}
+            }
+        }
+        self.load.abandon(clock.now());
+        Ok((self.load, self.life.map(|life| life.client.counters()).unwrap_or_default()))
+    }
+}
+
+async fn answer(client: Client, buffers: Buffers, request: Request, events: Sender<Event>) {
+    let Request { token, id, action, timeout } = request;
+    let client = client.with_timeout(timeout);
+    let outcome = match action {
+        Action::Put(payload) => match client.put(id, buffers.fill(payload)).await {
+            Ok(placement) => lab::acked(&placement),
+            Err(failed) => refusal(failed.error),
+        },
+        Action::Get => get(&client, id).await,
+        Action::Locate => client
+            .locate(id)
+            .await
+            .map_or_else(refusal, |it| lab::located(&it.record, it.confirmed)),
+    };
+    // The host has stopped listening if its drain has ended.
+    let _ = events.send(Event::Answer { token, outcome });
+}
+
+/// Reads a chunk and hashes it anew, trusting nothing of the client's own check.
+pub(crate) async fn get(client: &Client, id: ChunkId) -> Outcome {
+    client.get(id).await.map_or_else(refusal, |bytes| Outcome::Read(lab::content_of(&bytes)))
+}
+
+fn refusal(error: Error) -> Outcome {
+    match error {
+        Error::NotFound => Outcome::NotFound,
+        Error::Unavailable => Outcome::Unavailable,
+        Error::NoMajority => Outcome::NoMajority,
+        Error::Busy | Error::NoSpace => Outcome::Busy,
+        Error::Conflict => Outcome::Conflict,
+        other => Outcome::Failed(other.to_string()),
+    }
+}
