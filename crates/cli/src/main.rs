@@ -1,3 +1,158 @@
 //! The `chunkcast` command.
 
-fn main() {}
+mod bench;
+mod chunks;
+mod connection;
+mod dev;
+mod exit;
+mod nodes;
+mod output;
+mod runs;
+mod setup;
+mod status;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit};
+use tracing_subscriber::EnvFilter;
+
+use crate::connection::Connection;
+
+const EXAMPLES: &str = "\
+To try it on this machine:
+  chunkcast demo
+
+  chunkcast dev up /tmp/lab
+  export CHUNKCAST_CLUSTER=/tmp/lab/cluster.toml
+  chunkcast put run1/0 frame.raw
+  chunkcast get run1/0 -o copy.raw
+  chunkcast dev down /tmp/lab
+
+Exit codes: 0 ok, 1 other, 2 usage or bad input, 3 not-found, 4 unavailable, 5 no-majority, 6 busy,
+7 conflict, 9 denied. After 4, 5 or 6 a write may still take effect; repeating it settles that.
+
+CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
+
+/// Stores immutable chunks on three servers with one multicast.
+#[derive(Parser)]
+#[command(name = "chunkcast", version, after_help = EXAMPLES)]
+struct Arguments {
+    #[command(flatten)]
+    connection: Connection,
+    /// Report in JSON
+    #[arg(long, global = true, help_heading = connection::HEADING)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Write a chunk, and return once three servers have it on disk
+    Put(chunks::Put),
+    /// Read a chunk: all of it, verified, or nothing
+    Get(chunks::Get),
+    /// Say what a chunk is and who holds it
+    Locate(chunks::Locate),
+    /// List the chunks whose IDs start with a prefix
+    Ls(chunks::Ls),
+    /// Show the cluster's health
+    Status(status::Status),
+    /// Move a server's copies to the others, so that it can be taken away
+    Drain(status::Drain),
+    /// Have servers verify all their copies now
+    Scrub(status::Scrub),
+
+    /// Write the files and keys of a new cluster of real machines
+    Configure(setup::Configure),
+    /// Make a cluster's keys, or issue more
+    #[command(subcommand)]
+    Keys(setup::Keys),
+    /// Found a new cluster: run once for each server, before its first start
+    Init(nodes::Init),
+    /// Run one storage server, until SIGTERM or Ctrl-C
+    Server(nodes::Server),
+    /// Run one relay, which stands in for a network of switches
+    Relay(nodes::Relay),
+
+    /// Watch a local cluster take writes while packets are lost and servers die
+    Demo(bench::Demo),
+    /// Run a cluster on this machine, and break it
+    #[command(subcommand)]
+    Dev(dev::Dev),
+    /// Start a cluster, run a workload, check every answer, report, and clean up
+    Bench(bench::Bench),
+    /// Check recorded histories against the promises
+    Check(runs::Check),
+    /// Run some hosts of a workload against any cluster, and record their history
+    Load(runs::Load),
+    /// After `load`: wait for healing, read everything back, and record that
+    ReadBack(runs::ReadBack),
+    /// After `read-back`: verify a stopped server's copies, and record them
+    Audit(runs::Audit),
+    #[command(hide = true)]
+    Lab(chunkcast_testbed::Invocation),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let is_node =
+        matches!(arguments.command, Command::Server(_) | Command::Relay(_) | Command::Lab(_));
+    start_logging(if is_node { "warn,chunkcast=info" } else { "error" });
+    allow_many_files();
+    exit::report(run(arguments))
+}
+
+fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
+    match command {
+        Command::Put(it) => it.run(&connection, json),
+        Command::Get(it) => it.run(&connection),
+        Command::Locate(it) => it.run(&connection, json),
+        Command::Ls(it) => it.run(&connection, json),
+        Command::Status(it) => it.run(&connection, json),
+        Command::Drain(it) => it.run(&connection),
+        Command::Scrub(it) => it.run(&connection),
+        Command::Configure(it) => it.run(),
+        Command::Keys(it) => it.run(&connection),
+        Command::Init(it) => it.run(),
+        Command::Server(it) => it.run(),
+        Command::Relay(it) => it.run(),
+        Command::Demo(it) => it.run(json),
+        Command::Dev(it) => it.run(json),
+        Command::Bench(it) => it.run(json),
+        Command::Check(it) => it.run(json),
+        Command::Load(it) => it.run(&connection),
+        Command::ReadBack(it) => it.run(&connection),
+        Command::Audit(it) => it.run(),
+        Command::Lab(it) => it.run(nodes::stop_on_signal),
+    }
+}
+
+fn start_logging(usual: &str) {
+    let filter = EnvFilter::try_from_env("CHUNKCAST_LOG").unwrap_or_else(|_| EnvFilter::new(usual));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+}
+
+/// A voter or a relay has a stream to each of hundreds of nodes, and the usual soft limit is 1,024.
+fn allow_many_files() {
+    let Rlimit { maximum, .. } = rustix::process::getrlimit(Resource::Nofile);
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_commands_are_well_formed() {
+        super::Arguments::command().debug_assert();
+    }
+}

@@ -1,0 +1,183 @@
+//! `bench` and `demo`.
+
+use std::cell::Cell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use chunkcast_lab::{Step, Workload};
+use chunkcast_testbed::bench::{Outcome, Progress, Settings};
+use chunkcast_testbed::{FabricKind, TransportKind};
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+
+use crate::output;
+
+/// Where there is no terminal to draw a bar on, progress takes a line this often.
+const PLAIN_PROGRESS_EVERY: Duration = Duration::from_secs(2);
+const TARGETS_SHOWN_MAX: usize = 8;
+
+/// A workload file and the changes to it.
+#[derive(clap::Args)]
+pub struct WorkloadArguments {
+    /// A workload file, such as workloads/first-light.toml
+    workload: PathBuf,
+    /// Change any key of the workload, like writers.count=8; repeatable
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+impl WorkloadArguments {
+    pub fn load(&self) -> Result<Workload> {
+        Ok(Workload::load(&self.workload, &self.set)?)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It exits 1, after its report, if a promise was broken or a process crashed."
+)]
+pub struct Bench {
+    #[command(flatten)]
+    workload: WorkloadArguments,
+    #[arg(long, default_value = "relay")]
+    fabric: FabricKind,
+    #[arg(long, default_value = "multicast")]
+    transport: TransportKind,
+    /// Keep the cluster in a new folder inside this one, whose disk is thus measured [default: the
+    /// folder for temporary files]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Record every call and fault here, for `chunkcast check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Leave the workload's faults out
+    #[arg(long)]
+    no_faults: bool,
+    /// Leave the cluster's folder, with its logs and data
+    #[arg(long)]
+    keep: bool,
+}
+
+impl Bench {
+    pub fn run(self, json: bool) -> Result<()> {
+        let workload = self.workload.load()?;
+        let workload = if self.no_faults { workload.without_faults() } else { workload };
+        let Bench { fabric, transport, history, keep, .. } = self;
+        let parent = self.dir.unwrap_or_else(std::env::temp_dir);
+        let outcome = run(&workload, &Settings { fabric, transport, parent, keep, history })?;
+        conclude(&outcome, json, "")
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Demo {
+    /// Keep the cluster in a new folder inside this one [default: the folder for temporary files]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl Demo {
+    pub fn run(self, json: bool) -> Result<()> {
+        output::note(
+            "Two writers each multicast ten 1 MB chunks a second to a cluster of 12 servers, while a\n\
+             reader reads. The network loses 1% of all packets. After 4 s two servers are killed,\n\
+             the leader among them. Then every chunk is read back and every disk is checked.\n",
+        );
+        let settings = Settings {
+            fabric: FabricKind::Relay,
+            transport: TransportKind::Multicast,
+            parent: self.dir.unwrap_or_else(std::env::temp_dir),
+            keep: false,
+            history: None,
+        };
+        let outcome = run(&Workload::parse(include_str!("demo.toml"), &[])?, &settings)?;
+        conclude(&outcome, json, &story(&outcome))
+    }
+}
+
+/// The report's chief figures, for somebody who has not seen one before.
+fn story(outcome: &Outcome) -> String {
+    if !outcome.passed() {
+        return String::new();
+    }
+    let report = &outcome.report;
+    format!(
+        "\n\nIn short: {} of {} chunks were acknowledged, and all those came back intact from a\n\
+         cluster that had lost two servers. Writing stood still for {:.0} ms at most. Each chunk is on\n\
+         three disks, yet the writers sent only {:.2} bytes for each byte; unicast would send 3.\n\n\
+         To try it by hand: chunkcast dev up /tmp/lab",
+        report.acked,
+        report.offered,
+        report.longest_stall_ms,
+        report.writer_bytes_per_byte.unwrap_or(f64::NAN),
+    )
+}
+
+fn run(workload: &Workload, settings: &Settings) -> Result<Outcome> {
+    let screen = Screen::new(Duration::from_secs_f64(workload.duration_s));
+    let outcome = chunkcast_testbed::bench::run(workload, settings, &|it| screen.show(it));
+    screen.bar.finish_and_clear();
+    outcome
+}
+
+fn conclude(outcome: &Outcome, json: bool, epilogue: &str) -> Result<()> {
+    let printed = if json {
+        output::json(outcome)
+    } else {
+        output::note("");
+        output::line(format_args!("{}{epilogue}", outcome.report))
+    };
+    let violations = outcome.report.violations;
+    ensure!(violations == 0, "{violations} promises were broken");
+    ensure!(outcome.passed(), "the run had incidents:\n{}", outcome.incidents.join("\n"));
+    printed
+}
+
+struct Screen {
+    bar: ProgressBar,
+    next_line_at: Cell<Duration>,
+}
+
+impl Screen {
+    fn new(load: Duration) -> Screen {
+        let bar = ProgressBar::new(load.as_millis() as u64);
+        if let Ok(style) = ProgressStyle::with_template("  {bar:30} {msg}") {
+            bar.set_style(style);
+        }
+        Screen { bar, next_line_at: Cell::new(PLAIN_PROGRESS_EVERY) }
+    }
+
+    fn show(&self, progress: Progress<'_>) {
+        match progress {
+            Progress::Phase(phase) => {
+                if self.bar.position() > 0 {
+                    self.bar.finish_and_clear();
+                }
+                output::note(phase);
+            }
+            Progress::Incident(incident) => self.bar.suspend(|| output::note(incident)),
+            Progress::Fault { at, step } => {
+                let line = format!("  {:5.1} s  {}", at.as_secs_f64(), describe(step));
+                self.bar.suspend(|| output::note(line));
+            }
+            Progress::Load { at, chunks, bytes } => {
+                let (seconds, bytes) = (at.as_secs_f64(), DecimalBytes(bytes));
+                let line = format!("{seconds:5.1} s  {chunks} chunks committed, {bytes}");
+                if self.bar.is_hidden() && at >= self.next_line_at.get() {
+                    self.next_line_at.set(self.next_line_at.get() + PLAIN_PROGRESS_EVERY);
+                    output::note(format_args!("  {line}"));
+                }
+                self.bar.set_position(at.as_millis() as u64);
+                self.bar.set_message(line);
+            }
+        }
+    }
+}
+
+fn describe(Step { apply, kind, targets, .. }: &Step) -> String {
+    let whom = match targets.len() {
+        ..=TARGETS_SHOWN_MAX => output::list(targets),
+        many => format!("{many} hosts"),
+    };
+    format!("{}{kind}: {whom}", if *apply { "" } else { "end of " })
+}

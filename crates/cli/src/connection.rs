@@ -1,0 +1,86 @@
+//! The options by which every client command finds its cluster.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_client::{Client, ClusterFile, Error, Options, Transport};
+use chunkcast_net::Fabric;
+use chunkcast_testbed::{Cluster, TransportKind};
+use chunkcast_wire::relay::Place;
+
+use crate::exit::bad_input;
+
+pub const HEADING: &str = "Common options";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = HEADING)]
+pub struct Connection {
+    /// The cluster file, for commands that act as a client
+    #[arg(long, global = true, env = "CHUNKCAST_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// A client's key [default: the admin's, writer's or reader's in the cluster's key folder]
+    #[arg(long, global = true, env = "CHUNKCAST_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Where a client sits in a local cluster's network: writer:N or reader:N
+    #[arg(long, global = true, env = "CHUNKCAST_HOST", value_name = "PLACE")]
+    host: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Patience {
+    /// How long to keep trying
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    pub timeout: Duration,
+}
+
+pub fn seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.001..=1e7).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or_else(|| "give seconds, like 2 or 0.5".into())
+}
+
+impl Connection {
+    pub fn file(&self) -> Result<ClusterFile> {
+        let path = self.cluster.as_ref().ok_or_else(|| {
+            bad_input(
+                "which cluster? Pass --cluster FILE or set CHUNKCAST_CLUSTER. \
+                 `chunkcast dev up DIR` makes one on this machine",
+            )
+        })?;
+        Ok(ClusterFile::load(path)?)
+    }
+
+    pub fn options(&self, file: &ClusterFile, transport: Option<TransportKind>) -> Result<Options> {
+        let transport = match (transport.map(Transport::from), &file.fabric) {
+            (None | Some(Transport::Fanout), Fabric::Unicast {}) => Transport::Fanout,
+            (Some(_), Fabric::Unicast {}) => {
+                return Err(bad_input("this cluster has no multicast; use --transport fanout"));
+            }
+            (transport, _) => transport.unwrap_or_default(),
+        };
+        Ok(Options { key: self.key.clone(), transport, ..Options::default() })
+    }
+
+    pub fn connect(&self, timeout: Duration) -> Result<Client> {
+        let file = self.file()?;
+        self.connect_with(&file, Options { timeout, ..self.options(&file, None)? })
+    }
+
+    pub fn connect_with(&self, file: &ClusterFile, options: Options) -> Result<Client> {
+        let host = self.host.clone().filter(|host| !host.is_empty());
+        let place = host.as_ref().map_or(Ok(Place::Anonymous), |host| host.parse());
+        enter(file, place.map_err(bad_input)?)?;
+        Ok(Client::connect(file, Options { place: host, ..options })?)
+    }
+}
+
+/// If the cluster is a local one, puts this thread at `place` in its network.
+pub fn enter(file: &ClusterFile, place: Place) -> Result<()> {
+    let Some(local) = Cluster::behind(file) else { return Ok(()) };
+    if !local.is_up() {
+        let dir = local.dir.display();
+        return Err(Error::Unavailable)
+            .with_context(|| format!("the cluster is down; run `chunkcast dev up {dir}`"));
+    }
+    local.enter(place)
+}

@@ -1,0 +1,96 @@
+//! From errors to the exit codes that scripts rely on.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use chunkcast_client::{ConnectError, Error};
+use chunkcast_net::{ClusterFileError, NetError, keys::KeyError};
+use chunkcast_server::ServerError;
+use chunkcast_store::OpenError;
+use chunkcast_testbed::BadInput;
+
+use crate::output::{ReaderGone, note};
+
+const OTHER: u8 = 1;
+const BAD_INPUT: u8 = 2;
+const NOT_FOUND: u8 = 3;
+const UNAVAILABLE: u8 = 4;
+const NO_MAJORITY: u8 = 5;
+const BUSY: u8 = 6;
+const CONFLICT: u8 = 7;
+const DENIED: u8 = 9;
+
+pub fn bad_input(problem: impl std::fmt::Display) -> anyhow::Error {
+    BadInput(problem.to_string()).into()
+}
+
+pub fn report(outcome: Result<()>) -> ExitCode {
+    let Some(error) = outcome.err().filter(|error| !error.is::<ReaderGone>()) else {
+        return ExitCode::SUCCESS;
+    };
+    // Some errors quote their cause and hand it on as well.
+    let mut words = String::new();
+    for cause in error.chain().map(|cause| cause.to_string()) {
+        if !words.contains(&cause) {
+            words += &format!(": {cause}");
+        }
+    }
+    note(format_args!("chunkcast{words}"));
+    code(&error).into()
+}
+
+fn code(error: &anyhow::Error) -> u8 {
+    if let Some(error) = error.downcast_ref() {
+        return of_call(error);
+    }
+    if let Some(error) = error.downcast_ref() {
+        return of_server(error);
+    }
+    match error.downcast_ref() {
+        Some(ConnectError::Key(_)) => return DENIED,
+        Some(ConnectError::Network(NetError::WrongCluster { .. })) => return DENIED,
+        Some(ConnectError::Network(error)) => return of_network(error),
+        _ => {}
+    }
+    let is_bad_input = error.is::<BadInput>()
+        || error.is::<ClusterFileError>()
+        || error.is::<KeyError>()
+        || error.is::<chunkcast_wire::BadChunk>()
+        || error.is::<chunkcast_lab::BadWorkload>()
+        || error.is::<chunkcast_check::ReadError>();
+    if is_bad_input { BAD_INPUT } else { OTHER }
+}
+
+fn of_call(error: &Error) -> u8 {
+    match error {
+        Error::BadChunk(_) | Error::UnknownServer => BAD_INPUT,
+        Error::NotFound => NOT_FOUND,
+        Error::Unavailable => UNAVAILABLE,
+        Error::NoMajority => NO_MAJORITY,
+        Error::Busy | Error::NoSpace => BUSY,
+        Error::Conflict => CONFLICT,
+        Error::Denied => DENIED,
+        Error::Stopped => OTHER,
+    }
+}
+
+/// A service manager restarts a server after 1, but not after 2, which only a person can put right.
+fn of_server(error: &ServerError) -> u8 {
+    match error {
+        ServerError::Net(error) => of_network(error),
+        ServerError::Folder { error, .. } if error.kind() == std::io::ErrorKind::ResourceBusy => {
+            BAD_INPUT
+        }
+        ServerError::Folder { .. } | ServerError::Thread(_) | ServerError::Voter(_) => OTHER,
+        ServerError::Store(OpenError::Io(_)) => OTHER,
+        _ => BAD_INPUT,
+    }
+}
+
+fn of_network(error: &NetError) -> u8 {
+    match error {
+        NetError::NoRoute { .. } => UNAVAILABLE,
+        NetError::Io(_) => OTHER,
+        _ => BAD_INPUT,
+    }
+}

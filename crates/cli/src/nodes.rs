@@ -1,0 +1,102 @@
+//! `init`, `server` and `relay`: one node each, from a configuration file.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use anyhow::Result;
+use chunkcast_disk::{Disk, RealDisk};
+use chunkcast_fabric::RelayFile;
+use chunkcast_server::ServerFile;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Config {
+    /// The node's configuration file
+    file: Option<PathBuf>,
+    /// The same, as an option
+    #[arg(short, long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Config {
+    pub fn path(&self) -> &Path {
+        self.file.as_ref().or(self.config.as_ref()).expect("the group requires one")
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A server never takes an empty folder for a new cluster, because it might be a lost disk. So never
+run this again, not after replacing a disk and not from a start-up script: just start the server.")]
+pub struct Init {
+    #[command(flatten)]
+    config: Config,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let file = ServerFile::load(self.config.path())?;
+        chunkcast_server::init(&file)?;
+        let path = self.config.path().display();
+        output::note(format_args!("{} is ready; start it with `chunkcast server {path}`", file.id));
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+`chunkcast configure` writes such files. The least one has:
+  cluster = \"cluster.toml\"
+  id = 3
+  data = \"/srv/chunkcast\"")]
+pub struct Server {
+    #[command(flatten)]
+    config: Config,
+    /// Vouch that this voter's disk is no old copy, when too few voters are left to confirm it. If
+    /// that is untrue, acknowledged chunks can be lost
+    #[arg(long)]
+    trust_disk: bool,
+}
+
+impl Server {
+    pub fn run(self) -> Result<()> {
+        let stop = stop_on_signal()?;
+        let file = ServerFile::load(self.config.path())?;
+        let open = |path: &Path| Ok(Arc::new(RealDisk::open(path)?) as Arc<dyn Disk>);
+        Ok(chunkcast_server::run(&ServerFile { trust_disk: self.trust_disk, ..file }, open, stop)?)
+    }
+}
+
+/// A channel that speaks at the first SIGTERM or Ctrl-C. A second one ends the process at once.
+pub fn stop_on_signal() -> Result<mpsc::Receiver<()>> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let (stop, stopped) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut signals = signals.forever();
+        let _ = signals.next().map(|_| stop.send(()));
+        let _ = signals.next().map(signal_hook::low_level::emulate_default_handler);
+    });
+    Ok(stopped)
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The least file has:
+  listen = \"10.0.0.9:7400\"
+and a [fabric] table like a workload's sets link rates, loss and delay.")]
+pub struct Relay {
+    #[command(flatten)]
+    config: Config,
+}
+
+impl Relay {
+    pub fn run(self) -> Result<()> {
+        let file = RelayFile::load(self.config.path()).map_err(bad_input)?;
+        Ok(chunkcast_fabric::Relay::run(&file)?)
+    }
+}

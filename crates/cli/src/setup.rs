@@ -1,0 +1,127 @@
+//! `configure` and `keys`: the files that a cluster of real machines starts from.
+
+use std::net::SocketAddrV4;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use chunkcast_net::keys::{self, Authority};
+use chunkcast_net::{ClusterFile, Fabric};
+use chunkcast_server::ServerFile;
+use chunkcast_wire::{Location, Role, ServerId};
+
+use crate::connection::Connection;
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Configure {
+    /// Where to write cluster.toml, server-N.toml and keys/
+    dir: PathBuf,
+    /// One IP:PORT for each server, from server:0 on. Each also uses the next port
+    #[arg(required = true, value_name = "ADDRESS")]
+    servers: Vec<SocketAddrV4>,
+    /// Servers are dealt to so many racks in turn [default: one each]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    racks: Option<u16>,
+    /// Each server keeps its data in server-N inside this folder, on its own machine
+    #[arg(long, value_name = "DIR", default_value = "data")]
+    data: PathBuf,
+    /// The network has no multicast, so writers send three copies
+    #[arg(long, conflicts_with = "relay")]
+    unicast: bool,
+    /// Send everything through the relay at this IP:PORT; repeatable
+    #[arg(long, value_name = "ADDRESS")]
+    relay: Vec<SocketAddrV4>,
+    /// The largest IP packet that the network carries
+    #[arg(long, default_value_t = 1500)]
+    mtu: u16,
+    /// How long a server may be away before its copies are rebuilt
+    #[arg(long, value_name = "SECONDS", default_value_t = 600.0)]
+    repair_after: f64,
+}
+
+impl Configure {
+    pub fn run(self) -> Result<()> {
+        let (path, dir) = (self.dir.join("cluster.toml"), self.dir.display());
+        if path.exists() {
+            return Err(bad_input(format_args!("{dir} holds a cluster; choose another folder")));
+        }
+        let fabric = match (self.unicast, self.relay) {
+            (true, _) => Fabric::Unicast {},
+            (false, addresses) if !addresses.is_empty() => Fabric::Relay { addresses },
+            (false, _) => Fabric::Multicast { interface: None, ttl: 8 },
+        };
+        let racks = self.racks.unwrap_or(u16::MAX);
+        let locate =
+            |(number, addr)| Location { server: ServerId(number), rack: number % racks, addr };
+        let servers = (0..u16::MAX).zip(self.servers).map(locate).collect();
+        let (mtu, repair_after_s) = (self.mtu, self.repair_after);
+        let file = ClusterFile { mtu, repair_after_s, ..ClusterFile::new(servers, fabric) };
+        file.check().map_err(bad_input)?;
+
+        std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
+        file.save(&path)?;
+        create_keys(&ClusterFile::load(&path)?)?;
+        for Location { server, .. } in file.servers {
+            let name = format!("server-{}", server.0);
+            ServerFile::new("cluster.toml".into(), server, self.data.join(&name))
+                .save(self.dir.join(name + ".toml"))?;
+        }
+        output::note(format_args!(
+            "Wrote the cluster's files in {dir}. Next:\n\
+             1. Give machine N cluster.toml, server-N.toml and keys/server-N.key, laid out as here.\n\
+             2. There, run `chunkcast init server-N.toml` once, then `chunkcast server server-N.toml`.\n\
+             3. Give each client cluster.toml and one of keys/writer.key, reader.key and admin.key.\n\
+             Keep the authority's key in keys/ to yourself: it issues all others."
+        ));
+        Ok(())
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Keys {
+    /// Make the authority, and keys for every listed server, a writer, a reader and an admin
+    Create,
+    /// Issue one more key, and print its path. Needs the authority in the cluster's key folder
+    Issue {
+        /// writer, reader, admin or server:N
+        #[arg(value_parser = role)]
+        role: Role,
+        /// Write NAME.key, beside the role's usual key
+        #[arg(long)]
+        name: Option<String>,
+    },
+}
+
+impl Keys {
+    pub fn run(self, connection: &Connection) -> Result<()> {
+        let file = connection.file()?;
+        let Keys::Issue { role, name } = self else {
+            create_keys(&file)?;
+            return output::line(file.keys.display());
+        };
+        let authority = Authority::load(&file.keys)?;
+        let path = match name {
+            Some(name) => authority.issue_named(role, &name)?,
+            None => authority.issue(role)?,
+        };
+        output::line(path.display())
+    }
+}
+
+fn create_keys(file: &ClusterFile) -> Result<()> {
+    let authority = keys::create(&file.keys, file.id)?;
+    for at in &file.servers {
+        authority.issue(Role::Server(at.server))?;
+    }
+    Ok(())
+}
+
+fn role(name: &str) -> Result<Role, &'static str> {
+    match name {
+        "writer" => Ok(Role::Writer),
+        "reader" => Ok(Role::Reader),
+        "admin" => Ok(Role::Admin),
+        _ => name.parse().map(Role::Server).map_err(|_| "use writer, reader, admin or server:N"),
+    }
+}

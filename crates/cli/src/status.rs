@@ -1,0 +1,214 @@
+//! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_client::{ClusterStatus, Error, ServerId};
+use chunkcast_testbed::{aftermath, block_on};
+use chunkcast_wire::{Healing, ServerStatus};
+use indicatif::{DecimalBytes, HumanCount};
+use serde_json::json;
+
+use crate::connection::{Connection, Patience, seconds};
+use crate::output;
+
+/// A larger cluster shows only the servers that stand out, unless asked for all.
+const SERVERS_SHOWN_MAX: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// List every server, however many there are
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Status {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let status = block_on(connection.connect(self.patience.timeout)?.status())?;
+        if json {
+            output::json(&to_json(&status))?;
+        } else {
+            output::line(summary(&status))?;
+            output::line(format_args!("\n{}", server_table(&status, self.all)))?;
+        }
+        match status.leader {
+            Some(_) => Ok(()),
+            None => Err(Error::NoMajority).context("this is one voter's view, and may be old"),
+        }
+    }
+}
+
+fn state(server: &ServerStatus) -> &'static str {
+    match (server.up, server.member.fenced, server.member.draining) {
+        (_, true, _) => "fenced",
+        (false, _, _) => "down",
+        (true, _, true) => "draining",
+        (true, _, false) => "up",
+    }
+}
+
+fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
+    match status.seats.iter().find(|seat| seat.server == server) {
+        _ if status.leader == Some(server) => "leader",
+        Some(seat) if seat.joining.is_some() => "joining the voters",
+        Some(_) => "voter",
+        None => "",
+    }
+}
+
+fn health(status: &ClusterStatus) -> &'static str {
+    let Healing { surveyed, short, to_move, .. } = status.healing;
+    match short {
+        _ if status.leader.is_none() => "no-majority",
+        [none, _, _] if none > 0 => "chunks-unavailable",
+        _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
+        _ if status.servers.iter().any(|server| !server.up) => "degraded",
+        _ => "healthy",
+    }
+}
+
+fn summary(status: &ClusterStatus) -> String {
+    let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
+    let counted = |counts: &[(u64, &str)]| {
+        let nonzero = counts.iter().filter(|&&(count, _)| count > 0);
+        output::list(nonzero.map(|&(count, what)| format!("{} {what}", HumanCount(count))))
+    };
+    let in_state = |name| (servers.iter().filter(|it| state(it) == name).count() as u64, name);
+    let states = counted(&["up", "draining", "down", "fenced"].map(in_state));
+    let short = match counted(&[(none, "with no copy"), (one, "with one"), (two, "with two")]) {
+        short if !surveyed => format!("still being counted{}", short_so_far(&short)),
+        short if short.is_empty() => "no chunk is short of copies".into(),
+        short => format!("short of copies: {short}"),
+    };
+    let leader = leader.map_or("no leader".into(), |leader| format!("{leader} leads"));
+    let voters = output::list(status.seats.iter().map(|seat| seat.server));
+    format!(
+        "Health   {}\n\
+         Servers  {states}; {groups} multicast groups\n\
+         Voters   {voters}; {leader} in term {term}\n\
+         Chunks   {}, {}; {} claims pending\n\
+         Copies   {short}\n\
+         Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
+        health(status),
+        HumanCount(*chunks),
+        DecimalBytes(*bytes),
+        status.pending_claims,
+        HumanCount(rebuilt),
+        HumanCount(to_move),
+    )
+}
+
+fn short_so_far(short: &str) -> String {
+    if short.is_empty() { String::new() } else { format!("; short so far: {short}") }
+}
+
+fn server_table(status: &ClusterStatus, all: bool) -> String {
+    let all = all || status.servers.len() <= SERVERS_SHOWN_MAX;
+    let rows = status.servers.iter().filter_map(|server| {
+        let at = server.member.location;
+        let (state, role) = (state(server), role(status, at.server));
+        let [name, rack, address] =
+            [at.server.to_string(), at.rack.to_string(), at.addr.to_string()];
+        (all || state != "up" || !role.is_empty())
+            .then(|| [name, rack, address, state.into(), role.into()])
+    });
+    let table = output::table(["SERVER", "RACK", "ADDRESS", "STATE", "ROLE"], rows.collect());
+    if all { table } else { table + "\nThe others are up; --all lists them." }
+}
+
+fn to_json(status: &ClusterStatus) -> serde_json::Value {
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
+    let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
+    let servers = status.servers.iter().map(|server| {
+        let at = server.member.location;
+        json!({
+            "name": at.server.to_string(),
+            "rack": at.rack,
+            "address": at.addr,
+            "state": state(server),
+            "up": server.up,
+            "draining": server.member.draining,
+            "incarnation": server.member.incarnation,
+            "voter": voters.clone().any(|seat| seat.server == at.server),
+            "leader": status.leader == Some(at.server),
+        })
+    });
+    json!({
+        "health": health(status),
+        "leader": status.leader.map(|leader| leader.to_string()),
+        "term": status.term,
+        "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
+        "servers": servers.collect::<Vec<_>>(),
+        "groups": status.groups,
+        "chunks": status.chunks,
+        "bytes": status.bytes,
+        "pending_claims": status.pending_claims,
+        "healing": {
+            "surveyed": surveyed,
+            "short_of_copies": none + one + two,
+            "no_copy": none,
+            "one_copy": one,
+            "two_copies": two,
+            "to_move": to_move,
+            "rebuilt": rebuilt,
+        },
+    })
+}
+
+#[derive(clap::Args)]
+pub struct Drain {
+    /// Such as server:3
+    server: ServerId,
+    /// Let it take new copies again
+    #[arg(long)]
+    undo: bool,
+    /// Return only when every copy has moved
+    #[arg(long, conflicts_with = "undo")]
+    wait: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Drain {
+    pub fn run(self, connection: &Connection) -> Result<()> {
+        let (client, server) = (connection.connect(self.patience.timeout)?, self.server);
+        block_on(client.drain(server, !self.undo))?;
+        if self.undo {
+            return output::line(format_args!("{server} takes new copies again."));
+        }
+        if !self.wait {
+            return output::line(format_args!(
+                "{server} is draining; `status` shows what is left."
+            ));
+        }
+        aftermath::await_whole_chunks(&client)?;
+        output::line(format_args!("{server} is drained, and can be stopped."))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Scrub {
+    /// Such as server:3 [default: every server that is up, one after another]
+    servers: Vec<ServerId>,
+    /// How long to wait for each server, which reads its whole disk
+    #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
+    timeout: Duration,
+}
+
+impl Scrub {
+    pub fn run(mut self, connection: &Connection) -> Result<()> {
+        let client = connection.connect(chunkcast_client::Options::default().timeout)?;
+        if self.servers.is_empty() {
+            let up = block_on(client.status())?.servers.into_iter().filter(|server| server.up);
+            self.servers.extend(up.map(|server| server.member.location.server));
+        }
+        for server in self.servers {
+            block_on(client.with_timeout(self.timeout).scrub(server)).context(server)?;
+            output::line(format_args!("{server} is verified; any damaged copy will be rebuilt."))?;
+        }
+        Ok(())
+    }
+}
