@@ -1,5 +1,6 @@
 //! Whole voters, together.
 
+mod chaos;
 mod cluster;
 mod guest;
 mod upkeep;
