@@ -1,8 +1,9 @@
 //! Measures the rule and its table alone, with no log and no network.
 //!
-//! `cargo run --release -p chunkcast-placement --example fill -- EMPTY_FOLDER MILLIONS`
+//! `cargo run --release -p chunkcast-placement --example fill -- EMPTY_FOLDER MILLIONS [random]`
 //!
-//! Each chunk is claimed by three of 600 servers. IDs come from 64 interleaved runs.
+//! Each chunk is claimed by three of 600 servers. IDs come from 64 interleaved runs, or with
+//! `random` are in no order.
 
 use std::error::Error;
 use std::ops::{Bound, ControlFlow};
@@ -19,12 +20,16 @@ const CHUNKS_PER_ENTRY: u64 = 1000;
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, folder, millions] = &std::env::args().collect::<Vec<_>>()[..] else {
+    let [_, folder, millions, rest @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("give an empty folder, and how many million records to put in it".into());
     };
     let (folder, total) = (Path::new(folder), millions.parse::<u64>()? * 1_000_000);
     let disk = RealDisk::open(folder)?;
-    fill(RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?), total)?;
+    fill(
+        RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?),
+        total,
+        rest == ["random"],
+    )?;
 
     let start = Instant::now();
     let records = RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?);
@@ -40,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn fill(mut records: RecordStore, total: u64) -> std::io::Result<()> {
+fn fill(mut records: RecordStore, total: u64, random: bool) -> std::io::Result<()> {
     let addr = Addr::new([10, 0, 0, 1].into(), 7000);
     let servers: Vec<_> =
         (0..SERVERS).map(|n| Location { server: ServerId(n), rack: n % 30, addr }).collect();
@@ -57,7 +62,7 @@ fn fill(mut records: RecordStore, total: u64) -> std::io::Result<()> {
     for index in 1..=total / CHUNKS_PER_ENTRY {
         let done = index * CHUNKS_PER_ENTRY;
         ledger.begin_entry(index, 1);
-        for command in Command::read_batch(&entry(done - CHUNKS_PER_ENTRY..done)) {
+        for command in Command::read_batch(&entry(done - CHUNKS_PER_ENTRY..done, random)) {
             ledger.apply(command.expect("just encoded"), &mut records, &mut notices)?;
         }
         notices.clear();
@@ -77,11 +82,12 @@ fn fill(mut records: RecordStore, total: u64) -> std::io::Result<()> {
 }
 
 /// One claim a command, which is the worst case.
-fn entry(numbers: std::ops::Range<u64>) -> Vec<u8> {
+fn entry(numbers: std::ops::Range<u64>, random: bool) -> Vec<u8> {
     let mut batch = Vec::new();
     for number in numbers {
-        let id = ChunkId::new(&format!("shift7-det{:02}/{:08}", number % 64, number / 64))
-            .expect("short");
+        let name = if random { number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 14 } else { number };
+        let id =
+            ChunkId::new(&format!("shift7-det{:02}/{:08}", name % 64, name / 64)).expect("short");
         let chunk = Chunk { id, digest: Digest::of(&number.to_le_bytes()), size: 4_000_000 };
         for copy in 0..REPLICAS as u16 {
             let server = ServerId((u16::from(chunk.digest.0[0]) + copy * 200) % SERVERS);

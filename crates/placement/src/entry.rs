@@ -81,12 +81,12 @@ impl Entry {
 
 /// Where the rule keeps its entries.
 pub trait Records {
-    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>>;
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
     fn put(&mut self, id: ChunkId, entry: Entry);
 }
 
 impl Records for BTreeMap<ChunkId, Entry> {
-    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
         Ok(BTreeMap::get(self, id).copied())
     }
 

@@ -15,6 +15,7 @@ mod groups;
 mod ledger;
 mod pending;
 mod store;
+mod vacancies;
 
 pub use atlas::Atlas;
 pub use command::{Command, Notice};

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use chunkcast_disk::{Changes, Table, View};
 use chunkcast_wire::{ChunkId, Record, codec};
 
+use crate::vacancies::Vacancies;
 use crate::{Entry, Ledger, Records};
 
 const LEDGER_KEY: &[u8] = &[0];
@@ -25,6 +26,8 @@ pub struct RecordStore {
     fresh: Layer,
     /// On its way into the table.
     saving: Option<Arc<Layer>>,
+    /// True of the table without `saving`, which is asked first.
+    vacancies: Vacancies,
 }
 
 /// The state as of one log index, to be written on any thread.
@@ -36,7 +39,7 @@ pub struct Checkpoint {
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
-        RecordStore { table, fresh: Layer::new(), saving: None }
+        RecordStore { table, fresh: Layer::new(), saving: None, vacancies: Vacancies::default() }
     }
 
     /// The ledger of the last checkpoint, if there was one.
@@ -59,6 +62,15 @@ impl RecordStore {
         self.layers().find_map(|layer| layer.get(id)).copied()
     }
 
+    /// For readers. The rule uses [`Records::get`], which is quicker for IDs that are new.
+    pub fn find(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        self.recent(id).map_or_else(|| self.saved(id), |entry| Ok(Some(entry)))
+    }
+
+    fn saved(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
+    }
+
     /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
     pub fn begin_checkpoint(&mut self, ledger: &Ledger) -> Option<Checkpoint> {
         if self.saving.is_some() {
@@ -69,7 +81,9 @@ impl RecordStore {
     }
 
     pub fn end_checkpoint(&mut self) {
-        self.saving = None;
+        if let Some(saved) = self.saving.take() {
+            self.vacancies.on_saved(&saved);
+        }
     }
 
     /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
@@ -116,13 +130,16 @@ impl RecordStore {
 }
 
 impl Records for RecordStore {
-    fn get(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
-        match self.recent(id) {
-            Some(entry) => Ok(Some(entry)),
-            None => {
-                self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
-            }
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        let recent = self.recent(id);
+        if recent.is_some() || self.vacancies.covers(id) {
+            return Ok(recent);
         }
+        let saved = self.saved(id)?;
+        if saved.is_none() {
+            self.vacancies.on_miss(id, &*self.table)?;
+        }
+        Ok(saved)
     }
 
     fn put(&mut self, id: ChunkId, entry: Entry) {

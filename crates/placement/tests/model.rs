@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use chunkcast_placement::{Command, Entry, Ledger, Notice};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::*;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const SERVERS: usize = 4;
 
@@ -367,7 +367,8 @@ const ALL: &[Mishap] = {
 fn verify(mishaps: &'static [Mishap], most: u8, victims: usize) {
     let extra = std::env::var("CHUNKCAST_MODEL_EXTRA").map_or(0, |extra| extra.parse().unwrap());
     let rule = Rule { mishaps, most: most + extra, victims, flaw: None };
-    let checker = rule.checker().threads(2).spawn_dfs().join();
+    let checker =
+        rule.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     checker.assert_properties();
     println!("{mishaps:?}: {} states", checker.unique_state_count());
 }

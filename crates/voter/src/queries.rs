@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use chunkcast_placement::{Command, Records};
+use chunkcast_placement::Command;
 use chunkcast_wire::{
     ClusterStatus, MAX_PAGE_RECORDS, Message, NetOut, Refusal, Reply, Request, ServerId, StreamId,
     Time,
@@ -97,7 +97,7 @@ impl Queries {
             cost += 1;
             let reply = match request {
                 Request::Locate(id) => {
-                    Reply::Located(machine.records.get(&id)?.map(|entry| entry.record(id)))
+                    Reply::Located(machine.records.find(&id)?.map(|entry| entry.record(id)))
                 }
                 Request::List { prefix, after, limit } => {
                     let limit = limit.min(MAX_PAGE_RECORDS) as usize;

@@ -1,5 +1,7 @@
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_wire::{ClusterMap, Digest, Holder, MAX_CHUNK_BYTES, Placement, ServerId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -41,12 +43,12 @@ fn a_checkpoint_holds_one_moment_and_survives_a_power_cut() {
     assert!(store.begin_checkpoint(&ledger(6)).is_none());
     checkpoint.write(Vec::new()).unwrap();
     store.end_checkpoint();
-    assert_eq!(store.get(&id("a")).unwrap(), Some(entry(2)));
+    assert_eq!(store.find(&id("a")).unwrap(), Some(entry(2)));
 
     disk.power_loss();
     let store = open(&disk);
     assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
-    assert_eq!([id("a"), id("b")].map(|id| store.get(&id).unwrap()), [Some(entry(1)), None]);
+    assert_eq!([id("a"), id("b")].map(|id| store.find(&id).unwrap()), [Some(entry(1)), None]);
 }
 
 #[test]
@@ -79,6 +81,30 @@ fn listing_merges_the_table_and_both_layers() {
         let matching = expected.iter().filter(|(id, _)| id.as_str().starts_with(prefix));
         assert_eq!(listed, matching.map(|(id, e)| e.record(id.clone())).collect::<Vec<_>>());
     }
+}
+
+#[test]
+fn remembered_gaps_never_hide_a_record() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    let (mut store, mut expected) = (open(&SimDisk::new(1)), Layer::new());
+    let (mut checkpoint, mut spared) = (None, 0);
+    for step in 0..200_000u32 {
+        // Runs that mostly advance, with stragglers, repeats and new runs between old ones.
+        let lag =
+            if rng.random_ratio(1, 8) { rng.random_range(0..3000) } else { rng.random_range(0..9) };
+        let run = rng.random_range(0..4 + step / 10_000);
+        let id = id(&format!("{run}/{:06}", step.saturating_sub(lag) / 4));
+        spared += u32::from(store.vacancies.covers(&id));
+        assert_eq!(store.get(&id).unwrap(), expected.insert(id.clone(), entry(step)));
+        store.put(id, entry(step));
+        match step % 300 {
+            0 => checkpoint = store.begin_checkpoint(&ledger(1)),
+            100 => checkpoint.take().unwrap().write(Vec::new()).unwrap(),
+            200 => store.end_checkpoint(),
+            _ => {}
+        }
+    }
+    assert!(spared > 100_000, "{spared}");
 }
 
 #[test]
