@@ -14,6 +14,10 @@ use chunkcast_wire::{Incarnation, Seat, SeatId, ServerId, Time, VOTERS};
 const WIPED_AFTER: Duration = Duration::from_secs(1);
 /// A learner has to hear of its seat and make a folder before it can answer.
 const MIN_LEARNER_PATIENCE: Duration = Duration::from_secs(5);
+/// A seat that answers but never catches up, its disk being full perhaps, is given this long, plus
+/// the time for a snapshot at a fraction of the usual pace.
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(30);
+const SLOWEST_RECORDS_PER_S: u64 = 20_000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
@@ -30,11 +34,18 @@ enum Fitness {
     Fit,
 }
 
+/// What this leader has seen of a seat.
+struct Watch {
+    since: Time,
+    last_caught_up: Time,
+    /// Its server's, when the seat last answered.
+    incarnation: Incarnation,
+}
+
 pub(crate) struct Seating {
     me: SeatId,
     repair_after: Duration,
-    /// When this leader first saw each seat, and its server's incarnation when it last answered.
-    known: BTreeMap<SeatId, (Time, Incarnation)>,
+    known: BTreeMap<SeatId, Watch>,
     /// How often each server failed to take a seat, so that others are tried first.
     failures: BTreeMap<ServerId, u32>,
 }
@@ -111,7 +122,16 @@ impl Seating {
         peer: Option<&PeerStatus>,
     ) -> Fitness {
         let Some(member) = ledger.map().members.get(&seat.server) else { return Fitness::Gone };
-        let (since, incarnation) = self.known.entry(seat.id).or_insert((now, member.incarnation));
+        let first = Watch { since: now, last_caught_up: now, incarnation: member.incarnation };
+        let Watch { since, last_caught_up, incarnation } =
+            self.known.entry(seat.id).or_insert(first);
+        if peer.is_none_or(|peer| peer.caught_up) {
+            *last_caught_up = now;
+        }
+        let copying = Duration::from_secs(ledger.counters().chunks / SLOWEST_RECORDS_PER_S);
+        if now - *last_caught_up >= self.repair_after + CATCH_UP_WITHIN + copying {
+            return Fitness::Gone;
+        }
         let silence = peer.map_or(Duration::ZERO, |peer| peer.silent_for);
         // A rolled back disk changes the incarnation too, but its voter answers again.
         if *incarnation == 0 || silence < WIPED_AFTER / 4 {
@@ -129,5 +149,34 @@ impl Seating {
             true => Fitness::Draining,
             false => Fitness::Fit,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ClusterMap, Location};
+
+    use super::*;
+
+    #[test]
+    fn a_learner_that_answers_but_never_catches_up_is_given_up() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let servers = [0, 1].map(|rack| Location { server: ServerId(rack), rack, addr });
+        let mut map = ClusterMap::seed(addr, &servers, &[ServerId(0), ServerId(1)]);
+        map.seats[1].joining = Some(0);
+        let (ledger, seat) = (Ledger::found(map), SeatId(2));
+        let peers = [PeerStatus {
+            seat,
+            server: ServerId(1),
+            silent_for: Duration::ZERO,
+            caught_up: false,
+        }];
+        let mut seating = Seating::new(SeatId(1), Duration::from_secs(10));
+        let mut at =
+            |s| seating.next_move(Time::ZERO + Duration::from_secs(s), &ledger, &peers, |_| true);
+        assert_eq!(
+            [at(0), at(39), at(40)],
+            [None, None, Some(Move::Change(SeatChange::Remove(seat), None))]
+        );
     }
 }
