@@ -131,7 +131,9 @@ pub fn run(
     journal.phase("Checking the history");
     history_file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
     let slots = cluster.slots().into_iter().chain(workload.clients().map(|it| cluster.slot(it)));
-    slots.filter_map(|slot| slot.first_panic()).for_each(|panic| journal.incident(panic));
+    let panics =
+        slots.filter_map(|it| Some(format!("{} panicked:{}", it.name(), it.first_panic()?)));
+    panics.for_each(|panic| journal.incident(panic));
     Ok(Outcome { report: Report::new(workload, &history, &measured), incidents: journal.incidents })
 }
 

@@ -31,7 +31,7 @@ pub enum Child {
     Server { number: u16 },
     Relay,
     Bridge,
-    Client { host: Host },
+    Client { name: Host },
     Janitor,
 }
 
@@ -46,7 +46,7 @@ impl Child {
             Child::Server { number } => command.args(["server", &number.to_string()]),
             Child::Relay => command.arg("relay"),
             Child::Bridge => command.arg("bridge"),
-            Child::Client { host } => command.args(["client", &host.to_string()]),
+            Child::Client { name } => command.args(["client", &name.to_string()]),
             Child::Janitor => command.arg("janitor"),
         };
         Ok(command)
@@ -66,7 +66,7 @@ impl Invocation {
                 let Cluster { plan, file, .. } = &cluster;
                 bridge::hold(&cluster.fabric_slot(), &plan.places(), file.mtu.into())
             }
-            Child::Client { host } => bench::run_client(&cluster()?, host),
+            Child::Client { name } => bench::run_client(&cluster()?, name),
             Child::Janitor => crate::scratch::sweep_when_abandoned(&self.dir),
         }
     }

@@ -156,7 +156,8 @@ impl Slot {
     /// The same in words, with the end of the log.
     pub fn take_casualty(&self) -> Option<String> {
         let exit = self.take_exit()?;
-        Some(format!("{} {exit} unasked. Its log ends:{}", self.name(), self.log_tail()))
+        let last_words = self.first_panic().unwrap_or_else(|| self.log_tail());
+        Some(format!("{} {exit} unasked. From its log:{last_words}", self.name()))
     }
 
     /// The first panic in the log. A thread may have had it, and the process lived on.
@@ -164,10 +165,10 @@ impl Slot {
         let lines = BufReader::new(File::open(self.log()).ok()?).lines().map_while(Result::ok);
         let panic = lines.skip_while(|line| !line.contains("panicked at")).take(TAIL_LINES);
         let panic: String = panic.map(|line| format!("\n    {line}")).collect();
-        (!panic.is_empty()).then(|| format!("{} panicked:{panic}", self.name()))
+        (!panic.is_empty()).then_some(panic)
     }
 
-    fn name(&self) -> String {
+    pub fn name(&self) -> String {
         self.dir.file_name().unwrap_or_default().to_string_lossy().replace('-', ":")
     }
 

@@ -100,7 +100,7 @@ impl Clients {
         json_file::save(&orders_path(cluster), &Orders { workload: workload.clone(), transport })?;
         let clients = Clients { slots: workload.clients().map(|it| cluster.slot(it)).collect() };
         for (host, slot) in workload.clients().zip(&clients.slots) {
-            cluster.launch(slot, &Child::Client { host })?;
+            cluster.launch(slot, &Child::Client { name: host })?;
         }
         cluster.wait_on(&clients.slots, "the clients to attach", || clients.all_have(READY))?;
         Ok(clients)
