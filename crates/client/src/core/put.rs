@@ -1,5 +1,7 @@
 //! One write, from its start to its acknowledgement.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use chunkcast_wire::{Chunk, Holding, Refusal, ServerId, Time, Verdict};
 
@@ -7,13 +9,15 @@ use super::roll_call::RollCall;
 use super::{Answer, Ending, Means, Turn};
 use crate::Error;
 
+/// The log learns of a lost disk only when its server registers, and until then repeats its verdict.
+const START_OVER_EVERY: Duration = Duration::from_millis(200);
+
 pub struct Put {
     pub chunk: Chunk,
     bytes: Bytes,
     state: State,
     refusal: Option<Refusal>,
-    /// A holder that lacks the chunk sends the write round again, but only once.
-    started_over: bool,
+    may_start_at: Time,
 }
 
 enum State {
@@ -28,7 +32,7 @@ enum State {
 
 impl Put {
     pub fn new(chunk: Chunk, bytes: Bytes) -> Put {
-        Put { chunk, bytes, state: State::New, refusal: None, started_over: false }
+        Put { chunk, bytes, state: State::New, refusal: None, may_start_at: Time::ZERO }
     }
 
     pub fn on_refused(&mut self, refusal: Refusal) {
@@ -55,9 +59,7 @@ impl Put {
         let State::Placed(call) = &mut self.state else { return };
         match holding {
             Holding::Expecting => call.keep_waiting_for(server),
-            Holding::Nothing if call.placement().names(server) && !self.started_over => {
-                (self.state, self.started_over) = (State::StartOver, true);
-            }
+            Holding::Nothing if call.placement().names(server) => self.state = State::StartOver,
             _ => call.tick_off(server),
         }
     }
@@ -77,7 +79,9 @@ impl Put {
                 };
             }
             State::New if means.attachment.map().version == 0 => {}
+            State::StartOver if now < self.may_start_at => {}
             State::New | State::StartOver => {
+                self.may_start_at = now + START_OVER_EVERY;
                 means.sender.finish(now, token, means.net);
                 means.sender.start(now, token, self.chunk.clone(), self.bytes.clone());
                 self.state = State::Sending;
@@ -93,5 +97,27 @@ impl Put {
             _ => Error::Unavailable,
         };
         Ending::Now(Err(error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ChunkId, Holder, Placement};
+
+    use super::*;
+
+    #[test]
+    fn a_write_is_never_acknowledged_with_a_holder_that_says_it_has_no_copy() {
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        let placed = Verdict::Placed(Placement { generation: 1, holders });
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
+        let mut put = Put::new(chunk, Bytes::new());
+        for _ in 0..3 {
+            put.state = State::Sending;
+            put.on_verdict(Time::ZERO, ServerId(0), placed);
+            put.on_verdict(Time::ZERO, ServerId(1), placed);
+            put.on_answer(ServerId(2), &Holding::Nothing);
+            assert!(matches!(put.state, State::StartOver));
+        }
     }
 }
