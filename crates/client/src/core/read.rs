@@ -63,6 +63,7 @@ impl Read {
     pub fn on_answer(&mut self, holding: &Holding) {
         let known = self.hearsay.as_ref().map(|record| record.placement.generation);
         if let Holding::Noted(record) = holding
+            && record.chunk.id == self.id
             && Some(record.placement.generation) > known
         {
             self.hearsay = Some(record.clone());
@@ -124,5 +125,22 @@ impl Read {
         let record = self.hearsay.take().filter(|_| !self.wants_bytes);
         let located = record.map(|record| Answer::Located(Located { record, confirmed: false }));
         Ending::Now(located.ok_or(Error::Unavailable))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, Holder, Placement, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn the_record_of_another_id_is_no_answer() {
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        let chunk = Chunk::of(ChunkId::new("run/2").unwrap(), b"").unwrap();
+        let record = Record { chunk, placement: Placement { generation: 1, holders } };
+        let mut read = Read::new(ChunkId::new("run/1").unwrap(), true);
+        read.on_answer(&Holding::Noted(record));
+        assert_eq!(read.hearsay, None);
     }
 }
