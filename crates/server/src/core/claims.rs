@@ -9,8 +9,11 @@ use chunkcast_wire::{Chunk, Claim, ClaimKind, Outcome, Time};
 const MAX_UNANSWERED: usize = 1024;
 /// A change of voter or leader repeats claims at once. This timer is for the rarer drop.
 const REPEAT_UNANSWERED_AFTER: Duration = Duration::from_millis(700);
+const MAX_PATIENCE: Duration = Duration::from_secs(8);
 /// The log sends no later outcome for a damaged copy, so the server asks again.
 const REPEAT_DAMAGED_AFTER: Duration = Duration::from_secs(1);
+/// With many claims open, it waits this long for each, so that a ruined disk cannot flood the log.
+const REPEAT_DAMAGED_GAP: Duration = Duration::from_millis(1);
 /// Longer than a claim takes to expire. It covers an outcome that a voter skipped by snapshot.
 const REPEAT_COUNTED_AFTER: Duration = Duration::from_secs(20);
 
@@ -25,6 +28,9 @@ pub struct OpenClaims {
     unsent: VecDeque<Chunk>,
     unanswered: usize,
     last_number: u64,
+    /// How long an answer is waited for, if that is more than usual. A repeat makes the server deaf
+    /// to the earlier outcome, so with a fixed wait it would never hear a log that is slower.
+    patience: Duration,
 }
 
 struct Open {
@@ -34,6 +40,7 @@ struct Open {
 
 struct Sent {
     number: u64,
+    at: Time,
     repeat_at: Time,
     counted: bool,
 }
@@ -62,29 +69,39 @@ impl OpenClaims {
     /// The chunk that the outcome is about, unless a later claim has replaced this one.
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
         let chunk = self.by_number.get(&number)?.clone();
-        if outcome != Outcome::Pending {
-            self.close(&chunk);
-            return Some(chunk);
-        }
+        let spread = REPEAT_DAMAGED_GAP * self.claims.len() as u32;
         let open = self.claims.get_mut(&chunk)?;
         let sent = open.sent.as_mut()?;
-        self.unanswered -= usize::from(!std::mem::replace(&mut sent.counted, true));
+        if !std::mem::replace(&mut sent.counted, true) {
+            self.unanswered -= 1;
+            self.patience = (now - sent.at) * 2;
+        }
         sent.repeat_at = now
             + match open.kind {
                 ClaimKind::Holds => REPEAT_COUNTED_AFTER,
-                ClaimKind::Damaged => REPEAT_DAMAGED_AFTER,
+                ClaimKind::Damaged => REPEAT_DAMAGED_AFTER.max(spread),
             };
+        if outcome != Outcome::Pending {
+            self.close(&chunk);
+        }
         Some(chunk)
     }
 
-    /// Repeats the claims that are due by `deadline`; with [`Time::NEVER`], all.
+    /// Repeats the claims that are due by `deadline`; with [`Time::NEVER`], all, for a new route.
     pub fn repeat_due(&mut self, deadline: Time) {
         let due = self.by_number.values().filter_map(|chunk| {
             let open = &self.claims[chunk];
-            (open.sent.as_ref()?.repeat_at <= deadline).then(|| (chunk.clone(), open.kind))
+            let sent = open.sent.as_ref().filter(|sent| sent.repeat_at <= deadline)?;
+            if !sent.counted {
+                self.patience = self.patience.max((sent.repeat_at - sent.at) * 2);
+            }
+            Some((chunk.clone(), open.kind))
         });
         for (chunk, kind) in due.collect::<Vec<_>>() {
             self.open(chunk, kind);
+        }
+        if deadline == Time::NEVER {
+            self.patience = Duration::ZERO;
         }
     }
 
@@ -100,8 +117,8 @@ impl OpenClaims {
             self.last_number += 1;
             self.unanswered += 1;
             let number = self.last_number;
-            let repeat_at = now + REPEAT_UNANSWERED_AFTER;
-            open.sent = Some(Sent { number, repeat_at, counted: false });
+            let repeat_at = now + self.patience.clamp(REPEAT_UNANSWERED_AFTER, MAX_PATIENCE);
+            open.sent = Some(Sent { number, at: now, repeat_at, counted: false });
             self.by_number.insert(number, chunk.clone());
             batch.push(Claim { number, chunk, kind: open.kind });
         }
@@ -135,5 +152,38 @@ mod tests {
         assert_eq!(claims.take_batch(Time::ZERO), []);
         claims.on_outcome(Time::ZERO, 1, Outcome::Pending);
         assert_eq!(claims.take_batch(Time::ZERO).len(), 1);
+    }
+
+    /// Runs `claims` against a log that gives each claim `outcome` after `delay`. Returns how many
+    /// claims were sent in a minute.
+    fn run(claims: &mut OpenClaims, delay: Duration, outcome: Outcome) -> usize {
+        let (mut in_flight, mut sent) = (VecDeque::new(), 0);
+        for step in 0..600 {
+            let now = Time::ZERO + Duration::from_millis(100) * step;
+            while let Some((_, number)) = in_flight.pop_front_if(|(at, _)| *at <= now) {
+                claims.on_outcome(now, number, outcome);
+            }
+            claims.repeat_due(now);
+            let batch = claims.take_batch(now);
+            sent += batch.len();
+            in_flight.extend(batch.iter().map(|claim| (now + delay, claim.number)));
+        }
+        sent
+    }
+
+    #[test]
+    fn a_log_that_is_slower_than_the_repeats_is_still_heard() {
+        let mut claims = OpenClaims::default();
+        claims.open(chunk(1), ClaimKind::Holds);
+        run(&mut claims, Duration::from_secs(2), Outcome::Conflict);
+        assert!(!claims.waiting());
+    }
+
+    #[test]
+    fn many_damaged_copies_do_not_flood_the_log() {
+        let mut claims = OpenClaims::default();
+        (0..10_000).for_each(|n| claims.open(chunk(n), ClaimKind::Damaged));
+        let sent = run(&mut claims, Duration::ZERO, Outcome::Pending);
+        assert!(sent <= 10_000 + 60 * 1000, "{sent}");
     }
 }
