@@ -153,7 +153,7 @@ impl Attachment {
                 self.denied |= denied;
                 self.hang_up(net, |line| line.stream == stream);
                 // A refusal is quick, so go on at once, but rest after each round.
-                if self.next_seat % self.map.seats.len().max(1) != 0 {
+                if !self.next_seat.is_multiple_of(self.map.seats.len().max(1)) {
                     self.dial_at = now;
                 }
             }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterMap, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent, StreamId, Time,
+    ClusterMap, Holder, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent, StreamId,
+    Time,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -152,7 +153,9 @@ impl Fetcher {
             let member = map.members.get(server)?;
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
             let owed = self.lines.get(server).map_or(0, Line::owed_bytes);
-            Some(((member.fenced, suspect, owed, self.rng.random::<u32>()), member.location))
+            let holder = Holder { server: *server, incarnation: member.incarnation };
+            let unsound = member.fenced || !fetch.record.placement.holders.contains(&holder);
+            Some(((unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
             if fetch.open.is_empty() {

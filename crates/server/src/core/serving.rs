@@ -15,6 +15,9 @@ use super::reads::Read;
 
 /// Further `Ask`s are dropped, and their clients ask again.
 const MAX_OPEN_ANSWERS: usize = 1024;
+/// Beyond this many copies in progress, failed reads add none. A reader can name any chunk, and a
+/// wiped server is asked for all that it had: neither may crowd out the writes.
+const MAX_COPIES_TO_INSPECT: usize = super::MAX_COPIES_IN_PROGRESS / 4;
 const MAX_SCRUB_REQUESTS: usize = 16;
 
 /// A request to scrub, which is answered when a walk with at least this number ends.
@@ -88,7 +91,7 @@ impl ServerCore {
             other => {
                 self.reads.release(now, stream, chunk.size as usize);
                 // The reader may have been sent here by the log, which should then know better.
-                if other.is_err() && self.copies.len() < super::MAX_COPIES_IN_PROGRESS {
+                if other.is_err() && self.copies.len() < MAX_COPIES_TO_INSPECT {
                     self.copies.want(chunk, Want::Inspect, &mut self.jobs);
                 }
                 Reply::Refused(Refusal::Unavailable)
