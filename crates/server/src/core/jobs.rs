@@ -1,6 +1,6 @@
 //! Remembering why each job was given to the store.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
 use chunkcast_wire::{Chunk, ChunkId, Holding, Source};
@@ -25,7 +25,7 @@ pub enum Purpose {
 /// Each purpose bounds its own jobs.
 #[derive(Default)]
 pub struct Jobs {
-    open: HashMap<u64, Purpose>,
+    open: BTreeMap<u64, Purpose>,
     new: Vec<(u64, Job)>,
     last_tag: u64,
 }
@@ -39,6 +39,11 @@ impl Jobs {
 
     pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Job)> {
         self.new.drain(..)
+    }
+
+    /// The tag of the job that has been open longest.
+    pub fn oldest(&self) -> Option<u64> {
+        self.open.keys().next().copied()
     }
 
     pub fn finish(&mut self, tag: u64) -> Option<Purpose> {

@@ -6,6 +6,7 @@
 
 mod claims;
 mod copies;
+mod health;
 mod jobs;
 mod pace;
 mod patrol;
@@ -26,6 +27,7 @@ use chunkcast_wire::{
 };
 
 use self::copies::{Copies, Want};
+use self::health::DiskHealth;
 use self::jobs::{Jobs, Purpose};
 use self::patrol::{Errand, Patrol, Rates};
 use self::reads::ReadQueue;
@@ -37,8 +39,6 @@ use self::serving::ScrubRequest;
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
 /// Writes go on through an election. Only a longer time with no leader refuses them.
 const RIDE_OUT_ELECTION_FOR: Duration = Duration::from_millis(900);
-/// After a full disk refuses a copy, the next write is let in this much later, to try again.
-const REST_FULL_DISK_FOR: Duration = Duration::from_millis(500);
 const TICK: Duration = Duration::from_millis(250);
 /// While ingest is busy, healing runs at this fraction of its rate.
 const YIELD_TO_INGEST: u64 = 4;
@@ -112,7 +112,7 @@ pub struct ServerCore {
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
-    no_space_until: Time,
+    disk: DiskHealth,
     saved_map_version: u64,
     saving_map: bool,
     tick_at: Time,
@@ -157,7 +157,7 @@ impl ServerCore {
             open_answers: 0,
             claimed_by: (0, None),
             damage_seen: 0,
-            no_space_until: Time::ZERO,
+            disk: DiskHealth::default(),
             saving_map: false,
             tick_at: now,
         }
@@ -171,13 +171,15 @@ impl ServerCore {
     }
 
     fn in_touch(&self, now: Time) -> bool {
-        self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
+        !self.disk.is_broken() && self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
     }
 
     fn refusal(&self, now: Time) -> Option<Refusal> {
-        if !self.in_touch(now) {
+        if self.disk.is_broken() {
+            Some(Refusal::NoSpace)
+        } else if !self.in_touch(now) {
             Some(Refusal::NoMajority)
-        } else if now < self.no_space_until {
+        } else if self.disk.is_full(now) {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
             Some(Refusal::Unavailable)
@@ -203,18 +205,6 @@ impl ServerCore {
             Message::Rebuild(records) => self.rebuilder.advise(now, records),
             _ => {}
         }
-    }
-
-    fn on_disk_failure(&mut self, now: Time, failure: &Failure) {
-        let until = match failure {
-            Failure::Full => now + REST_FULL_DISK_FOR,
-            Failure::Failed(_) => Time::NEVER,
-            _ => return,
-        };
-        if now >= self.no_space_until {
-            tracing::error!("{failure}");
-        }
-        self.no_space_until = self.no_space_until.max(until);
     }
 
     fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
@@ -257,7 +247,10 @@ impl ServerCore {
         let routine_bytes_per_s = self.config.scrub_bytes_per_s / share;
         let rates = Rates { routine_bytes_per_s, urgent_bytes_per_s: rate };
         let mut wake = self.patrol.poll(now, rates, &mut self.copies, &mut self.jobs);
-        if self.refusal(now).is_none() {
+        // Damaged copies can fill the table, and rebuilding may be the only way to mend them.
+        let only_crowded =
+            |refusal| refusal == Refusal::Busy && !self.attachment.pulse().overloaded;
+        if self.refusal(now).is_none_or(only_crowded) {
             wake = wake.min(self.rebuilder.start_fetches(now, rate, &self.copies));
         }
         let map = self.attachment.map();
@@ -266,6 +259,7 @@ impl ServerCore {
 
     fn tick(&mut self, now: Time, out: &mut Outbox<ServerEffect>) {
         self.tick_at = now + TICK;
+        self.disk.on_tick(now, self.jobs.oldest());
         self.copies.on_tick(now, &mut self.jobs);
         if let Some(stream) = self.reads.stuck_stream(now) {
             self.dismiss(stream, &mut out.net);
@@ -292,7 +286,7 @@ impl Core for ServerCore {
         let JobDone { tag, result } = done;
         match &result {
             Ok(Done::Kept { mark }) => self.registrar.raise_mark(*mark),
-            Err(failure) => self.on_disk_failure(now, failure),
+            Err(failure) => self.disk.on_failure(now, failure),
             Ok(_) => {}
         }
         let Some(purpose) = self.jobs.finish(tag) else { return };
@@ -359,10 +353,13 @@ impl Core for ServerCore {
         while let Some(read) = self.reads.start_next(now) {
             self.jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
         }
-        let healing = self.heal(now, net);
-        self.talk_to_log(now, net);
-        let waiting = self.copies.claims.waiting() || self.copies.writers_waiting();
-        let attachment = self.attachment.poll(now, waiting, net);
+        let mut wake = self.tick_at;
+        if !self.disk.is_broken() {
+            wake = wake.min(self.heal(now, net));
+            self.talk_to_log(now, net);
+            let waiting = self.copies.claims.waiting() || self.copies.writers_waiting();
+            wake = wake.min(self.attachment.poll(now, waiting, net));
+        }
 
         for (ticket, stage) in self.copies.reports.drain(..) {
             self.receiver.report(now, ticket, stage, net);
@@ -370,20 +367,9 @@ impl Core for ServerCore {
         self.receiver.set_refusal(self.refusal(now));
         let receiving = self.receiver.poll(now, net);
         out.effects.extend(self.jobs.drain_new().map(|(tag, job)| ServerEffect::Job { tag, job }));
-        self.tick_at.min(healing).min(attachment).min(receiving)
+        wake.min(receiving)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, ServerId};
-
-    pub fn chunk(index: usize) -> Chunk {
-        Chunk::of(ChunkId::new(&format!("run/{index}")).unwrap(), b"").unwrap()
-    }
-
-    pub fn placement() -> Placement {
-        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
-        Placement { generation: 1, holders }
-    }
-}
+mod tests;

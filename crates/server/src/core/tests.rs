@@ -1,0 +1,130 @@
+//! A whole server against a scripted voter and disk.
+
+use chunkcast_wire::{
+    Admission, Chunk, ChunkId, Holder, Outcome, Placement, Pulse, Request, ServerId, StreamOp,
+};
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(100);
+
+pub fn chunk(index: usize) -> Chunk {
+    Chunk::of(ChunkId::new(&format!("run/{index}")).unwrap(), b"").unwrap()
+}
+
+pub fn placement() -> Placement {
+    let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+    Placement { generation: 1, holders }
+}
+
+struct Rig {
+    core: ServerCore,
+    out: Outbox<ServerEffect>,
+    now: Time,
+    /// When the voter last had a sign of life.
+    heard_at: Time,
+    jobs: Vec<(u64, Job)>,
+}
+
+fn empty_disk(job: &Job) -> Option<Result<Done, Failure>> {
+    Some(match job {
+        Job::Read(_) | Job::Verify(_) => Err(Failure::Missing),
+        Job::List { .. } => Ok(Done::Listed(Vec::new())),
+        _ => Ok(Done::Saved),
+    })
+}
+
+impl Rig {
+    fn registered() -> Rig {
+        let (server, now) = (ServerId(0), Time::ZERO);
+        let location = Location { server, rack: 0, addr: "10.0.0.1:7000".parse().unwrap() };
+        let map = ClusterMap::seed(location.addr, &[location], &[server]);
+        let (config, assembler) = (ServerConfig::new(location, 1), chunkcast_store::assembler());
+        let core = ServerCore::new(config, map, Recovered::default(), assembler, now);
+        let mut rig = Rig { core, out: Outbox::default(), now, heard_at: now, jobs: Vec::new() };
+        rig.run(1, empty_disk);
+        assert_eq!(rig.core.refusal(rig.now), None);
+        rig
+    }
+
+    /// A job that `disk` does not answer stays open.
+    fn run(&mut self, seconds: u32, disk: impl Fn(&Job) -> Option<Result<Done, Failure>>) {
+        for _ in 0..seconds * 10 {
+            self.now += STEP;
+            self.core.poll(self.now, &mut self.out);
+            for (stream, op) in std::mem::take(&mut self.out.net.stream_ops) {
+                if let (StreamId::Opened(_), StreamOp::Send(message)) = (stream, op) {
+                    self.heard_at = self.now;
+                    let answer = StreamEvent::Message(voter(message));
+                    self.core.on_stream(self.now, stream, answer, &mut self.out);
+                }
+            }
+            for effect in self.out.effects.drain(..) {
+                if let ServerEffect::Job { tag, job } = effect {
+                    self.jobs.push((tag, job));
+                }
+            }
+            self.jobs.retain(|&(tag, ref job)| {
+                let done = disk(job).map(|result| JobDone { tag, result });
+                done.map(|done| self.core.on_input(self.now, done, &mut self.out)).is_none()
+            });
+        }
+    }
+
+    fn read(&mut self, index: usize) {
+        let request = Message::Request { number: 0, request: Request::Read(chunk(index)) };
+        let stream = StreamId::Accepted(index as u64 % 8);
+        self.core.on_stream(self.now, stream, StreamEvent::Message(request), &mut self.out);
+    }
+
+    fn shows_life(&self) -> bool {
+        self.now - self.heard_at < Duration::from_secs(1)
+    }
+}
+
+/// Every claim stays pending, as a damaged one does while its chunk is short of copies.
+fn voter(message: Message) -> Message {
+    match message {
+        Message::Register(request) => {
+            let admission = Admission::Welcome { session: 1, incarnation: 1, lapses: 0 };
+            Message::Admitted { nonce: request.nonce, admission }
+        }
+        Message::Claims(Claims { session, claims, .. }) => {
+            let outcomes = claims.iter().map(|claim| (claim.number, Outcome::Pending)).collect();
+            Message::Outcomes { session, outcomes }
+        }
+        _ => Message::Pulse(Pulse { leader_term: Some(1), overloaded: false }),
+    }
+}
+
+#[test]
+fn a_server_whose_disk_has_failed_lets_itself_be_fenced() {
+    let mut rig = Rig::registered();
+    rig.read(1);
+    rig.run(3, |_| Some(Err(Failure::Failed("input/output error".into()))));
+    assert!(!rig.shows_life());
+    assert_eq!(rig.core.refusal(rig.now), Some(Refusal::NoSpace));
+}
+
+#[test]
+fn a_server_is_silent_for_as_long_as_its_disk_hangs() {
+    let mut rig = Rig::registered();
+    rig.read(1);
+    rig.run(30, |_| None);
+    assert!(rig.shows_life(), "it may only be slow");
+    rig.run(40, |_| None);
+    assert!(!rig.shows_life());
+    rig.run(2, empty_disk);
+    assert!(rig.shows_life());
+    assert_eq!(rig.core.refusal(rig.now), None);
+}
+
+#[test]
+fn reads_of_chunks_that_it_lacks_do_not_make_a_server_refuse_writes() {
+    let mut rig = Rig::registered();
+    for round in 0..9 {
+        (0..2000).for_each(|n| rig.read(round * 2000 + n));
+        rig.run(1, empty_disk);
+    }
+    assert_eq!(rig.core.refusal(rig.now), None);
+}
