@@ -1,0 +1,40 @@
+# Bugs found
+
+Each with how it showed, its cause and its fix.
+
+## A dead disk under a live server was never healed
+
+- **Showed:** in review; `a_server_whose_disk_has_failed_lets_itself_be_fenced` and its twin for a hung disk.
+- **Cause:** the log counts a server's copies while it pings. With its index unreadable the server could not
+  list what it had lost, and went on pinging, so its chunks had two copies for good and `status` showed three.
+- **Fix:** after a failure, or 60 s on one job, the server stops pinging and is fenced. It still serves reads.
+
+## A slow log stopped all acknowledgements
+
+- **Showed:** in review; `a_log_that_is_slower_than_the_repeats_is_still_heard`, with a log that takes 2 s.
+- **Cause:** a claim was repeated after a fixed 700 ms, and only the newest number's outcome is heard. So every
+  outcome of a slower log came too late, and the repeats added to its load.
+- **Fix:** the wait doubles after a repeat, up to 8 s, and otherwise is twice what the last answer took.
+
+## A write was acknowledged with a holder that had said it had no copy
+
+- **Showed:** in review; `a_write_is_never_acknowledged_with_a_holder_that_says_it_has_no_copy`.
+- **Cause:** the log names a wiped server until that registers. The writer started over on its first `Nothing`,
+  got the same verdict, and took the second `Nothing` for the end of the roll call.
+- **Fix:** it starts over every 200 ms, until the log has made up the copy or the write times out.
+
+## Readers could make a server refuse writes, and flood the log
+
+- **Showed:** in review; 18,000 reads of missing chunks made a server `Busy`, and 10,000 damaged copies made
+  546,144 claims in a minute of virtual time.
+- **Cause:** each failed read opens a `Damaged` claim, which stays until the chunk is whole and was repeated each
+  second. These shared one bound with writes and with rebuilding. Readers also asked wiped servers as readily as sound ones.
+- **Fix:** failed reads may fill a quarter of the bound, a server repeats about 1,000 claims a second at most,
+  a full table no longer stops rebuilding, and readers ask a holder of an old incarnation last.
+
+## A `get` could return another chunk's bytes
+
+- **Showed:** in review; `the_record_of_another_id_is_no_answer`. It takes a forged `Answer`, which a process with
+  the same key can make.
+- **Cause:** the bytes were checked against the record in the answer, but that record not against the ID asked for.
+- **Fix:** a record of another ID is ignored.
