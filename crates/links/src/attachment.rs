@@ -35,6 +35,8 @@ pub struct Attachment {
     route_changes: u64,
     own_server: Option<ServerId>,
     next_seat: usize,
+    /// Streams closed on us since a voter last had a leader.
+    refusals: usize,
     dial_at: Time,
     round_trip: Duration,
     leader_seen_at: Time,
@@ -73,6 +75,7 @@ impl Attachment {
             current: None,
             route_changes: 0,
             own_server,
+            refusals: 0,
             dial_at: now,
             round_trip: Duration::ZERO,
             leader_seen_at: now,
@@ -153,7 +156,8 @@ impl Attachment {
                 self.denied |= denied;
                 self.hang_up(net, |line| line.stream == stream);
                 // A refusal is quick, so go on at once, but rest after each round.
-                if !self.next_seat.is_multiple_of(self.map.seats.len().max(1)) {
+                self.refusals += 1;
+                if !self.refusals.is_multiple_of(self.map.seats.len()) {
                     self.dial_at = now;
                 }
             }
@@ -181,7 +185,7 @@ impl Attachment {
             if !in_use || before != Some(pulse.leader_term) {
                 self.route_changes += 1;
             }
-            self.current = Some(stream);
+            (self.current, self.refusals) = (Some(stream), 0);
             self.hang_up(net, |line| line.stream != stream);
         } else if self.current.is_none() {
             self.route_changes += 1;
@@ -301,6 +305,22 @@ mod tests {
         assert_eq!(attachment.route(), Some(second));
         assert!(attachment.route_changes() > changes);
         assert_eq!(net.stream_ops, [(first, StreamOp::Close)]);
+    }
+
+    #[test]
+    fn dead_voters_are_not_dialled_in_a_tight_loop_beside_a_live_one() {
+        for live in 0..5 {
+            let net = &mut NetOut::default();
+            let mut attachment = Attachment::new(map_of(6), None, live, ms(0));
+            attachment.poll(ms(0), false, net);
+            attachment.on_stream(ms(1), opened(net)[0], pulse(None), net);
+            let mut refused = || {
+                attachment.poll(ms(700), false, net);
+                let closed = StreamEvent::Closed { denied: false };
+                opened(net).pop().map(|stream| attachment.on_stream(ms(700), stream, closed, net))
+            };
+            assert_eq!((0..100).map_while(|_| refused()).count(), 5);
+        }
     }
 
     #[test]
