@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use chunkcast_lab::{Step, Workload};
 use chunkcast_testbed::bench::{Outcome, Progress, Settings};
-use chunkcast_testbed::{FabricKind, TransportKind};
+use chunkcast_testbed::{BadInput, FabricKind, TransportKind};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
-use crate::output;
+use crate::{output, sim};
 
 /// Where there is no terminal to draw a bar on, progress takes a line this often.
 const PLAIN_PROGRESS_EVERY: Duration = Duration::from_secs(2);
@@ -32,6 +32,16 @@ impl WorkloadArguments {
     }
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Fabric {
+    /// Userspace switches that can lose, delay and cut; needs no privileges
+    Relay,
+    /// Real IP multicast between network namespaces; needs root
+    Multicast,
+    /// One process with virtual time and disks, at any scale; a seed replays exactly
+    Sim,
+}
+
 #[derive(clap::Args)]
 #[command(
     after_help = "It exits 1, after its report, if a promise was broken or a process crashed."
@@ -40,7 +50,7 @@ pub struct Bench {
     #[command(flatten)]
     workload: WorkloadArguments,
     #[arg(long, default_value = "relay")]
-    fabric: FabricKind,
+    fabric: Fabric,
     #[arg(long, default_value = "multicast")]
     transport: TransportKind,
     /// Keep the cluster in a new folder inside this one, whose disk is thus measured [default: the
@@ -63,6 +73,14 @@ impl Bench {
         let workload = self.workload.load()?;
         let workload = if self.no_faults { workload.without_faults() } else { workload };
         let Bench { fabric, transport, history, keep, .. } = self;
+        let fabric = match fabric {
+            Fabric::Relay => FabricKind::Relay,
+            Fabric::Multicast => FabricKind::Multicast,
+            Fabric::Sim if keep || self.dir.is_some() => {
+                bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
+            }
+            Fabric::Sim => return sim::bench(&workload, transport.into(), history, json),
+        };
         let parent = self.dir.unwrap_or_else(std::env::temp_dir);
         let outcome = run(&workload, &Settings { fabric, transport, parent, keep, history })?;
         conclude(&outcome, json, "")
@@ -120,7 +138,7 @@ fn run(workload: &Workload, settings: &Settings) -> Result<Outcome> {
     outcome
 }
 
-fn conclude(outcome: &Outcome, json: bool, epilogue: &str) -> Result<()> {
+pub fn conclude(outcome: &Outcome, json: bool, epilogue: &str) -> Result<()> {
     let printed = if json {
         output::json(outcome)
     } else {

@@ -9,6 +9,7 @@ mod nodes;
 mod output;
 mod runs;
 mod setup;
+mod sim;
 mod status;
 
 use std::io::IsTerminal;
@@ -85,6 +86,8 @@ enum Command {
     Dev(dev::Dev),
     /// Start a cluster, run a workload, check every answer, report, and clean up
     Bench(bench::Bench),
+    /// Simulate many small clusters under faults drawn from seeds, and check every promise
+    Sim(sim::Sim),
     /// Check recorded histories against the promises
     Check(runs::Check),
     /// Run some hosts of a workload against any cluster, and record their history
@@ -123,6 +126,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Demo(it) => it.run(json),
         Command::Dev(it) => it.run(json),
         Command::Bench(it) => it.run(json),
+        Command::Sim(it) => it.run(json),
         Command::Check(it) => it.run(json),
         Command::Load(it) => it.run(&connection),
         Command::ReadBack(it) => it.run(&connection),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use chunkcast_check::{Content, Outcome, Unsynced};
 use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
-use chunkcast_lab::{self as lab, Action, Host, Load, Payload, mix};
+use chunkcast_lab::{self as lab, Action, Host, Load, Payload};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{Addr, Chunk, ChunkId, Core, KeyId, Placement, Role, Time};
 use rand::Rng;
@@ -22,8 +22,8 @@ const CLIENTS: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
 /// The conductor's tokens start here, far above any load's.
 const FIRST_ERRAND: u64 = 1 << 62;
 /// Seeing what a power cut would leave means recovering a copy of the store. So with real stores,
-/// one acknowledgement in so many is looked into.
-const AUDIT_ONE_ACK_IN: u64 = 16;
+/// only so many acknowledgements are looked into, spread evenly over the load.
+const AUDITED_ACKS: f64 = 32.0;
 
 #[derive(Default)]
 pub struct ClientHost {
@@ -186,9 +186,11 @@ impl World {
     }
 
     fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {
-        if !self.hollow && !mix(&[self.now.0]).is_multiple_of(AUDIT_ONE_ACK_IN) {
+        if !self.hollow && self.now < self.audit_ack_at {
             return;
         }
+        let pause = Duration::from_secs_f64(self.workload.duration_s / AUDITED_ACKS);
+        self.audit_ack_at = self.now + pause;
         for server in placement.servers() {
             if !self.machine(server.0).chunks.has_synced(chunk) {
                 let (at_ns, id, generation) =

@@ -2,10 +2,14 @@
 //!
 //! Each seed turns on only some kinds of trouble. Rare bugs show sooner under a few kinds of fault
 //! in plenty than under a little of everything.
+//!
+//! Draws stay within what a cluster must get over with no operator. Only two servers ever lose
+//! copies. One of them may lose its disk again and again, whatever else fails; both do so only in
+//! runs where no other voter restarts, as that one would then find too few to vouch for it.
 
 use chunkcast_lab::{
-    Cluster, Disk, Fabric, FaultKind, FaultSpec, Pick, Readers, Target, Targets, Workload, Writers,
-    mix,
+    Cluster, Disk, Fabric, FaultKind, FaultSpec, Host, Pick, Readers, Target, Targets, Workload,
+    Writers, mix,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -50,13 +54,7 @@ pub fn draw(seed: u64) -> Workload {
         },
         ..Workload::default()
     };
-    let kinds: Vec<FaultKind> =
-        (0..dice.one_of(&[1, 2, 3, 5, 12])).map(|_| dice.one_of(&KINDS)).collect();
-    for _ in 0..dice.one_of(&[1, 2, 3, 5, 8]) {
-        let kind = dice.one_of(&kinds);
-        let fault = dice.fault(kind, &workload);
-        workload.faults.push(fault);
-    }
+    workload.faults = dice.faults(&workload);
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload
 }
@@ -101,7 +99,35 @@ impl Dice {
         }
     }
 
-    fn fault(&mut self, kind: FaultKind, workload: &Workload) -> FaultSpec {
+    fn faults(&mut self, workload: &Workload) -> Vec<FaultSpec> {
+        use FaultKind::*;
+        let servers = workload.cluster.servers;
+        let first = self.0.random_range(0..servers.min(6));
+        let second = (first + self.0.random_range(1..servers.min(6))) % servers;
+        let only_disks_fail = self.0.random_bool(0.1);
+        let mut kinds: Vec<FaultKind> = match only_disks_fail {
+            true => vec![Wipe, Rollback, BitRot, AddServers],
+            false => (0..self.one_of(&[1, 2, 3, 5, 12])).map(|_| self.one_of(&KINDS)).collect(),
+        };
+        if servers == 3 && !only_disks_fail {
+            // Of three voters, one that restarts needs both of the others.
+            kinds.iter_mut().filter(|kind| **kind == Wipe).for_each(|kind| *kind = PowerLoss);
+        }
+        let count = self.one_of(&[1, 2, 3, 5, 8]);
+        let fault = |_| {
+            let kind = self.one_of(&kinds);
+            let either = kind == BitRot || only_disks_fail && servers >= 5;
+            let unlucky = if either { self.one_of(&[first, second]) } else { first };
+            let target = match kind.destroys() {
+                true => Targets(vec![Target::Host(Host::Server(unlucky))]),
+                false => self.targets(kind, workload),
+            };
+            self.fault(kind, target, workload)
+        };
+        (0..count).map(fault).collect()
+    }
+
+    fn fault(&mut self, kind: FaultKind, target: Targets, workload: &Workload) -> FaultSpec {
         let at_s = (self.0.random_range(0.0..workload.duration_s) * 1e3).floor() / 1e3;
         let lasts = !matches!(kind, FaultKind::AddServers | FaultKind::BitRot);
         let for_s = self.one_of(&[0.002, 0.05, 0.3, 1.0, 2.5, 6.0]);
@@ -112,7 +138,7 @@ impl Dice {
             for_s: (lasts && (repeats || self.0.random_bool(0.95))).then_some(for_s),
             every_s: if repeats { for_s + self.one_of(&[0.2, 0.7, 1.5]) } else { 0.0 },
             kind,
-            target: self.targets(kind, workload),
+            target,
             factor: self.one_of(&[0.02, 0.2]),
             one_way: kind == FaultKind::Partition && self.0.random_bool(0.3),
             count: if kind == FaultKind::AddServers { self.one_of(&[1, 3]) } else { 0 },
@@ -122,13 +148,6 @@ impl Dice {
     fn targets(&mut self, kind: FaultKind, workload: &Workload) -> Targets {
         use Target::*;
         let servers = workload.cluster.servers;
-        if kind.destroys() {
-            // Only drawn targets, which the schedule keeps from destroying a last copy, and only
-            // one at a time where two voters with lost disks would leave no majority for good.
-            let most = if servers >= 5 { 2 } else { 1 };
-            let count = self.0.random_range(1..=most);
-            return Targets(vec![self.one_of(&[Random(count), Voters(count)])]);
-        }
         let (some, voters) = (self.0.random_range(1..servers), self.0.random_range(1..=3));
         let mut targets = vec![self.one_of(&[
             Leader,

@@ -39,6 +39,7 @@ pub struct World {
     pub history: History,
     /// The highest index that any voter has applied, and the servers that had seats then.
     pub seats: (u64, Vec<u16>),
+    pub audit_ack_at: Time,
     processes: Vec<Option<Process>>,
     agenda: BinaryHeap<Reverse<(Time, Pid, Due)>>,
     supervise_at: Time,
@@ -64,6 +65,7 @@ impl World {
             clients: BTreeMap::new(),
             history: History { header: workload.history_header(), ..History::default() },
             seats: (0, Vec::new()),
+            audit_ack_at: Time::ZERO,
             processes: Vec::new(),
             agenda: BinaryHeap::new(),
             supervise_at: Time::ZERO,

@@ -1,0 +1,123 @@
+//! `sim`, and `bench --fabric sim`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use chunkcast_lab::Workload;
+use chunkcast_sim::{Transport, draw, transport_of, try_seeds};
+use chunkcast_testbed::bench::Outcome;
+use indicatif::ProgressBar;
+use serde::Serialize;
+
+use crate::{bench, output};
+
+const DEBUGGING: &str = "\
+To see what happened in one seed:
+  chunkcast sim --seed 17 --history 17.jsonl
+  CHUNKCAST_LOG=debug chunkcast sim --seed 17 2> 17.log    # info: faults and leaders; trace: packets
+  chunkcast sim --seed 17 --print > 17.toml                # edit it, and run it with bench --fabric sim";
+
+#[derive(clap::Args)]
+#[command(after_help = DEBUGGING)]
+pub struct Sim {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 100)]
+    seeds: u32,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u32,
+    /// How many run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<std::num::NonZeroUsize>,
+    /// Run only this seed, and print its whole report
+    #[arg(long, conflicts_with_all = ["seeds", "from", "jobs"])]
+    seed: Option<u32>,
+    /// Record that seed's calls and faults here, for `chunkcast check`
+    #[arg(long, value_name = "FILE", requires = "seed")]
+    history: Option<PathBuf>,
+    /// Print that seed's workload file instead of running it
+    #[arg(long, requires = "seed", conflicts_with = "history")]
+    print: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Totals {
+    seeds: u64,
+    faults: u64,
+    acked: u64,
+    reads: u64,
+    /// The first thing that went wrong, by seed.
+    failed: BTreeMap<u64, String>,
+}
+
+impl Sim {
+    pub fn run(self, json: bool) -> Result<()> {
+        let Some(seed) = self.seed.map(u64::from) else { return self.run_many(json) };
+        let (workload, transport) = (draw(seed), transport_of(seed));
+        if !self.print {
+            return bench(&workload, transport, self.history, json);
+        }
+        let transport = format!("{transport:?}").to_lowercase();
+        output::write(format_args!("# Drawn with --transport {transport}.\n{}", workload.to_toml()))
+    }
+
+    fn run_many(self, json: bool) -> Result<()> {
+        let jobs = self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+        let (started, bar) = (Instant::now(), ProgressBar::new(self.seeds.into()));
+        let (from, totals) = (u64::from(self.from), Mutex::new(Totals::default()));
+        try_seeds(from..from + u64::from(self.seeds), jobs, |seed, result| {
+            let mut totals = totals.lock().unwrap_or_else(PoisonError::into_inner);
+            totals.seeds += 1;
+            let failure = result.map_or_else(Some, |report| {
+                let faults = report.timeline.iter().map(|tick| tick.faults.len() as u64);
+                totals.faults += faults.sum::<u64>();
+                totals.acked += report.acked;
+                totals.reads += report.reads;
+                report.first_violations.first().map(ToString::to_string)
+            });
+            if let Some(failure) = failure {
+                bar.suspend(|| output::note(format_args!("seed {seed}: {failure}")));
+                totals.failed.insert(seed, failure);
+            }
+            bar.inc(1);
+        });
+        bar.finish_and_clear();
+        let totals = totals.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let Totals { seeds, faults, acked, reads, failed } = &totals;
+        let printed = match json {
+            true => output::json(&totals),
+            false => output::line(format_args!(
+                "{} of {seeds} seeds passed in {:.0} s: {faults} faults, {acked} chunks \
+                 acknowledged, {reads} reads.",
+                seeds - failed.len() as u64,
+                started.elapsed().as_secs_f64(),
+            )),
+        };
+        let first = failed.keys().next().copied().unwrap_or_default();
+        ensure!(failed.is_empty(), "seeds failed; see one with `chunkcast sim --seed {first}`");
+        printed
+    }
+}
+
+pub fn bench(
+    workload: &Workload,
+    transport: Transport,
+    history_file: Option<PathBuf>,
+    json: bool,
+) -> Result<()> {
+    let create = |path: PathBuf| {
+        File::create(&path).with_context(|| format!("cannot create the history {}", path.display()))
+    };
+    let history_file = history_file.map(create).transpose()?;
+    let (servers, seconds) = (workload.cluster.servers, workload.duration_s);
+    output::note(format_args!("Simulating {servers} servers under {seconds} s of load"));
+    let (report, history) = chunkcast_sim::run(workload, transport)?;
+    if let Some(file) = history_file {
+        history.write(file).context("cannot write the history")?;
+    }
+    bench::conclude(&Outcome { incidents: Vec::new(), report }, json, "")
+}
