@@ -169,6 +169,8 @@ impl Attachment {
     }
 
     fn on_pulse(&mut self, now: Time, index: usize, pulse: Pulse, net: &mut NetOut) {
+        // Word that a leader is gone shows that it led until just now, unless the word was held up.
+        let on_time = now < self.overdue_at(&self.lines[index]);
         let line = &mut self.lines[index];
         let stream = line.stream;
         let before = line.pulse.replace(pulse).map(|pulse| pulse.leader_term);
@@ -178,7 +180,7 @@ impl Attachment {
         }
         self.denied = false;
         let in_use = self.current == Some(stream);
-        if pulse.leader_term.is_some() || (in_use && before.flatten().is_some()) {
+        if pulse.leader_term.is_some() || (in_use && on_time && before.flatten().is_some()) {
             self.leader_seen_at = now;
         }
         if pulse.leader_term.is_some() {
@@ -321,6 +323,15 @@ mod tests {
             };
             assert_eq!((0..100).map_while(|_| refused()).count(), 5);
         }
+    }
+
+    #[test]
+    fn late_word_of_a_lost_leader_does_not_restart_the_wait_for_one() {
+        let net = &mut NetOut::default();
+        let (mut attachment, stream) = attached(net);
+        attachment.poll(ms(31), true, net);
+        attachment.on_stream(ms(901), stream, pulse(None), net);
+        assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
     }
 
     #[test]
