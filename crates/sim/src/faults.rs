@@ -51,6 +51,7 @@ impl World {
             (FaultKind::DiskFull, Host::Server(number)) => {
                 let machine = self.machine(number);
                 machine.full = apply;
+                machine.was_full |= apply;
                 machine.chunks.set_full(apply);
                 machine.voter_folder.set_full(apply);
             }

@@ -32,6 +32,8 @@ pub struct Machine {
     pub up: bool,
     pub paused: bool,
     pub full: bool,
+    /// Whether the disk has been full since the voter started, which excuses its failing.
+    pub was_full: bool,
     /// A share of the disk's normal speed.
     pub disk_speed: f64,
     pub backups: VecDeque<(Time, ChunkSnapshot, Snapshot)>,
@@ -83,6 +85,7 @@ impl World {
             up: true,
             paused: false,
             full: false,
+            was_full: false,
             disk_speed: 1.0,
             backups: VecDeque::new(),
             queues: Queues::default(),
@@ -152,7 +155,8 @@ impl World {
             VoterCore::open(folder, config, clock.read(self.now)).map_err(|why| why.to_string())?;
         let socket = self.socket(number, location(&self.workload, number).voter_addr());
         let pid = self.spawn(Host::Server(number), Program::Voter(running(core)), clock, socket);
-        self.machine(number).voter = Some((pid, disk));
+        let machine = self.machine(number);
+        (machine.voter, machine.was_full) = (Some((pid, disk)), machine.full);
         Ok(())
     }
 
@@ -207,7 +211,7 @@ impl World {
             VoterEffect::Unseated => self.leave_seat(number),
             VoterEffect::Failed(why) => {
                 self.end_voter(number);
-                if !self.machine(number).full {
+                if !self.machine(number).was_full {
                     self.complain(&ServerId(number).to_string(), why);
                 }
             }
