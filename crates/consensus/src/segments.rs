@@ -18,6 +18,9 @@ use crate::log::{Entry, Log, LogId};
 const MAGIC: [u8; 4] = *b"ccl1";
 /// Magic, number, the body's length and checksum, and the checksum of these.
 const HEADER_BYTES: usize = 24;
+/// At least this much is set aside past the last record, so that a voter whose disk something else
+/// has filled still takes part in elections and in the little that a cluster with no room writes.
+const RESERVE_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
@@ -124,13 +127,18 @@ impl Segments {
             }
         };
         let body = codec::encode(record);
-        file.write_at(size, &[&header(self.next_number, &body, self.salt), &body])?;
+        let end = size + (HEADER_BYTES + body.len()) as u64;
+        let reserve = RESERVE_BYTES.min(self.segment_bytes / 4).max(1);
+        match file.allocate((end + reserve).next_multiple_of(reserve)) {
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
+            _ => file.write_at(size, &[&header(self.next_number, &body, self.salt), &body])?,
+        }
         file.sync()?;
         if size == 0 {
             self.disk.sync_names()?;
         }
         self.next_number += 1;
-        self.tail = Some((file, size + (HEADER_BYTES + body.len()) as u64));
+        self.tail = Some((file, end));
         let (_, highest) = self.files.back_mut().expect("the tail is listed");
         *highest = record.last().index.max(*highest);
         Ok(())
@@ -267,6 +275,19 @@ mod tests {
             }
             assert!(disk.shared().list().unwrap().len() <= 5, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_full_disk_still_takes_small_records() {
+        let disk = SimDisk::new(1);
+        let (writer, ..) = open(&disk).unwrap();
+        assert!(append(&writer, 1, 0));
+        disk.set_full(true);
+        let after = LogId { term: 1, index: 1 };
+        let vote =
+            Record { state: HardState { term: 2, vote: 1, commit: 1 }, after, entries: vec![] };
+        assert!(writer.run(Work { record: vote, trim: 0 }).0.is_ok());
+        assert!(!append(&writer, 2, 0));
     }
 
     #[test]

@@ -31,6 +31,9 @@ pub(crate) struct Machine {
     /// Somebody waits for the table to reach this index.
     wanted: u64,
     next_checkpoint: Time,
+    /// A checkpoint that found the disk full. The log still has all that is in it, so the voter
+    /// carries on.
+    postponed: Option<(Box<Checkpoint>, Position)>,
 }
 
 /// An entry that carries a batch of commands.
@@ -60,7 +63,8 @@ impl Machine {
         let position: Option<Position> =
             position.map(|bytes| codec::decode(&bytes).map_err(|_| incomplete())).transpose()?;
         let saved = position.as_ref().map_or(0, |position| position.index);
-        Ok((Machine { ledger, records, saved, wanted: 0, next_checkpoint: Time::ZERO }, position))
+        let (next_checkpoint, postponed) = (Time::ZERO, None);
+        Ok((Machine { ledger, records, saved, wanted: 0, next_checkpoint, postponed }, position))
     }
 
     pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
@@ -104,6 +108,9 @@ impl Machine {
     }
 
     pub fn checkpoint_if_due(&mut self, now: Time, position: impl Fn() -> Position, out: &mut Out) {
+        if let Some((checkpoint, at)) = self.postponed.take_if(|_| now >= self.next_checkpoint) {
+            Job::Checkpoint(checkpoint, at).submit(out);
+        }
         let due = self.wanted > self.saved
             || self.records.unsaved() >= CHECKPOINT_RECORDS
             || now >= self.next_checkpoint;
@@ -114,6 +121,11 @@ impl Machine {
             self.next_checkpoint = now + CHECKPOINT_EVERY;
             Job::Checkpoint(Box::new(checkpoint), position()).submit(out);
         }
+    }
+
+    pub fn postpone(&mut self, now: Time, checkpoint: Box<Checkpoint>, position: Position) {
+        self.postponed = Some((checkpoint, position));
+        self.next_checkpoint = now + CHECKPOINT_EVERY;
     }
 
     pub fn on_checkpoint(&mut self, index: u64) {

@@ -146,6 +146,12 @@ impl VoterCore {
                 self.machine.on_checkpoint(index);
                 self.replica.checkpointed(index);
             }
+            Done::NoRoom(checkpoint, position) => {
+                tracing::error!("the voter's disk is full; free space on it");
+                self.machine.postpone(now, checkpoint, position);
+                // Healing and snapshots wait for the leader's checkpoints, so another should lead.
+                self.replica.hand_over(now);
+            }
             Done::Received(stepped) => {
                 let Progress { reply, installed } =
                     self.inbound.on_stepped(stepped, &mut self.machine, out);

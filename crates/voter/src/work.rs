@@ -29,7 +29,11 @@ pub struct Worked(pub(crate) io::Result<Done>);
 
 pub(crate) enum Done {
     Log(consensus::Worked),
-    Checkpoint { index: u64 },
+    Checkpoint {
+        index: u64,
+    },
+    /// The disk was full, and nothing was written.
+    NoRoom(Box<Checkpoint>, Position),
     Received(Stepped),
     Page(Page),
     Survey(Findings),
@@ -64,8 +68,12 @@ impl VoterDisk {
     pub fn run(&self, work: Work) -> Worked {
         Worked(match work.0 {
             Job::Log(work) => Ok(Done::Log(self.log.run(work))),
-            Job::Checkpoint(checkpoint, position) => machine::save(&checkpoint, &position)
-                .map(|()| Done::Checkpoint { index: position.index }),
+            Job::Checkpoint(checkpoint, position) => match machine::save(&checkpoint, &position) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    Ok(Done::NoRoom(checkpoint, position))
+                }
+                saved => saved.map(|()| Done::Checkpoint { index: position.index }),
+            },
             Job::Receive(step) => step.run(&*self.disk).map(Done::Received),
             Job::ReadPage(read) => read.run().map(Done::Page),
             Job::Survey(slice) => slice.run().map(Done::Survey),
