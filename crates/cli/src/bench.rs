@@ -120,8 +120,8 @@ fn story(outcome: &Outcome) -> String {
     }
     let report = &outcome.report;
     format!(
-        "\n\nIn short: {} of {} chunks were acknowledged, and all those came back intact from a\n\
-         cluster that had lost two servers. Writing stood still for {:.0} ms at most. Each chunk is on\n\
+        "\n\nIn short: {} of {} chunks were acknowledged, although two servers died meanwhile,\n\
+         and all those came back intact. Writing stood still for {:.0} ms at most. Each chunk is on\n\
          three disks, yet the writers sent only {:.2} bytes for each byte; unicast would send 3.\n\n\
          To try it by hand: chunkcast dev up /tmp/lab",
         report.acked,

@@ -1,0 +1,168 @@
+//! `bench`, `demo` and `check`. These judge answers and tidiness, never speed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::lab::{Room, command, eventually, has_namespaces, run, signal};
+
+const LIGHT: &str = "\
+duration_s = 3
+drain_s = 60
+[cluster]
+servers = 9
+repair_after_s = 2
+[writers]
+count = 2
+chunks_per_s = 20
+sizes = [[0, 0.1], [5000, 0.6], [300001, 0.3]]
+retry_share = 0.1
+conflict_share = 0.1
+[readers]
+count = 1
+reads_per_s = 20
+absent_share = 0.2
+";
+
+fn fault(at_s: u32, kind: &str, target: &str) -> String {
+    format!("[[fault]]\nat_s = {at_s}\nfor_s = 1\nkind = '{kind}'\ntarget = '{target}'\n")
+}
+
+fn room_with(faults: &str) -> Room {
+    let room = Room::take();
+    fs::write(room.dir().join("w.toml"), format!("{LIGHT}{faults}")).unwrap();
+    room
+}
+
+fn cluster_folder(room: &Room) -> Option<PathBuf> {
+    fs::read_dir(room.dir()).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir())
+}
+
+/// The processes that name `dir` in their arguments, with those arguments.
+fn processes_in(dir: &Path) -> Vec<(u32, String)> {
+    let dir = dir.canonicalize().unwrap();
+    let read = |entry: fs::DirEntry| {
+        let line = fs::read_to_string(entry.path().join("cmdline")).ok()?.replace('\0', " ");
+        line.contains(dir.to_str()?).then_some((entry.file_name().to_str()?.parse().ok()?, line))
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
+}
+
+#[track_caller]
+fn bench(room: &Room, options: &str) -> Value {
+    let report = run(room.dir(), &format!("bench w.toml --json {options}")).ok().json();
+    assert_eq!((&report["violations"], &report["unsettled"]), (&0.into(), &0.into()));
+    assert_eq!(report["acked"], report["offered"]);
+    assert!(report["acked"].as_u64() > Some(20));
+    assert_eq!((cluster_folder(room), processes_in(room.dir())), (None, Vec::new()));
+    report
+}
+
+#[test]
+fn a_lossy_relay_breaks_no_promise_and_check_sees_a_forged_one() {
+    let room = room_with("");
+    let report = bench(&room, "--set fabric.loss=0.02 --history h");
+    for counted in ["injected_drops", "nack_packets", "repair_bytes", "disk_bytes_per_byte"] {
+        assert!(report[counted].as_f64() > Some(0.0), "{counted} is {}", report[counted]);
+    }
+    run(room.dir(), "check h").ok();
+
+    let history = fs::read_to_string(room.dir().join("h")).unwrap();
+    fs::write(room.dir().join("h"), history.replacen("\"good\":true", "\"good\":false", 1))
+        .unwrap();
+    assert!(run(room.dir(), "check h").exits(1).text().contains("holders-hold"));
+}
+
+#[test]
+fn real_multicast_sends_each_byte_once_where_fanout_sends_it_thrice() {
+    if !has_namespaces() {
+        return;
+    }
+    let room = room_with("");
+    let options = "--fabric multicast --set writers.retry_share=0 --set writers.conflict_share=0";
+    let [once, thrice] =
+        ["wide", "fanout"].map(|it| bench(&room, &format!("{options} --transport {it}")));
+    assert!((1.0..2.0).contains(&once["writer_bytes_per_byte"].as_f64().unwrap()), "{once:.2000}");
+    assert!(thrice["writer_bytes_per_byte"].as_f64() >= Some(3.0));
+    assert!(once["nack_packets"].is_null());
+}
+
+#[test]
+fn faults_of_processes_and_links_break_no_promise() {
+    let faults = [
+        fault(1, "kill", "leader,writer:1"),
+        fault(3, "pause", "random:1,reader:0"),
+        fault(4, "slow_link", "random:2"),
+        fault(5, "partition", "leader,random:2,writer:0"),
+        fault(7, "burst_loss", "rack:1"),
+        "[[fault]]\nat_s = 8\nkind = 'add_servers'\ncount = 2\n".into(),
+    ];
+    bench(&room_with(&faults.concat()), "--set duration_s=10");
+}
+
+#[test]
+fn faults_of_disks_break_no_promise() {
+    let faults = [
+        fault(1, "power_loss", "random:2"),
+        fault(3, "disk_full", "rack:0"),
+        fault(4, "slow_disk", "random:2"),
+        fault(6, "rollback", "leader"),
+        fault(8, "bit_rot", "random:1"),
+    ];
+    bench(&room_with(&faults.concat()), "--set duration_s=10");
+}
+
+#[test]
+fn a_wiped_voter_breaks_no_promise() {
+    bench(&room_with(&fault(1, "wipe", "voters:1")), "");
+}
+
+/// Returns once the load runs.
+fn start_bench(room: &Room, options: &str) -> Child {
+    let mut command = command(room.dir(), &format!("bench w.toml --json {options}"));
+    let bench = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("the load began", || {
+        cluster_folder(room).is_some_and(|dir| dir.join("start.json").exists())
+    });
+    bench
+}
+
+#[test]
+fn a_bench_that_is_interrupted_or_killed_leaves_nothing() {
+    let room = room_with("[[fault]]\nat_s = 0\nkind = 'pause'\ntarget = 'server:8'\n");
+    for ending in [Signal::INT, Signal::KILL] {
+        let mut bench = start_bench(&room, "--set duration_s=300");
+        signal(bench.id(), ending);
+        assert!(!bench.wait().unwrap().success());
+        eventually("nothing is left", || {
+            cluster_folder(&room).is_none() && processes_in(room.dir()).is_empty()
+        });
+    }
+}
+
+#[test]
+fn a_server_that_ends_unasked_fails_the_run() {
+    let room = room_with("");
+    let bench = start_bench(&room, "--set duration_s=6");
+    let mut processes = processes_in(room.dir()).into_iter();
+    signal(processes.find(|(_, line)| line.ends_with("server 8 ")).unwrap().0, Signal::KILL);
+
+    let output = bench.wait_with_output().unwrap();
+
+    assert_eq!(output.status.code(), Some(1));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let incident = report["incidents"][0].as_str().unwrap();
+    assert!(incident.contains("server:8 was ended by signal 9") && incident.contains("serving"));
+}
+
+#[test]
+fn the_demo_tells_its_story() {
+    let room = Room::take();
+    let demo = run(room.dir(), "demo").ok();
+    assert!(demo.stderr.contains("kill: server:"));
+    assert!(demo.text().contains("0 violations") && demo.text().contains("In short"));
+    assert_eq!(cluster_folder(&room), None);
+}

@@ -1,0 +1,126 @@
+//! `dev fault`, and what outside scripts do to a cluster's processes and folders by themselves.
+
+use std::fs;
+use std::process::Command;
+
+use crate::lab::{Lab, eventually, frame, has_namespaces};
+
+fn minority_serves_but_decides_nothing(lab: &Lab) {
+    let bytes = frame(1, 300_000);
+    let holder = lab.put("run/1", &bytes).remove(0);
+    lab.run(&format!("dev fault . partition {holder},writer:1,reader:1")).ok();
+
+    lab.feed_at("writer:1", "put run/2 -", b"minority").fails(5, "no-majority");
+    assert!(lab.feed_at("reader:1", "get run/1", &[]).ok().stdout == bytes);
+    assert_eq!(lab.feed_at("reader:1", "locate run/1 --json", &[]).ok().json()["confirmed"], false);
+    lab.feed_at("reader:1", "get run/never --timeout 3", &[]).fails(4, "unavailable");
+    assert!(!lab.put("run/3", &bytes).contains(&holder));
+
+    lab.run("dev heal .").ok();
+    lab.feed_at("writer:1", "put run/2 - --timeout 60", b"minority").ok();
+    lab.assert_holds("run/2", b"minority");
+}
+
+#[test]
+fn a_minority_serves_but_decides_nothing_on_the_relay() {
+    minority_serves_but_decides_nothing(&Lab::up("--servers 9 --repair-after 600"));
+}
+
+#[test]
+fn a_minority_serves_but_decides_nothing_on_real_multicast() {
+    if has_namespaces() {
+        let lab = Lab::up("--servers 9 --repair-after 600 --fabric multicast");
+        minority_serves_but_decides_nothing(&lab);
+        lab.run("dev fault . burst_loss all").fails(2, "--fabric relay");
+    }
+}
+
+#[test]
+fn a_chunk_with_no_holder_in_reach_is_unavailable_and_never_not_found() {
+    let lab = Lab::up("--servers 9 --repair-after 600");
+    let holders = lab.put("run/1", b"frame").join(",");
+    lab.run(&format!("dev fault . pause {holders}")).ok();
+    lab.run("get run/1 --timeout 2").fails(4, "unavailable");
+    lab.run("dev heal .").ok();
+    lab.assert_holds("run/1", b"frame");
+}
+
+#[test]
+fn a_power_cut_of_the_whole_cluster_loses_nothing() {
+    let lab = Lab::up("--servers 6");
+    let frames: Vec<_> = (0..5).map(|key| (format!("run/{key}"), frame(key, 100_000))).collect();
+    frames.iter().for_each(|(id, bytes)| drop(lab.put(id, bytes)));
+    lab.run("dev fault . power_loss all").ok();
+    (0..6).for_each(|number| drop(lab.run(&format!("dev start . server:{number}")).ok()));
+    frames.iter().for_each(|(id, bytes)| lab.assert_holds(id, bytes));
+}
+
+/// Proves that the chunk is whole again: whichever holder is left alone, it serves the bytes.
+fn assert_heals(lab: &Lab, id: &str, bytes: &[u8]) {
+    eventually("the chunk was placed anew", || {
+        let located = lab.run(&format!("locate {id} --json"));
+        located.code == 0 && located.json()["generation"] != 1
+    });
+    lab.await_status("nothing is short", |status| status["health"] == "healthy");
+    for holder in lab.holders(id) {
+        lab.run(&format!("dev fault . partition {holder},reader:0")).ok();
+        assert!(lab.feed_at("reader:0", &format!("get {id}"), &[]).ok().stdout == bytes);
+        lab.run("dev heal .").ok();
+    }
+}
+
+#[test]
+fn a_folder_that_was_removed_by_hand_is_rebuilt() {
+    let (lab, bytes) = (Lab::up("--servers 6 --repair-after 600"), frame(1, 100_000));
+    let holder = lab.put("run/1", &bytes).remove(0);
+    lab.kill(&holder);
+    fs::remove_dir_all(lab.data(&holder)).unwrap();
+    lab.run(&format!("dev start . {holder}")).ok();
+    assert_heals(&lab, "run/1", &bytes);
+}
+
+#[test]
+fn an_old_copy_of_a_folder_is_noticed_and_made_good() {
+    let (lab, bytes) = (Lab::up("--servers 3 --repair-after 600"), frame(1, 100_000));
+    let (data, copy) = (lab.data("server:1"), lab.dir().join("backup"));
+    lab.kill("server:1");
+    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    lab.run("dev start . server:1").ok();
+    lab.put("run/1", &bytes);
+
+    lab.kill("server:1");
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&copy, &data).unwrap();
+    lab.run("dev start . server:1").ok();
+
+    assert_heals(&lab, "run/1", &bytes);
+}
+
+#[test]
+fn full_disks_refuse_writes_and_keep_what_they_have() {
+    let (lab, large) = (Lab::up("--servers 6"), frame(2, 60_000_000));
+    lab.put("run/1", b"frame");
+    lab.run("dev fault . disk_full all").ok();
+    // Space that was set aside earlier may take the first few.
+    let mut puts = (0..20).map(|index| lab.feed(&format!("put big/{index} -"), &large));
+    puts.find(|put| put.code != 0).expect("a full disk refuses").fails(6, "free space");
+    lab.assert_holds("run/1", b"frame");
+
+    lab.run("dev heal .").ok();
+    lab.put("run/2", &large);
+    assert!(lab.servers().iter().all(|server| server["state"] == "running"));
+}
+
+#[test]
+fn servers_are_added_and_drained() {
+    let lab = Lab::up("--servers 6");
+    let holder = lab.put("run/1", b"frame").remove(0);
+    lab.run("dev fault . add_servers 2").ok();
+    lab.await_status("the new servers are up", |status| status["servers"][7]["up"] == true);
+
+    lab.run("drain server:99").fails(2, "no such server");
+    lab.run(&format!("drain {holder} --wait")).ok();
+
+    assert!(!lab.holders("run/1").contains(&holder));
+    lab.assert_holds("run/1", b"frame");
+}

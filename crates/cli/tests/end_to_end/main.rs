@@ -1,0 +1,8 @@
+//! The real binary, run as a user would run it.
+
+mod bad_input;
+mod benchmarks;
+mod by_hand;
+mod faults;
+mod lab;
+mod real_machines;
