@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use chunkcast_check::{Content, Outcome, Unsynced};
+use bytes::Bytes;
+use chunkcast_check::{self as check, Content, Outcome, Unsynced};
 use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
-use chunkcast_lab::{self as lab, Action, Host, Load, Payload};
+use chunkcast_lab::{self as lab, Action, Host, Load, Payload, READ_TIMEOUT};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
-use chunkcast_wire::{Addr, Chunk, ChunkId, Core, KeyId, Placement, Role, Time};
+use chunkcast_wire::{
+    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Role, ServerId, Time,
+};
 use rand::Rng;
 
 use crate::hollow;
@@ -24,6 +27,7 @@ const FIRST_ERRAND: u64 = 1 << 62;
 /// Seeing what a power cut would leave means recovering a copy of the store. So with real stores,
 /// only so many acknowledgements are looked into, spread evenly over the load.
 const AUDITED_ACKS: f64 = 32.0;
+const MAX_PRYINGS: usize = 8;
 
 #[derive(Default)]
 pub struct ClientHost {
@@ -36,6 +40,8 @@ pub struct ClientHost {
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
     errands: u64,
     puts: BTreeMap<u64, Chunk>,
+    /// The open errands of [`World::pry`], and when they began.
+    pryings: BTreeMap<u64, (ChunkId, Time)>,
 }
 
 impl World {
@@ -75,6 +81,7 @@ impl World {
         let now = self.elapsed();
         let client = self.client(host);
         client.puts.clear();
+        client.pryings.clear();
         client.load.iter_mut().for_each(|load| load.abandon(now));
         if let Some(pid) = client.pid.take() {
             self.end_process(pid);
@@ -128,13 +135,21 @@ impl World {
         let (now, elapsed) = (self.now, self.elapsed());
         let client = self.client(host);
         client.counters = counters;
+        if let Some((id, began)) = client.pryings.remove(&token) {
+            if let Ok(Answer::Reply(Reply::Bytes(bytes))) = result {
+                let outcome = Outcome::Read(lab::content_of(&bytes));
+                self.record(host, id.as_str(), check::Call::Get, began..now, outcome);
+            }
+            return;
+        }
         if token > FIRST_ERRAND {
             client.answers.insert(token, (now, result));
             return;
         }
-        if let (Some(chunk), Ok(Answer::Placed(placement))) = (client.puts.remove(&token), &result)
-        {
-            self.audit_ack(&chunk, placement);
+        match (client.puts.remove(&token), &result) {
+            (Some(chunk), Ok(Answer::Placed(placement))) => self.audit_ack(&chunk, placement),
+            (Some(chunk), Err(Error::NoMajority)) => self.pry(host, chunk),
+            _ => {}
         }
         let outcome = self.outcome(result);
         tracing::debug!("token {token} ends: {outcome:?}");
@@ -144,7 +159,7 @@ impl World {
             .for_each(|load| load.answer(elapsed, token, outcome.clone()));
     }
 
-    pub fn make_chunk(&self, id: ChunkId, payload: &Payload) -> (Chunk, bytes::Bytes) {
+    pub fn make_chunk(&self, id: ChunkId, payload: &Payload) -> (Chunk, Bytes) {
         let size = payload.size;
         if self.hollow {
             return (
@@ -153,15 +168,14 @@ impl World {
             );
         }
         let bytes = payload.bytes();
-        (Chunk { id, digest: chunkcast_wire::Digest::of(&bytes), size }, bytes.into())
+        (Chunk { id, digest: Digest::of(&bytes), size }, bytes.into())
     }
 
     pub fn content(&self, payload: &Payload) -> Content {
         match self.hollow {
-            true => Content {
-                digest: chunkcast_check::Digest(hollow::digest(payload).0),
-                size: payload.size,
-            },
+            true => {
+                Content { digest: check::Digest(hollow::digest(payload).0), size: payload.size }
+            }
             false => payload.content(),
         }
     }
@@ -183,6 +197,19 @@ impl World {
             Err(Error::Conflict) => Outcome::Conflict,
             Err(other) => Outcome::Failed(other.to_string()),
         }
+    }
+
+    /// Asks some server for bytes that it may hold but that are probably not committed. Our own
+    /// client never does so, and thus would not notice a server that gave them out.
+    fn pry(&mut self, host: Host, chunk: Chunk) {
+        if self.hollow || self.client(host).pryings.len() >= MAX_PRYINGS || self.rng.random() {
+            return;
+        }
+        let server = ServerId(self.rng.random_range(0..self.workload.cluster.servers));
+        let began = (chunk.id.clone(), self.now);
+        let token =
+            self.start_errand(host, Call::AskServer(server, Request::Read(chunk)), READ_TIMEOUT);
+        self.client(host).pryings.insert(token, began);
     }
 
     fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {

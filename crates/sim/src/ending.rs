@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_check::{self as check, Audit, DiskCopy, Op};
+use chunkcast_check::{self as check, Audit, DiskCopy, Outcome};
 use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call};
 use chunkcast_lab::{self as lab, FaultKind, Host, Payload, READ_TIMEOUT};
-use chunkcast_wire::{ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Reply, Request, ServerId, Time};
+use chunkcast_wire::{ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Reply, Request, ServerId};
 use rand::Rng;
 
 use crate::process::Program;
@@ -105,31 +105,18 @@ impl World {
         let (chunk, bytes) = self.make_chunk(id.clone(), &payload);
         let (invoked, content) = (self.now, lab::content(&chunk));
         let result = self.call(host, Call::Put { chunk, bytes }, ANSWER_WITHIN);
-        if let Err(why) = &result {
-            self.complain(&host.to_string(), format!("cannot write after healing: {why}"));
-        }
+        let outcome = match result {
+            Err(why) => Outcome::Failed(format!("{host} cannot write after healing: {why}")),
+            placed => self.outcome(placed),
+        };
         // Recorded as the conductor's, so that it is checked but is not one of the load's frames.
-        self.record(id.as_str(), check::Call::Put(content), (invoked, self.now), result);
-    }
-
-    fn record(
-        &mut self,
-        id: &str,
-        call: check::Call,
-        span: (Time, Time),
-        result: Result<Answer, Error>,
-    ) {
-        let (invoke_ns, return_ns) = (span.0.0 - self.origin.0, span.1.0 - self.origin.0);
-        let (host, id, outcome) = (Host::Conductor, id.into(), self.outcome(result));
-        self.history.ops.push(Op {
-            host,
-            id,
-            call,
-            due_ns: invoke_ns,
-            invoke_ns,
-            return_ns,
+        self.record(
+            Host::Conductor,
+            id.as_str(),
+            check::Call::Put(content),
+            invoked..self.now,
             outcome,
-        });
+        );
     }
 
     fn read_back(&mut self) {
@@ -151,7 +138,14 @@ impl World {
                 std::mem::take(&mut self.client(Host::Conductor).answers)
             {
                 if let Some((id, invoked)) = open.remove(&token) {
-                    self.record(id.as_str(), check::Call::Get, (invoked, ended), result);
+                    let outcome = self.outcome(result);
+                    self.record(
+                        Host::Conductor,
+                        id.as_str(),
+                        check::Call::Get,
+                        invoked..ended,
+                        outcome,
+                    );
                 }
             }
         }

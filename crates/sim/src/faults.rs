@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chunkcast_check::ROLLBACK_NS;
 use chunkcast_fabric::{Fault, FaultId};
-use chunkcast_lab::{Council, FaultKind, Host, Step, seconds};
+use chunkcast_lab::{Council, FaultKind, Host, SECOND, Step, seconds};
 use chunkcast_voter::VoterCore;
 use rand::Rng;
 
@@ -121,8 +121,9 @@ impl World {
             folder.revive();
         }
         self.end_processes(number);
-        let machine = self.machine(number);
-        match (kind, machine.backups.front().cloned()) {
+        let (now, machine) = (self.now, self.machine(number));
+        let old_enough = machine.backups.iter().rfind(|&&(taken, ..)| now - taken >= ROLLBACK);
+        match (kind, old_enough.or(machine.backups.front()).cloned()) {
             (FaultKind::Wipe, _) | (FaultKind::Rollback, None) => {
                 machine.chunks.wipe();
                 machine.voter_folder.wipe();
@@ -135,9 +136,12 @@ impl World {
         }
     }
 
-    /// Keeps copies of every disk for a rollback. The oldest is as old as a rollback goes.
+    /// Keeps copies of every disk while a rollback is near, as its target is not known yet.
     pub fn take_backups(&mut self) {
-        if !self.workload.faults.iter().any(|fault| fault.kind == FaultKind::Rollback) {
+        let now = self.elapsed();
+        let near = now.saturating_sub(ROLLBACK_NS)..now + ROLLBACK_NS + SECOND;
+        let rollbacks = self.workload.faults.iter().filter(|it| it.kind == FaultKind::Rollback);
+        if !rollbacks.flat_map(|it| self.workload.firing_times(it)).any(|at| near.contains(&at)) {
             return;
         }
         for machine in &mut self.machines {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_check::{self as check, History, Op, Outcome};
@@ -91,16 +92,22 @@ impl World {
     /// Records a failure that no client saw. The checker counts it as a violation.
     pub fn complain(&mut self, subject: &str, why: String) {
         tracing::warn!("{subject}: {why}");
-        let now = self.elapsed();
-        self.history.ops.push(Op {
-            host: Host::Conductor,
-            id: subject.into(),
-            call: check::Call::Locate,
-            due_ns: now,
-            invoke_ns: now,
-            return_ns: now,
-            outcome: Outcome::Failed(why),
-        });
+        let (call, outcome) = (check::Call::Locate, Outcome::Failed(why));
+        self.record(Host::Conductor, subject, call, self.now..self.now, outcome);
+    }
+
+    /// Records a call that was not part of a load.
+    pub fn record(
+        &mut self,
+        host: Host,
+        id: &str,
+        call: check::Call,
+        span: Range<Time>,
+        outcome: Outcome,
+    ) {
+        let (invoke_ns, return_ns) = (span.start.0 - self.origin.0, span.end.0 - self.origin.0);
+        let (id, due_ns) = (id.into(), invoke_ns);
+        self.history.ops.push(Op { host, id, call, due_ns, invoke_ns, return_ns, outcome });
     }
 
     pub fn new_clock(&mut self) -> Clock {

@@ -1,0 +1,131 @@
+//! The simulator replays, the system passes it, and it catches flaws that are planted for it.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use chunkcast_check::Rule;
+use chunkcast_lab::Workload;
+use chunkcast_sim::{Transport, draw, run, transport_of, try_seed, try_seeds};
+use chunkcast_wire::plant::{Flaw, plant};
+
+fn workload(name: &str, settings: &[&str]) -> Workload {
+    let path = format!("{}/../../workloads/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let settings: Vec<String> = settings.iter().map(|&setting| setting.into()).collect();
+    Workload::load(path.as_ref(), &settings).unwrap()
+}
+
+#[test]
+fn drawn_seeds_keep_every_promise() {
+    let failures = Mutex::new(Vec::new());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    try_seeds(0..200, threads, |seed, result| match result {
+        Ok(report) if report.violations == 0 => {}
+        Ok(report) => failures.lock().unwrap().push((seed, report.first_violations[0].to_string())),
+        Err(crash) => failures.lock().unwrap().push((seed, crash)),
+    });
+    assert_eq!(failures.into_inner().unwrap(), [], "see one with `chunkcast sim --seed N`");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..16 {
+        let once = || run(&draw(seed), transport_of(seed)).unwrap();
+        // Another thread has other hash seeds, so any order taken from a hash map would show.
+        let elsewhere = std::thread::scope(|scope| scope.spawn(once).join().unwrap());
+        assert!(once() == elsewhere, "seed {seed} ran in two ways");
+    }
+}
+
+#[test]
+fn draws_are_valid_workload_files_and_use_every_kind_of_fault() {
+    let mut kinds = BTreeSet::new();
+    for workload in (0..500).map(draw) {
+        kinds.extend(workload.faults.iter().map(|fault| fault.kind.to_string()));
+        assert_eq!(Workload::parse(&workload.to_toml(), &[]), Ok(workload));
+    }
+    assert_eq!(kinds.len(), 12);
+}
+
+#[test]
+fn chaos_with_small_chunks_settles_every_write() {
+    let chaos = workload("chaos", &["writers.sizes=[[2000, 1]]", "writers.chunks_per_s=20"]);
+    let (report, history) = run(&chaos, Transport::Multicast).unwrap();
+    assert_eq!(report.first_violations, []);
+    assert_eq!((report.unsettled, report.acked), (0, report.offered));
+    assert_eq!(history.faults.len(), chaos.faults.len());
+}
+
+#[test]
+fn a_hollow_run_moves_every_packet_and_loses_no_frame() {
+    let tenth =
+        ["cluster.servers=60", "writers.count=8", "writers.chunks_per_s=1000", "duration_s=1"];
+    let (report, _) = run(&workload("larkspur", &tenth), Transport::Multicast).unwrap();
+    assert_eq!((report.notes.len(), report.violations, report.frames_lost), (1, 0, 0), "{report}");
+    assert!((1.0..1.05).contains(&report.writer_bytes_per_byte.unwrap()), "{report}");
+}
+
+/// Runs drawn seeds with the flaw in place until one breaks one of `rules`.
+fn is_caught(flaw: Flaw, rules: &[Rule]) {
+    plant(Some(flaw));
+    let caught = (0..400).find(|&seed| {
+        let violations = try_seed(seed).map_or(Vec::new(), |report| report.first_violations);
+        violations.iter().any(|violation| rules.contains(&violation.rule))
+    });
+    plant(None);
+    let seed = caught.unwrap_or_else(|| panic!("no seed caught {flaw:?}"));
+    println!("seed {seed} caught {flaw:?}");
+    assert_eq!(try_seed(seed).unwrap().first_violations, [], "without the flaw");
+}
+
+#[test]
+fn a_claim_before_fsync_is_caught() {
+    is_caught(Flaw::ClaimBeforeFsync, &[Rule::SyncedWhenAcked]);
+}
+
+#[test]
+fn a_copy_freed_on_a_local_timeout_is_caught() {
+    is_caught(
+        Flaw::FreeOnLocalTimeout,
+        &[Rule::Survives, Rule::SyncedWhenAcked, Rule::HoldersHold],
+    );
+}
+
+#[test]
+fn not_found_from_a_lagging_voter_is_caught() {
+    is_caught(Flaw::NotFoundFromLaggingVoter, &[Rule::StaysFound, Rule::MinorityDecidesNothing]);
+}
+
+/// Three voters commit while two lag. One of the three then forgets, and is left with those two.
+const FORGETFUL_MAJORITY: &str = r#"
+duration_s = 7
+drain_s = 15
+cluster.servers = 12
+writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
+readers = { count = 1, reads_per_s = 50, pick = "uniform" }
+fault = [
+    { at_s = 0.5, for_s = 2.5, kind = "partition", target = "server:3,server:4" },
+    { at_s = 3, for_s = 0.1, kind = "rollback", target = "server:2" },
+    { at_s = 3, for_s = 4, kind = "partition", target = "server:0,server:1" },
+]"#;
+
+#[test]
+fn a_voter_that_votes_on_a_lost_or_old_disk_is_caught() {
+    let workload = Workload::parse(FORGETFUL_MAJORITY, &[]).unwrap();
+    let violations = || run(&workload, Transport::Multicast).unwrap().0.first_violations;
+    assert_eq!(violations(), []);
+    plant(Some(Flaw::WipedVoterVotes));
+    assert!(violations().iter().any(|violation| violation.rule == Rule::Survives));
+}
+
+#[test]
+fn a_duplicate_claim_that_counts_is_caught() {
+    is_caught(Flaw::DuplicateClaimCounts, &[Rule::ThreeHolders, Rule::HoldersHold]);
+}
+
+#[test]
+fn bytes_served_before_commit_are_caught() {
+    is_caught(
+        Flaw::ServeBeforeCommit,
+        &[Rule::OnlyCommittedBytes, Rule::OneContent, Rule::StaysFound],
+    );
+}
