@@ -12,6 +12,8 @@ Each with how it showed, its cause and its fix.
 ## A slow log stopped all acknowledgements
 
 - **Showed:** in review; `a_log_that_is_slower_than_the_repeats_is_still_heard`, with a log that takes 2 s.
+  Simulated (24 servers, 400 chunks of 20 kB, `slow_disk` at 0.0005 on all voters, so a 1 s fsync), the longest stall
+  was the fault's whole 39 s, and the median wait 19.4 s. After the fix they were 3.3 s and 1.9 s.
 - **Cause:** a claim was repeated after a fixed 700 ms, and only the newest number's outcome is heard. So every
   outcome of a slower log came too late, and the repeats added to its load.
 - **Fix:** the wait doubles after a repeat, up to 8 s, and otherwise is twice what the last answer took.
