@@ -68,17 +68,20 @@ impl SeatHost<'_> {
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
         self.seat = None;
-        // Renamed first, so that a crash leaves the whole folder or none.
-        let doomed = self.folder.with_extension("removed");
+        if !self.folder.exists() {
+            return Ok(());
+        }
+        // Set aside, not deleted: the order to leave is one peer's word, and placements cannot be
+        // replaced. It stays until the next seat is left, or an operator deletes it.
+        let aside = self.folder.with_extension("removed");
         let absent_is_fine = |result: io::Result<()>| match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 Err(ServerError::Folder { path: self.folder.clone(), error })
             }
             _ => Ok(()),
         };
-        absent_is_fine(fs::remove_dir_all(&doomed))?;
-        absent_is_fine(fs::rename(&self.folder, &doomed))?;
-        absent_is_fine(fs::remove_dir_all(&doomed))
+        absent_is_fine(fs::remove_dir_all(&aside))?;
+        absent_is_fine(fs::rename(&self.folder, &aside))
     }
 
     pub fn hand_over(&self) {
