@@ -32,7 +32,9 @@ pub(super) struct Leading {
 
 #[derive(Default)]
 struct Follower {
+    /// At first, when this leader began to wait for it.
     heard: Time,
+    answered: bool,
     round: u64,
     whole: bool,
     /// When its next heartbeat reply may make raft-rs probe it. Reads cause many more replies.
@@ -266,6 +268,13 @@ impl Replica {
     }
 
     fn on_heartbeat_reply(&mut self, from: Sender, round: u64, commit: u64, whole: bool) {
+        if let Some(leading) = &mut self.leading
+            && let Some(follower) = leading.followers.get_mut(&from.seat)
+            && !std::mem::replace(&mut follower.answered, true)
+        {
+            // It vouches for this leader only once it knows that it is heard, so tell it at once.
+            leading.beat_at = Time::ZERO;
+        }
         let (now, base, last) = (self.now(), self.log().base().index, self.last_index());
         let follower = self.leading.as_mut().and_then(|l| l.followers.get_mut(&from.seat));
         let progress = self.raft.mut_prs().get_mut(from.seat.0);
@@ -320,7 +329,7 @@ impl Replica {
 
     pub(super) fn hears(&self, seat: SeatId) -> bool {
         let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&seat));
-        follower.is_some_and(|follower| self.now() - follower.heard < self.timing.quorum)
+        follower.is_some_and(|it| it.answered && self.now() - it.heard < self.timing.quorum)
     }
 
     fn is_caught_up(&self, seat: SeatId) -> bool {
