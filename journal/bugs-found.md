@@ -40,3 +40,19 @@ Each with how it showed, its cause and its fix.
   the same key can make.
 - **Cause:** the bytes were checked against the record in the answer, but that record not against the ID asked for.
 - **Fix:** a record of another ID is ignored.
+
+## With no leader, nodes dialled dead voters in a tight loop
+
+- **Showed:** as simulated seeds that took over 8 s of real time, where the median took 0.1 s;
+  `dead_voters_are_not_dialled_in_a_tight_loop_beside_a_live_one`.
+- **Cause:** a node rested when its round reached the last seat, but skipped that seat if it had a line to it.
+- **Fix:** it rests after as many refusals as there are seats.
+
+## A minority took over 2 s to refuse, in two ways
+
+- **Showed:** in 4 of the first 4,000 simulated seeds, at 2.05 s and more after the cut.
+- **First cause:** a voter's word that the leader was gone counted as proof that it had led until then, even when
+  another cut had held that word up for a second. Only a word that is on time counts now;
+  `late_word_of_a_lost_leader_does_not_restart_the_wait_for_one`.
+- **Second cause:** a new leader told every voter that it heard them, before it had. Behind a one-way cut, each
+  election thus restarted the clients' wait. It now says so only after an answer, and then at once.

@@ -123,7 +123,8 @@ impl Display for Percentiles {
 
 impl Display for FaultMark {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "at {:.2} s, {}", self.at_s, self.kind)?;
+        let way = if self.one_way { "one-way " } else { "" };
+        write!(f, "at {:.2} s, {way}{}", self.at_s, self.kind)?;
         match self.targets.len() {
             count if count > MAX_TARGETS_SHOWN => write!(f, " {count} hosts")?,
             _ => self.targets.iter().try_for_each(|host| write!(f, " {host}"))?,

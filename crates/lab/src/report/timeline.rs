@@ -38,6 +38,7 @@ pub struct FaultMark {
     pub targets: Vec<Host>,
     pub at_s: f64,
     pub until_s: Option<f64>,
+    pub one_way: bool,
 }
 
 pub(super) fn of(
@@ -78,5 +79,11 @@ pub(super) fn of(
 
 fn mark(fault: &Fault) -> FaultMark {
     let (at_s, until_s) = (seconds(fault.start_ns), fault.end_ns.map(seconds));
-    FaultMark { kind: fault.kind, targets: fault.targets.clone(), at_s, until_s }
+    FaultMark {
+        kind: fault.kind,
+        targets: fault.targets.clone(),
+        at_s,
+        until_s,
+        one_way: fault.one_way,
+    }
 }
