@@ -1,7 +1,8 @@
 //! Copies of a server's data folder, as a backup or a disk snapshot would make them.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use crate::process::Process;
 /// A file is stamped when a write begins, and coarsely. One stamped this long before the first pass
 /// was not being written during it.
 const STAMP_SLACK: Duration = Duration::from_secs(2);
+const PIECE_BYTES: usize = 256 << 10;
 
 /// Makes `to` what `from` was at one instant, although `owner` is writing to it.
 ///
@@ -71,31 +73,44 @@ fn mirror(from: &Path, to: &Path, since: Option<SystemTime>) -> io::Result<()> {
 
 /// Unlike the time of modification, this also moves when a file is renamed over another.
 fn changed(metadata: &fs::Metadata) -> SystemTime {
-    use std::os::unix::fs::MetadataExt;
     SystemTime::UNIX_EPOCH + Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
 }
 
-/// Skips holes: segment files are large, preallocated and mostly empty.
+/// Skips holes, as segment files are large and mostly empty, and writes only what differs, as a
+/// second pass finds nearly all in place and in the page cache.
 fn copy_sparse(from: &Path, to: &Path) -> io::Result<()> {
-    let (source, mut copy) = (File::open(from)?, File::create(to)?);
-    copy.set_len(source.metadata()?.len())?;
-    let mut end = 0;
-    loop {
-        let start = match rustix::fs::seek(&source, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => return Ok(()),
-            found => found?,
-        };
-        end = rustix::fs::seek(&source, SeekFrom::Hole(start))?;
-        rustix::fs::seek(&source, SeekFrom::Start(start))?;
-        rustix::fs::seek(&copy, SeekFrom::Start(start))?;
-        io::copy(&mut (&source).take(end - start), &mut copy)?;
+    let source = File::open(from)?;
+    // Reading ahead would turn preallocated space into cached pages, which count as data.
+    rustix::fs::fadvise(&source, 0, None, rustix::fs::Advice::Random)?;
+    let copy = File::options().read(true).write(true).create(true).truncate(false).open(to)?;
+    let size = source.metadata()?.len();
+    copy.set_len(size)?;
+    let (mut wanted, mut found) = (vec![0; PIECE_BYTES], vec![0; PIECE_BYTES]);
+    let mut at = 0;
+    // The copy's own data counts too: the source may have punched a hole there since.
+    while let Some(start) = next_data(&source, at)?.into_iter().chain(next_data(&copy, at)?).min()
+        && start < size
+    {
+        let len = (size - start).min(PIECE_BYTES as u64) as usize;
+        source.read_exact_at(&mut wanted[..len], start)?;
+        copy.read_exact_at(&mut found[..len], start)?;
+        if wanted[..len] != found[..len] {
+            copy.write_all_at(&wanted[..len], start)?;
+        }
+        at = start + len as u64;
+    }
+    Ok(())
+}
+
+fn next_data(file: &File, from: u64) -> io::Result<Option<u64>> {
+    match rustix::fs::seek(file, SeekFrom::Data(from)) {
+        Err(Errno::NXIO) => Ok(None),
+        found => Ok(Some(found?)),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::{FileExt, MetadataExt};
-
     use super::*;
 
     #[test]
@@ -121,14 +136,17 @@ mod tests {
         fs::create_dir(&from).unwrap();
         fs::write(from.join("changed"), "old").unwrap();
         fs::write(from.join("removed"), "old").unwrap();
+        fs::write(from.join("emptied"), "old").unwrap();
         let since = SystemTime::now() - STAMP_SLACK;
         mirror(&from, &to, None).unwrap();
         fs::write(from.join("changed"), "new").unwrap();
         fs::remove_file(from.join("removed")).unwrap();
+        File::create(from.join("emptied")).unwrap().set_len(3).unwrap();
 
         mirror(&from, &to, Some(since)).unwrap();
 
         assert_eq!(fs::read(to.join("changed")).unwrap(), b"new");
+        assert_eq!(fs::read(to.join("emptied")).unwrap(), [0; 3]);
         assert!(!to.join("removed").exists());
     }
 }

@@ -53,45 +53,65 @@ impl Lookout {
 /// Copies of disks, made [`ROLLBACK_NS`] ahead of each rollback.
 ///
 /// Whom a rollback hits is drawn only when it fires, so every server that it could hit is copied.
+/// Copying costs time and pauses, so a rollback's `leader` is whoever leads when the copy is made.
 struct Backups {
-    /// When to copy, and for what aim.
+    /// When each rollback fires, and its aim.
     due: VecDeque<(Nanos, Targets)>,
     begun: u64,
-    under_way: VecDeque<(u64, JoinHandle<Result<()>>)>,
+    under_way: VecDeque<Backup>,
+}
+
+struct Backup {
+    id: u64,
+    fires_at: Nanos,
+    leader: Option<u16>,
+    copying: JoinHandle<Result<()>>,
 }
 
 impl Backups {
     fn new(workload: &Workload) -> Backups {
         let mut due = Vec::new();
         for spec in workload.faults.iter().filter(|spec| spec.kind == FaultKind::Rollback) {
-            let times = workload.firing_times(spec).map(|at| at.saturating_sub(ROLLBACK_NS));
-            due.extend(times.map(|at| (at, spec.target.clone())));
+            due.extend(workload.firing_times(spec).map(|at| (at, spec.target.clone())));
         }
         due.sort_by_key(|&(at, _)| at);
         Backups { due: due.into(), begun: 0, under_way: VecDeque::new() }
     }
 
     fn begin_due(&mut self, now: Nanos, cluster: &Cluster, council: &Council) {
-        while let Some((_, aim)) = self.due.pop_front_if(|(at, _)| *at <= now) {
+        let is_due = |(at, aim): &mut (Nanos, Targets)| {
+            *at <= now + ROLLBACK_NS
+                && (council.leader.is_some() || !aim.0.contains(&Target::Leader))
+        };
+        while let Some((fires_at, aim)) = self.due.pop_front_if(is_due) {
             let in_reach = |&server: &u16| {
                 aim.0.iter().any(|&target| match target {
                     Target::Host(host) => host == Host::Server(server),
                     Target::Rack(rack) => cluster.plan.rack_of(server) == rack,
-                    Target::Leader | Target::Voters(_) => council.voters.contains(&server),
+                    Target::Leader => council.leader == Some(server),
+                    Target::Voters(_) => council.voters.contains(&server),
                     Target::All | Target::Random(_) | Target::NonLeaders(_) => true,
                 })
             };
             let servers: Vec<u16> = cluster.servers().into_iter().filter(in_reach).collect();
             let (cluster, id) = (cluster.clone(), self.begun);
             let copying = std::thread::spawn(move || cluster.remember_disks(&servers, id));
-            self.under_way.push_back((id, copying));
+            let leader = council.leader.filter(|_| aim.0.contains(&Target::Leader));
+            self.under_way.push_back(Backup { id, fires_at, leader, copying });
             self.begun += 1;
         }
     }
 
+    /// The server that a rollback which is due takes for the leader.
+    fn leader_due(&self, now: Nanos) -> Option<u16> {
+        self.under_way.front().filter(|backup| backup.fires_at <= now)?.leader
+    }
+
     /// The ID of the oldest copies that no rollback has used, once they are whole.
     fn take(&mut self) -> Result<u64> {
-        let Some((id, copying)) = self.under_way.pop_front() else { bail!("no disk was copied") };
+        let Some(Backup { id, copying, .. }) = self.under_way.pop_front() else {
+            bail!("no disk was copied")
+        };
         copying.join().map_err(|_| anyhow!("copying a disk panicked"))?.map(|()| id)
     }
 }
@@ -125,9 +145,7 @@ impl Conductor {
     ) -> Result<()> {
         let mut roll_call_at = 0;
         while self.clock.now() < self.drain_end && !clients.have_drained() {
-            let council = self.lookout.look(council).unwrap_or_default();
-            self.backups.begin_due(self.clock.now(), cluster, &council);
-            while let Some(step) = self.schedule.next(self.clock.now(), &council) {
+            while let Some(step) = self.next_step(cluster) {
                 let outcome = self.carry_out(&step, cluster, meter, journal);
                 self.schedule.done(self.clock.now(), &step);
                 (journal.tell)(Progress::Fault {
@@ -152,6 +170,13 @@ impl Conductor {
         }
         journal.casualties(&cluster.slots());
         Ok(())
+    }
+
+    fn next_step(&mut self, cluster: &Cluster) -> Option<Step> {
+        let (now, mut council) = (self.clock.now(), self.lookout.look(council).unwrap_or_default());
+        self.backups.begin_due(now, cluster, &council);
+        council.leader = self.backups.leader_due(now).or(council.leader);
+        self.schedule.next(now, &council)
     }
 
     fn carry_out(
