@@ -1,0 +1,32 @@
+# Keeping 288 million records
+
+**Problem.** A shift's records must take at most 100 bytes each, and the rule must make 100,000 decisions a second with
+them in the table.
+
+**Layout.** The key is the ID, and the value about 47 bytes, 32 of them the digest. New records gather in memory and go
+to the table in one atomic write with the rest of the state, on another thread. The Raft log is already durable, so the
+table needs no write of its own for each entry.
+
+**The bottleneck.** `crates/placement/examples/fill.rs` runs the rule and the real table with no log or network. Its
+rate fell to about 110,000 a second, too near the target for a thread that also runs Raft and TLS. The profile showed
+key comparisons, filters and the memtable: the lookup that asks whether a new ID is committed.
+
+**Options.** A filter of our own over all IDs would take 360 MB at ten bits each (arithmetic) and has to be saved or
+rebuilt. Instead the store remembers gaps in the table, as a run's next ID lies in the gap after its last.
+
+Decisions a second over the last fifth of each run. One run each, side by side, on a machine shared with other work:
+
+| IDs | Records | Every lookup in the table | With gaps remembered | Bytes a record |
+|---|---|---|---|---|
+| 64 runs, each in order | 20 million | 115,428 | 266,093 | 56 |
+| 64 runs, each in order | 100 million | not run | 218,908 | 52 |
+| in no order | 10 million | 44,780 | 35,802 | 66 |
+
+With 100 million records the table reopened in 1.2 s, a survey took 57.11 s, and the process peaked at 645 MiB.
+
+**The price.** IDs in no order are a fifth slower, because looking for gaps is wasted on them, and they miss 100,000 a
+second either way. We kept the gaps because `run/index` is the convention, and 35,000 is still over three times the
+planned load. Indexes without leading zeros sort between older ones, so we expect them to gain little. The version without
+gaps is the parent of commit 90c9742.
+
+**Not measured.** 288 million records, and the rate through five real voters.
