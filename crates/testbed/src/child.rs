@@ -37,7 +37,9 @@ pub enum Child {
 
 impl Child {
     pub(crate) fn command(&self, dir: &std::path::Path, lifetime: Lifetime) -> Result<Command> {
-        let mut command = Command::new(std::env::current_exe()?);
+        // A build may replace the binary in the middle of a run. The kernel still has ours.
+        let binary = Some(std::env::current_exe()?).filter(|path| path.exists());
+        let mut command = Command::new(binary.unwrap_or_else(|| "/proc/self/exe".into()));
         command.arg("lab").arg(dir).current_dir("/");
         if lifetime == Lifetime::Tied {
             command.arg(format!("--tied-to={}", std::process::id()));

@@ -99,7 +99,7 @@ pub fn has_namespaces() -> bool {
     assert!(std::env::var_os("CI").is_none(), "CI must run this test: {why:#}");
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     // Past the harness, which would hide it.
-    writeln!(std::io::stderr(), "SKIPPED {test}: {why}").unwrap();
+    let _ = writeln!(std::io::stderr(), "SKIPPED {test}: {why}");
     false
 }
 
