@@ -9,12 +9,16 @@ mod receiver;
 mod sender;
 mod timers;
 
+use std::time::Duration;
+
 pub use chunkcast_wire::{Refusal, Stage};
 pub use receiver::{Keep, Receiver, ReceiverConfig, Ticket};
 pub use sender::{Sender, SenderConfig, SenderCounters, SenderEvent, Transport};
 
 /// Keeps a chunk's bitmaps small. Every IPv4 network carries pieces larger than this.
 const MIN_PIECE_BYTES: usize = 256;
+/// How far a burst's stamp may lie ahead of the writer's clock.
+const MOST_STAMP_LEAD: Duration = Duration::from_millis(2);
 
 /// A rate in bytes a second as a [`Report`](chunkcast_wire::Report) carries it. Casts saturate, so
 /// infinity becomes "no limit".

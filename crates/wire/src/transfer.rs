@@ -35,6 +35,8 @@ pub struct Offer {
     /// Every repair that the writer was asked for has been sent.
     pub repaired: bool,
     pub stamp: Stamp,
+    /// The stamp of the last data sent.
+    pub data_stamp: Stamp,
     /// The writer's smoothed round trip, to which receivers scale their timers.
     pub round_trip_us: u32,
     /// The writer's oldest open transfer is this many IDs back. All before it are released.
@@ -90,6 +92,8 @@ pub struct Report {
     pub server: ServerId,
     /// The stamp of the offer or probe that this answers at once, if any.
     pub echo: Option<Stamp>,
+    /// The stamp of the last data that came from this writer.
+    pub arrived: Option<Stamp>,
     /// What a new offer would be told.
     pub refusal: Option<Refusal>,
     /// The pace at which this writer may spend its credit. `u32::MAX` is no limit.

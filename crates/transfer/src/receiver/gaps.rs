@@ -10,7 +10,10 @@ use rand::rngs::SmallRng;
 use crate::bitmap::Bitmap;
 
 /// The longest random wait, in round trips. RFC 5401 gives six where NACKs are unicast and echoed.
-const BACKOFF_ROUND_TRIPS: u32 = 6;
+const FINAL_BACKOFF: u32 = 6;
+/// While new data still flows, a longer wait delays nothing and suppresses more.
+const MIDWAY_BACKOFF: u32 = 24;
+const MOST_DOUBT: Duration = Duration::from_millis(500);
 
 /// A writer's word that it has sent everything below `sent`. Control packets overtake data, so
 /// this proves no loss until later data has come, or none has for a while.
@@ -41,6 +44,9 @@ pub struct Gaps {
     frontier: u32,
     settled: Stamp,
     marker: Option<Marker>,
+    /// Markers believed since data last came. Each doubles the wait, as the data may be stuck in a
+    /// long queue that repairs would only join.
+    unproven_markers: u32,
     round: Option<Round>,
     /// When our last NACK left, until the writer echoes one.
     unechoed: Option<Time>,
@@ -58,6 +64,7 @@ impl Gaps {
             frontier: 0,
             settled: Stamp(offered.0.wrapping_sub(1)),
             marker: None,
+            unproven_markers: 0,
             round: None,
             unechoed: None,
             round_trip: Duration::ZERO,
@@ -90,8 +97,9 @@ impl Gaps {
         let (sent, repaired) = (offer.sent.min(self.pieces), offer.repaired && !crossed);
         let repeat = self.marker.as_ref().is_some_and(|m| (m.sent, m.repaired) == (sent, repaired));
         if sent > 0 && !repeat {
-            let quiet = 2 * (self.round_trip + queueing);
-            let (stamp, believed_at) = (offer.stamp, now + quiet);
+            let doubt = self.round_trip * ((1 << self.unproven_markers.min(16)) - 1);
+            let quiet = 2 * (self.round_trip + queueing) + doubt.min(MOST_DOUBT);
+            let (stamp, believed_at) = (offer.data_stamp, now + quiet);
             self.marker = Some(Marker { sent, stamp, repaired, quiet, believed_at });
         }
     }
@@ -99,6 +107,7 @@ impl Gaps {
     /// Returns whether the piece is new. `index` is within the chunk.
     pub fn on_piece(&mut self, now: Time, index: u32, stamp: Stamp, rng: &mut SmallRng) -> bool {
         let new = self.have.insert(index);
+        self.unproven_markers = 0;
         // Other pieces with this very stamp may still follow.
         self.settle(Stamp(stamp.0.wrapping_sub(1)));
         let skipped = index > self.frontier;
@@ -163,6 +172,7 @@ impl Gaps {
     fn believe_marker(&mut self, now: Time, rng: &mut SmallRng) {
         let Some(marker) = self.marker.take() else { return };
         self.settle(marker.stamp);
+        self.unproven_markers += 1;
         self.frontier = self.frontier.max(marker.sent);
         if marker.repaired {
             self.asked.clear();
@@ -174,7 +184,9 @@ impl Gaps {
 
     fn begin_round(&mut self, now: Time, rng: &mut SmallRng) {
         if self.round.is_none() && self.askers > 0 {
-            let delay = self.round_trip / 2 + backoff(self.round_trip, self.askers, rng.random());
+            let round_trips = if self.expects_more() { MIDWAY_BACKOFF } else { FINAL_BACKOFF };
+            let longest = self.round_trip * round_trips;
+            let delay = self.round_trip / 2 + backoff(longest, self.askers, rng.random());
             let due = if planted(Flaw::NoNackSuppression) { now } else { now + delay };
             self.round = Some(Round { due, below: self.frontier });
         }
@@ -182,10 +194,10 @@ impl Gaps {
 }
 
 /// The truncated exponential wait of RFC 5401: the more members may ask, the fewer draw a short one.
-fn backoff(round_trip: Duration, askers: usize, uniform: f64) -> Duration {
+fn backoff(longest: Duration, askers: usize, uniform: f64) -> Duration {
     if askers == 1 {
         return Duration::ZERO;
     }
     let lambda = (askers as f64).ln() + 1.0;
-    (round_trip * BACKOFF_ROUND_TRIPS).mul_f64((uniform * lambda.exp_m1()).ln_1p() / lambda)
+    longest.mul_f64((uniform * lambda.exp_m1()).ln_1p() / lambda)
 }

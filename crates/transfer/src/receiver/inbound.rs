@@ -8,6 +8,8 @@ use rand::rngs::SmallRng;
 
 use super::Ticket;
 use super::gaps::Gaps;
+use super::port::Usage;
+use crate::MOST_STAMP_LEAD;
 
 /// A writer repeats an open offer twice a second at least.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,6 +43,7 @@ pub struct Inbound {
     pub talkative: bool,
     /// Counted among the transfers that share the port and the socket.
     pub flowing: bool,
+    pub usage: Usage,
     pub timer: Time,
     piece_bytes: usize,
     pieces: u32,
@@ -62,6 +65,7 @@ impl Inbound {
             keep: false,
             talkative: false,
             flowing: false,
+            usage: Usage::default(),
             timer: Time::NEVER,
             piece_bytes: offer.piece_bytes.into(),
             pieces,
@@ -88,7 +92,7 @@ impl Inbound {
     }
 
     pub fn on_offer(&mut self, now: Time, offer: &Offer, duty: Duty, queueing: Duration) {
-        self.heard(now, offer.stamp);
+        self.heard(now, offer.stamp, 0);
         self.serial = offer.serial;
         self.keep = duty.keep;
         self.talkative |= duty.answer;
@@ -99,11 +103,18 @@ impl Inbound {
         }
     }
 
-    /// Notes a packet from the writer. Returns how many microseconds it spent in queues.
-    pub fn heard(&mut self, now: Time, stamp: Stamp) -> u32 {
+    /// Notes a data packet. Returns how many microseconds it spent in queues, unless it is a short
+    /// one, which crosses each link sooner than the others.
+    pub fn heard_data(&mut self, now: Time, data: Data<'_>) -> Option<u32> {
+        let delay_us = self.heard(now, data.stamp, MOST_STAMP_LEAD.as_micros() as i32);
+        (2 * data.payload.len() > self.piece_bytes || self.pieces == 1).then_some(delay_us)
+    }
+
+    fn heard(&mut self, now: Time, stamp: Stamp, lead_us: i32) -> u32 {
         self.heard_at = now;
         let delay_us = Stamp::of(now).since(stamp).wrapping_sub(self.base_delay_us);
-        self.base_delay_us = self.base_delay_us.wrapping_add(delay_us.min(0));
+        self.base_delay_us =
+            self.base_delay_us.wrapping_add(delay_us.saturating_add(lead_us).min(0));
         delay_us.max(0) as u32
     }
 
@@ -123,6 +134,10 @@ impl Inbound {
         skipped
     }
 
+    pub fn expects_data(&self) -> bool {
+        self.gaps().is_some_and(|gaps| gaps.expects_more() || (self.keep && !gaps.is_whole()))
+    }
+
     pub fn is_ready_to_keep(&self) -> bool {
         self.keep && self.gaps().is_some_and(Gaps::is_whole)
     }
@@ -131,9 +146,8 @@ impl Inbound {
     pub fn owes_credit(&self, share: f64) -> bool {
         let moved = share > self.told_share * 1.0625 || share < self.told_share * 0.9375;
         self.talkative
-            && self.gaps().is_some_and(|gaps| {
-                gaps.expects_more() && (moved || gaps.frontier() >= self.renew_at)
-            })
+            && self.expects_data()
+            && (moved || self.gaps().is_some_and(|gaps| gaps.frontier() >= self.renew_at))
     }
 
     pub fn room_in_pieces(&self, allowance: Allowance) -> u32 {

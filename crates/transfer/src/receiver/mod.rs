@@ -19,10 +19,10 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::backlog::Backlog;
-use self::gaps::Gaps;
+
 use self::inbound::{Allowance, Inbound, State};
 use self::port::Port;
-use self::strays::{Early, Ended};
+use self::strays::{Arrivals, Early, Ended};
 use crate::timers::Timers;
 use crate::{MIN_PIECE_BYTES, to_kb_s};
 
@@ -72,8 +72,12 @@ struct Host {
     config: ReceiverConfig,
     refusal: Option<Refusal>,
     port: Port,
+    arrivals: Arrivals,
     backlog: Backlog,
     assembling_bytes: usize,
+    /// The size of the last chunk that we could not keep for want of memory. We are busy until it
+    /// would fit, so that writers wait instead of offering again, and large chunks get their turn.
+    wanted_bytes: usize,
     /// How many transfers still expect new data, in all and by writer.
     flowing: usize,
     writers: BTreeMap<Source, usize>,
@@ -90,8 +94,10 @@ impl Receiver {
             config,
             refusal: None,
             port: Port::new(config.link_bits),
+            arrivals: Arrivals::default(),
             backlog: Backlog::default(),
             assembling_bytes: 0,
+            wanted_bytes: 0,
             flowing: 0,
             writers: BTreeMap::new(),
             keeps: VecDeque::new(),
@@ -144,10 +150,12 @@ impl Receiver {
     pub fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
         let (key, host) = ((data.transfer, from), &mut self.host);
         let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
+        host.arrivals.note(from, data.stamp);
         if let Some(inbound) = self.transfers.get_mut(&key) {
-            let delay_us = inbound.heard(now, data.stamp);
+            let delay_us = inbound.heard_data(now, data);
             let skipped = inbound.on_piece(now, data, &mut host.rng);
-            host.port.on_packet(now, wire_bytes, Some(delay_us), skipped);
+            host.port.on_packet(now, wire_bytes, delay_us, skipped);
+            host.port.attribute(&mut inbound.usage, wire_bytes);
             host.follow_up(now, key, inbound, None, net);
         } else if from.key.may_write() {
             host.port.on_packet(now, wire_bytes, None, 0);
@@ -219,7 +227,7 @@ impl Receiver {
             (Some(_), _) => None,
             (None, Some(None)) => return,
             (None, Some(refusal)) => refusal,
-            (None, None) => self.refusal_of(now, from, offer),
+            (None, None) => self.refusal_of(now, from, offer, duty.keep),
         };
         if let Some(refusal) = refusal {
             self.end(key, Some(refusal));
@@ -245,14 +253,25 @@ impl Receiver {
         host.follow_up(now, key, inbound, duty.answer.then_some(offer.stamp), net);
     }
 
-    fn refusal_of(&self, now: Time, from: Source, offer: &Offer) -> Option<Refusal> {
+    fn refusal_of(
+        &mut self,
+        now: Time,
+        from: Source,
+        offer: &Offer,
+        keep: bool,
+    ) -> Option<Refusal> {
         let (size, held) = (offer.chunk.size as usize, self.host.held_bytes());
         if size > MAX_CHUNK_BYTES || usize::from(offer.piece_bytes) < MIN_PIECE_BYTES {
             return Some(Refusal::Denied);
         }
-        let full = self.transfers.len() >= MAX_TRANSFERS
-            || (held > 0 && held + size > self.host.config.memory_bytes);
-        self.host.refusal_for(now, from).or(full.then_some(Refusal::Busy))
+        // Spares are a luxury, and must not crowd out keepers.
+        let room = self.host.config.memory_bytes / if keep { 1 } else { 2 };
+        let full = self.transfers.len() >= MAX_TRANSFERS || (held > 0 && held + size > room);
+        let refusal = self.host.refusal_for(now, from);
+        if keep && refusal.is_none() {
+            self.host.wanted_bytes = if full { size } else { 0 };
+        }
+        refusal.or(full.then_some(Refusal::Busy))
     }
 
     /// Makes up for lost releases, each of which would hold a chunk's memory until the timeout.
@@ -301,13 +320,19 @@ impl Host {
         if !writer.key.may_write() {
             return Some(Refusal::Denied);
         }
-        self.refusal.or((self.backlog.longest_wait(now) > MAX_DISK_WAIT).then_some(Refusal::Busy))
+        let held = self.held_bytes();
+        let full = self.wanted_bytes > 0
+            && held > 0
+            && held + self.wanted_bytes > self.config.memory_bytes;
+        let behind = self.backlog.longest_wait(now) > MAX_DISK_WAIT;
+        self.refusal.or((full || behind).then_some(Refusal::Busy))
     }
 
     fn report(&self, now: Time, writer: Source, echo: Option<Stamp>) -> Report {
         Report {
             server: self.config.me,
             echo,
+            arrived: self.arrivals.of(writer),
             refusal: self.refusal_for(now, writer),
             share_kb_s: to_kb_s(self.port.share()),
             capacity_kb_s: to_kb_s(self.port.capacity()),
@@ -325,7 +350,7 @@ impl Host {
         echo: Option<Stamp>,
         net: &mut NetOut,
     ) {
-        self.set_flowing(key.1, inbound, inbound.gaps().is_some_and(Gaps::expects_more));
+        self.set_flowing(key.1, inbound, inbound.expects_data());
         let whole = inbound.is_ready_to_keep();
         if whole {
             self.hand_over(now, key, inbound);

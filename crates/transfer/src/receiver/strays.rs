@@ -1,9 +1,9 @@
-//! Packets that come before their transfer begins, or after it has ended.
+//! What is remembered of packets outside any open transfer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chunkcast_wire::{Data, Refusal, Stamp, Time};
+use chunkcast_wire::{Data, Refusal, Source, Stamp, Time};
 
 use super::Key;
 
@@ -11,6 +11,7 @@ const MAX_EARLY_PIECES: usize = 256;
 const MAX_EARLY_BYTES: usize = 512 << 10;
 const EARLY_LIFE: Duration = Duration::from_millis(200);
 const MAX_ENDED: usize = 4096;
+const MAX_WRITERS: usize = 4096;
 
 pub struct EarlyPiece {
     key: Key,
@@ -80,5 +81,31 @@ impl Ended {
     /// Whether the transfer has ended, and if so, the refusal that the writer may yet need to hear.
     pub fn get(&self, key: Key) -> Option<Option<Refusal>> {
         self.refusals.get(&key).copied()
+    }
+}
+
+/// The stamp of each writer's latest data, whichever transfer it was for.
+#[derive(Default)]
+pub struct Arrivals {
+    /// Packets come in bursts, so most of them touch only this.
+    latest: Option<(Source, Stamp)>,
+    others: BTreeMap<Source, Stamp>,
+}
+
+impl Arrivals {
+    pub fn note(&mut self, from: Source, stamp: Stamp) {
+        if let Some((other, stamp)) = self.latest.replace((from, stamp))
+            && other != from
+        {
+            if self.others.len() >= MAX_WRITERS {
+                self.others.clear();
+            }
+            self.others.insert(other, stamp);
+        }
+    }
+
+    pub fn of(&self, writer: Source) -> Option<Stamp> {
+        let latest = self.latest.filter(|(from, _)| *from == writer).map(|(_, stamp)| stamp);
+        latest.or_else(|| self.others.get(&writer).copied())
     }
 }

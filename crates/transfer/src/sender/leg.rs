@@ -49,6 +49,7 @@ pub struct Leg {
     small: bool,
     serial: u32,
     offered_at: Time,
+    data_stamp: Stamp,
     /// Polls since data last left.
     polls: u32,
     owed: Option<Occasion>,
@@ -86,6 +87,7 @@ impl Leg {
             small,
             serial: 0,
             offered_at: now,
+            data_stamp: Stamp::of(now),
             polls: 0,
             owed: None,
             blocked_since: None,
@@ -151,7 +153,8 @@ impl Leg {
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> bool {
-        let (most, stamp) = (self.burst_pieces(shared), Stamp::of(now));
+        let (most, stamp) = (self.burst_pieces(shared), shared.outlet.stamp(now));
+        self.data_stamp = stamp;
         let repair = !self.repairs.is_empty();
         let run = self.repairs.next_run(most, stamp);
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
@@ -165,8 +168,11 @@ impl Leg {
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
-        let wire_bytes = shared.outlet.burst(self.to, burst, net);
+        let wire_bytes = shared.outlet.burst(now, self.to, burst, net);
+        shared.egress.on_burst(now, wire_bytes);
+        shared.last_sent_to.clear();
         for member in self.paced() {
+            shared.last_sent_to.push(member.server);
             shared.peers[member.server].on_burst(shared.due, wire_bytes);
         }
         self.polls = 0;
@@ -177,6 +183,9 @@ impl Leg {
     }
 
     pub fn on_nack(&mut self, now: Time, nack: &Nack, shared: &mut Shared, net: &mut NetOut) {
+        if shared.egress.is_queued(now, nack.settled) {
+            return;
+        }
         let pieces = self.repairs.on_nack(nack, self.sent);
         if !pieces.bits.is_empty() {
             let echo = Control::Repairing { transfer: self.id, pieces };
@@ -313,6 +322,7 @@ impl Leg {
             sent: self.sent,
             repaired: self.repairs.is_empty(),
             stamp: Stamp::of(now),
+            data_stamp: self.data_stamp,
             round_trip_us: shared.timing.round_trip().as_micros() as u32,
             oldest_open: shared.ids_back_to_oldest(self.id),
         };

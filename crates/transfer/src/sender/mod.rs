@@ -1,5 +1,6 @@
 //! A writer's side of every transfer.
 
+mod egress;
 mod leg;
 mod member;
 mod outlet;
@@ -195,6 +196,9 @@ impl Sender {
     }
 
     fn on_report(&mut self, now: Time, report: &Report) {
+        if let Some(stamp) = report.arrived {
+            self.shared.egress.on_arrived(now, stamp);
+        }
         if let Some(took) = self.shared.peers.on_report(now, report) {
             self.shared.timing.on_answer(now, took);
         }
@@ -243,10 +247,15 @@ impl Sender {
                 },
             };
             let shared = &mut self.shared;
+            if let Some(at) = shared.await_egress(now, net) {
+                return at;
+            }
             let write = self.writes.get_mut(&number).expect("a sending write is open");
             let leg = &mut write.legs[leg];
             let packet_bytes = usize::from(shared.piece_bytes) + DATA_OVERHEAD_BYTES;
-            let at = shared.outlet.burst_at(now, leg.burst_pieces(shared) as usize * packet_bytes);
+            let wire_bytes = leg.burst_pieces(shared) as usize * packet_bytes;
+            shared.outlet.forgo_idle_time(now, shared.due, wire_bytes);
+            let at = shared.outlet.burst_at(now, wire_bytes);
             if at > now {
                 return at;
             }

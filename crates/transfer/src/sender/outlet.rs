@@ -3,7 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::{Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Time, codec};
+use chunkcast_wire::{
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, codec,
+};
+
+use crate::MOST_STAMP_LEAD;
 
 /// Depth and debt together stay under the promised 256 KiB.
 const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
@@ -23,6 +27,8 @@ pub struct Outlet {
     depth: f64,
     tokens: f64,
     filled_at: Time,
+    /// When a link as fast as the bound would have sent all the data that it has been given.
+    link_free_at: Time,
     waiting: VecDeque<(Addr, Control, usize)>,
     scratch: Vec<u8>,
 }
@@ -33,7 +39,15 @@ impl Outlet {
             bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
         let depth = (rate * DEPTH_SECONDS).max(2.0 * mtu as f64).min(MOST_DEPTH_BYTES);
         let (waiting, scratch) = (VecDeque::new(), Vec::new());
-        Outlet { rate, depth, tokens: depth, filled_at: Time::ZERO, waiting, scratch }
+        Outlet {
+            rate,
+            depth,
+            tokens: depth,
+            filled_at: Time::ZERO,
+            link_free_at: Time::ZERO,
+            waiting,
+            scratch,
+        }
     }
 
     pub fn rate(&self) -> f64 {
@@ -71,11 +85,29 @@ impl Outlet {
         self.holds_at(now, wire_bytes as f64)
     }
 
+    /// The stamp for the next burst: when it will leave our own link. Receivers would otherwise take
+    /// our queue, which fills whenever the bucket is spent at once, for one of their own.
+    pub fn stamp(&self, now: Time) -> Stamp {
+        Stamp::of(self.link_free_at.clamp(now, now + MOST_STAMP_LEAD))
+    }
+
+    /// Drops the tokens that gathered before `due`, when there was nothing to send. They would only
+    /// buy a queue.
+    pub fn forgo_idle_time(&mut self, now: Time, due: Time, wire_bytes: usize) {
+        if self.rate.is_finite() {
+            self.holds_at(now, 0.0);
+            self.tokens =
+                self.tokens.min(2.0 * wire_bytes as f64 + (now - due).as_secs_f64() * self.rate);
+        }
+    }
+
     /// Returns the burst's wire bytes.
-    pub fn burst(&mut self, to: Addr, burst: Burst, net: &mut NetOut) -> usize {
+    pub fn burst(&mut self, now: Time, to: Addr, burst: Burst, net: &mut NetOut) -> usize {
         let bytes = burst.payload.len();
         let wire_bytes = bytes + bytes.div_ceil(burst.piece_bytes.into()) * DATA_OVERHEAD_BYTES;
         self.tokens -= wire_bytes as f64;
+        let sending = Duration::from_secs_f64(wire_bytes as f64 / self.rate * PART_OF_BOUND);
+        self.link_free_at = self.link_free_at.max(now) + sending;
         net.burst(to, burst);
         wire_bytes
     }

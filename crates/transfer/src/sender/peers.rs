@@ -10,11 +10,12 @@ use crate::from_kb_s;
 /// An older report is no ground to prefer or to avoid a server.
 const REPORT_LIFE: Duration = Duration::from_secs(2);
 const FIRST_REST: Duration = Duration::from_millis(4);
-const LONGEST_REST_IF_BUSY: Duration = Duration::from_millis(128);
+const LONGEST_REST_IF_BUSY: Duration = Duration::from_millis(16);
 const LONGEST_REST: Duration = Duration::from_millis(512);
-/// A server is slow if its whole port, or our share of it, is under this part of the third best's.
-const SLOW_CAPACITY: f64 = 0.75;
-const SLOW_SHARE: f64 = 0.2;
+/// A server is slow if its whole port is under this part of the pace that the best three allow, or
+/// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
+const SLOW_AGAINST_PACE: f64 = 0.75;
+const SLOW_AGAINST_PORTS: f64 = 0.25;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Health {
@@ -73,15 +74,25 @@ impl Peer {
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {
-        self.was_heard_within(now, REPORT_LIFE)
+        self.report_age(now) < REPORT_LIFE
     }
 
-    pub fn was_heard_within(&self, now: Time, span: Duration) -> bool {
-        self.heard_at.is_some_and(|at| now - at < span)
+    pub fn report_age(&self, now: Time) -> Duration {
+        self.heard_at.map_or(Duration::MAX, |at| now - at)
+    }
+
+    /// Its port's load, weighted by how many writers contend for it.
+    pub fn crowd(&self) -> f64 {
+        let sharers = if self.capacity.is_finite() { self.capacity / self.share } else { 1.0 };
+        self.load * (0.5 + sharers.min(64.0) / 8.0)
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
         if let Health::Refusing(refusal) = self.health { Some(refusal) } else { None }
+    }
+
+    pub fn is_only_busy(&self) -> bool {
+        self.takes_writes && matches!(self.health, Health::Good | Health::Refusing(Refusal::Busy))
     }
 
     pub fn on_silent(&mut self, now: Time) {
@@ -139,8 +150,11 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// When any server was last heard. Silence means little while we hear nobody.
     pub heard_at: Time,
+    pub last_heard: Option<ServerId>,
     /// The load of the ports that we send to, smoothed over their reports.
     pub load: f64,
+    /// The same for their [`Peer::crowd`].
+    pub crowd: f64,
 }
 
 impl Peers {
@@ -161,7 +175,7 @@ impl Peers {
 
     /// Returns the round trip that the report measures, if it does.
     pub fn on_report(&mut self, now: Time, report: &Report) -> Option<Duration> {
-        self.heard_at = now;
+        (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
         self.load += (load - self.load) / 64.0;
         let peer = &mut self[report.server];
@@ -180,6 +194,7 @@ impl Peers {
                 (peer.round_trip * 7 + took.min(2 * peer.round_trip + FIRST_REST)) / 8;
         }
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
+        self.crowd += (self[report.server].crowd() - self.crowd) / 64.0;
         took
     }
 
@@ -194,9 +209,11 @@ impl Peers {
             }
             bound.min(best[0])
         };
-        let capacity = SLOW_CAPACITY * third_best(|peer| peer.capacity);
-        let share = SLOW_SHARE * third_best(|peer| peer.share);
-        known().filter(|&s| self[s].capacity < capacity || self[s].share < share).collect()
+        let least = f64::max(
+            SLOW_AGAINST_PACE * third_best(|peer| peer.share),
+            SLOW_AGAINST_PORTS * third_best(|peer| peer.capacity),
+        );
+        known().filter(|&server| self[server].capacity < least).collect()
     }
 }
 

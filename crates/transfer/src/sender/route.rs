@@ -12,8 +12,9 @@ use super::peers::Peers;
 const GROUP_CHOICES: usize = 4;
 /// How many usable servers it chooses from when it sends by unicast.
 const SERVER_CHOICES: usize = 12;
+const CROWD_SECONDS: f64 = 0.5;
 /// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
-const NARROWING_LOADS: (f64, f64) = (0.68, 0.76);
+const NARROWING_LOADS: (f64, f64) = (0.5, 0.6);
 
 /// A multicast address and the usable servers behind it.
 pub struct Route {
@@ -106,6 +107,13 @@ impl Router {
 }
 
 impl Outlook<'_> {
+    /// Whether most servers that were passed over will soon be usable again.
+    pub fn passed_over_busy(&self) -> bool {
+        let silent_or_unfit =
+            self.passed_over.iter().filter(|&&server| !self.peers[server].is_only_busy());
+        2 * silent_or_unfit.count() < self.passed_over.len()
+    }
+
     /// The three of a route's servers that should write the chunk to disk.
     pub fn keepers(&mut self, servers: &[ServerId]) -> Vec<ServerId> {
         self.best(servers.to_vec(), REPLICAS, &[], false)
@@ -148,11 +156,10 @@ impl Outlook<'_> {
     fn port_cost(&self, server: ServerId) -> f64 {
         let peer = &self.peers[server];
         let ours = self.engaged.iter().filter(|&&engaged| engaged == server).count() as f64;
-        if !peer.is_fresh(self.now) {
-            return ours / 2.0 + self.peers.load;
-        }
-        let crowd = if peer.capacity.is_finite() { peer.capacity / peer.share } else { 1.0 };
-        ours / 2.0 + peer.load * (0.5 + crowd.min(32.0) / 8.0)
+        // What we know of a crowd fades as its transfers end.
+        let (usual, age) = (self.peers.crowd, peer.report_age(self.now).as_secs_f64());
+        let crowd = usual + (peer.crowd() - usual) / (1.0 + age / CROWD_SECONDS);
+        ours / 2.0 + crowd
     }
 
     fn idlest(&mut self, groups: &[&Group], narrow: bool) -> Option<Route> {

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, Control, DATA_OVERHEAD_BYTES, NetOut, ServerId, Stamp, Time, TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::egress::Egress;
 use super::outlet::Outlet;
 use super::peers::Peers;
 use super::route::{Outlook, Router};
@@ -17,7 +19,9 @@ use super::{SenderConfig, SenderCounters, SenderEvent, Transport};
 use crate::MIN_PIECE_BYTES;
 
 const MAX_PROBES_AT_ONCE: usize = 32;
-const SWEEP_GAP: Duration = Duration::from_millis(25);
+const SWEEP_PROBES: usize = 128;
+/// The pause after each part of a sweep, and after one that has been round the whole map.
+const SWEEP_GAPS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(100));
 /// The largest IPv4 packet.
 const MAX_MTU: usize = 65_535;
 
@@ -25,6 +29,9 @@ pub struct Shared {
     pub transport: Transport,
     pub piece_bytes: u16,
     pub outlet: Outlet,
+    pub egress: Egress,
+    /// The pace set of the last burst.
+    pub last_sent_to: Vec<ServerId>,
     pub peers: Peers,
     pub router: Router,
     pub timing: Timing,
@@ -49,6 +56,8 @@ impl Shared {
             transport: config.transport,
             piece_bytes: (mtu - DATA_OVERHEAD_BYTES) as u16,
             outlet: Outlet::new(config.rate_limit_bits, mtu),
+            egress: Egress::default(),
+            last_sent_to: Vec::new(),
             peers: Peers::default(),
             router: Router::default(),
             timing: Timing::new(),
@@ -59,7 +68,7 @@ impl Shared {
             classes: [SizeClass::NEW; SizeClass::COUNT],
             last_transfer: rng.random::<u64>() >> 2,
             next_sweep: Time::ZERO,
-            swept: rng.random::<u16>().into(),
+            swept: 0,
             rng,
         }
     }
@@ -102,24 +111,34 @@ impl Shared {
         chosen
     }
 
-    /// Probes the next few servers that we have not heard from lately, to learn who is in reach.
+    /// Probes the next part of the map, to learn who is in reach. The server last heard is always
+    /// asked, as its answer shows soonest that we ourselves are not cut off.
     pub fn sweep(&mut self, now: Time, net: &mut NetOut) {
         if now < self.next_sweep {
             return;
         }
-        self.next_sweep = now + SWEEP_GAP;
-        let (count, mut probes) = (self.router.servers.len(), 0);
-        for _ in 0..count {
-            self.swept = (self.swept + 1) % count;
-            let server = self.router.servers[self.swept];
-            if !self.peers[server].was_heard_within(now, SWEEP_GAP) {
-                self.probe(now, server, net);
-                probes += 1;
-            }
-            if probes == MAX_PROBES_AT_ONCE {
-                break;
-            }
+        let part = self.router.servers.iter().skip(self.swept).take(SWEEP_PROBES).copied();
+        for server in part.chain(self.peers.last_heard).collect::<Vec<_>>() {
+            self.probe(now, server, net);
         }
+        self.swept += SWEEP_PROBES;
+        self.next_sweep = now + SWEEP_GAPS.0;
+        if self.swept >= self.router.servers.len() {
+            (self.swept, self.next_sweep) = (0, now + SWEEP_GAPS.1);
+        }
+    }
+
+    /// If data must wait until earlier data is known to have left, asks about that, and returns when
+    /// to look again.
+    pub fn await_egress(&mut self, now: Time, net: &mut NetOut) -> Option<Time> {
+        if planted(Flaw::NoRateControl) || !self.egress.holds_back(now, self.timing.patience()) {
+            return None;
+        }
+        let gap = self.timing.patience();
+        if self.egress.take_question(now, gap) {
+            self.last_sent_to.clone().into_iter().for_each(|server| self.probe(now, server, net));
+        }
+        Some(now + gap)
     }
 
     fn probe(&mut self, now: Time, server: ServerId, net: &mut NetOut) {

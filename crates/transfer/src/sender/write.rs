@@ -19,6 +19,8 @@ const STALL: Duration = Duration::from_secs(5);
 const SPARE_LIFE: Duration = Duration::from_millis(100);
 /// After members have fallen silent this often, multicast itself may be what fails.
 const STRIKES_FOR_UNICAST: u32 = 2;
+/// Unicast triples the bytes, so groups that are only busy are waited for.
+const WAIT_FOR_BUSY_GROUP: Duration = STALL;
 const MAX_LEGS: usize = 12;
 
 pub struct Write {
@@ -36,6 +38,7 @@ pub struct Write {
     short: Option<Placement>,
     refusal: Option<Refusal>,
     strikes: u32,
+    first_tried_at: Option<Time>,
     progress_at: Time,
 }
 
@@ -53,6 +56,7 @@ impl Write {
             short: None,
             refusal: None,
             strikes: 0,
+            first_tried_at: None,
             progress_at: Time::ZERO,
         }
     }
@@ -74,11 +78,13 @@ impl Write {
         net: &mut NetOut,
     ) -> bool {
         let (transport, strikes) = (shared.transport, self.strikes);
+        let patient = now - *self.first_tried_at.get_or_insert(now) < WAIT_FOR_BUSY_GROUP;
         let routes = shared.choose(now, engaged, net, |router, outlook| {
             let multicast = transport != Transport::Fanout && strikes < STRIKES_FOR_UNICAST;
             let may_narrow = transport == Transport::Multicast && strikes == 0;
             match multicast.then(|| router.group(&self.chunk.id, may_narrow, outlook)).flatten() {
                 Some(route) => Ok((outlook.keepers(&route.servers), route)),
+                None if multicast && patient && outlook.passed_over_busy() => Err(Vec::new()),
                 None => Err(router.singles(REPLICAS, &[], strikes > 0, outlook)),
             }
         });
@@ -116,9 +122,12 @@ impl Write {
         let sent_all_at = leg.sent_all_at;
         if let Some(at) = leg.members.iter().position(|member| member.server == server) {
             if let Progress::Reached(Stage::Failed(refusal)) = status.progress {
-                leg.members.remove(at);
-                shared.peers[server].on_refused(now, refusal);
-                return self.on_refusal(refusal, shared);
+                // A server with no room for a spare copy may well have room for one to keep.
+                if leg.members.remove(at).keep || refusal != Refusal::Busy {
+                    shared.peers[server].on_refused(now, refusal);
+                    self.on_refusal(refusal, shared);
+                }
+                return;
             }
             if leg.members[at].on_status(now, status) {
                 self.progress_at = now;
@@ -146,11 +155,13 @@ impl Write {
     /// Acts on all that has changed or timed out. Returns when to review again. If no legs are left,
     /// the write goes back to the queue.
     pub fn review(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> Time {
+        let mut fell_silent = false;
         for leg in &mut self.legs {
-            if leg.judge_members(now, shared, net) {
-                self.strikes += 1;
-                shared.sweep(now, net);
-            }
+            fell_silent |= leg.judge_members(now, shared, net);
+        }
+        if fell_silent && self.members().filter(|member| !member.silent).count() < REPLICAS {
+            self.strikes += 1;
+            shared.sweep(now, net);
         }
         let mut wake = Time::NEVER;
         if !self.settled {

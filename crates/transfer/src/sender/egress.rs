@@ -1,0 +1,98 @@
+//! Keeps the queue in front of the writer's own link short when that link is slower than its bound.
+//!
+//! Control packets overtake that queue, so members would ask again for data that has not left yet,
+//! and the repairs would keep the queue full for ever. No single member can see it. The writer can:
+//! once any member has a packet, all that were sent before it have left.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_wire::{Stamp, Time};
+
+/// This much may always be unconfirmed.
+const LEAST_WINDOW_BYTES: usize = 256 << 10;
+/// Data that is unconfirmed for this long, plus the writer's patience, is overdue.
+const OVERDUE: Duration = Duration::from_millis(20);
+/// For this long after a clog, only twice what was confirmed in the last period may be under way.
+const WARY: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_millis(25);
+/// A burst goes at least this often, as what is unconfirmed may be lost and not queued.
+const LONGEST_TRICKLE_GAP: Duration = Duration::from_millis(250);
+const GRAIN: Duration = Duration::from_micros(250);
+const MAX_ENTRIES: usize = 4096;
+
+#[derive(Default)]
+pub struct Egress {
+    unconfirmed: VecDeque<(Time, usize)>,
+    bytes: usize,
+    sent_at: Time,
+    /// When a confirmation last brought news.
+    moved_at: Time,
+    /// The bytes confirmed in the period before this one, and so far in this one.
+    confirmed: (usize, usize),
+    period_ends: Time,
+    held_since: Option<Time>,
+    wary_until: Time,
+    asked_at: Time,
+}
+
+impl Egress {
+    pub fn on_burst(&mut self, now: Time, bytes: usize) {
+        let full = self.unconfirmed.len() >= MAX_ENTRIES;
+        match self.unconfirmed.back_mut() {
+            Some((at, sum)) if full || now - *at < GRAIN => *sum += bytes,
+            _ => self.unconfirmed.push_back((now, bytes)),
+        }
+        (self.bytes, self.sent_at) = (self.bytes + bytes, now);
+    }
+
+    pub fn on_arrived(&mut self, now: Time, stamp: Stamp) {
+        let sent = time_of(now, stamp);
+        while let Some((_, bytes)) = self.unconfirmed.pop_front_if(|(at, _)| *at <= sent) {
+            if now >= self.period_ends {
+                let last = if now - self.period_ends < PERIOD { self.confirmed.1 } else { 0 };
+                (self.confirmed, self.period_ends) = ((last, 0), now + PERIOD);
+            }
+            self.confirmed.1 += bytes;
+            (self.bytes, self.moved_at) = (self.bytes - bytes, now);
+        }
+    }
+
+    fn age(&self, now: Time) -> Duration {
+        self.unconfirmed.front().map_or(Duration::ZERO, |(at, _)| now - *at)
+    }
+
+    /// Whether data must wait for confirmations.
+    pub fn holds_back(&mut self, now: Time, patience: Duration) -> bool {
+        let overdue = self.bytes > LEAST_WINDOW_BYTES && self.age(now) > OVERDUE + patience;
+        if !overdue {
+            self.held_since = None;
+        } else if now - *self.held_since.get_or_insert(now) > patience {
+            self.wary_until = now + WARY;
+        }
+        let window = LEAST_WINDOW_BYTES.max(2 * self.confirmed.0.max(self.confirmed.1));
+        let trickle_at = self.sent_at + (self.age(now) / 4).max(patience).min(LONGEST_TRICKLE_GAP);
+        (overdue || (now < self.wary_until && self.bytes > window)) && now < trickle_at
+    }
+
+    /// Whether to ask for a confirmation now, which is once in each `gap`.
+    pub fn take_question(&mut self, now: Time, gap: Duration) -> bool {
+        let due = now - self.asked_at >= gap;
+        if due {
+            self.asked_at = now;
+        }
+        due
+    }
+
+    /// Whether what was sent up to `stamp` is evidently still in a queue that is moving.
+    pub fn is_queued(&self, now: Time, stamp: Stamp) -> bool {
+        let unconfirmed = self.unconfirmed.front().is_some_and(|(at, _)| *at < time_of(now, stamp));
+        unconfirmed && now < self.wary_until && now - self.moved_at < LONGEST_TRICKLE_GAP
+    }
+}
+
+/// The end of the microsecond that `stamp` names, taking it to be recent.
+fn time_of(now: Time, stamp: Stamp) -> Time {
+    let ago_ns = i64::from(Stamp::of(now).since(stamp)) * 1000;
+    Time(now.0.saturating_add_signed(1000 - ago_ns))
+}
