@@ -23,7 +23,9 @@ pub(super) struct Election {
     stand_at: Time,
     /// Until then the leader is taken to be alive, and candidates are ignored.
     lease_until: Time,
+    /// Until when, and in which term, a leader has said that it hears this voter.
     pub in_touch_until: Time,
+    pub in_touch_term: u64,
     /// Votes cast since a leader was last heard.
     fruitless: u32,
     ballot: Ballot,
@@ -62,6 +64,7 @@ impl Replica {
         self.election.lease_until = now + self.timing.lease;
         if let Some(in_touch) = in_touch {
             self.election.in_touch_until = if in_touch { now + self.timing.touch } else { now };
+            self.election.in_touch_term = from.term;
         }
         self.restart_election_timer();
         self.postpone_second_survey();

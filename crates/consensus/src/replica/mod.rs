@@ -279,7 +279,9 @@ impl Replica {
 
     /// The term of a leader that is in touch with a majority and, both ways, with this voter.
     pub fn leader_in_touch(&self) -> Option<u64> {
-        let touch = self.leading.is_some() || self.now() < self.election.in_touch_until;
+        let Election { in_touch_until, in_touch_term, .. } = self.election;
+        let heard = self.now() < in_touch_until && in_touch_term == self.raft.term;
+        let touch = self.leading.is_some() || heard;
         (touch && self.leader_seat().is_some()).then_some(self.raft.term)
     }
 
