@@ -48,11 +48,13 @@ Each with how it showed, its cause and its fix.
 - **Cause:** a node rested when its round reached the last seat, but skipped that seat if it had a line to it.
 - **Fix:** it rests after as many refusals as there are seats.
 
-## A minority took over 2 s to refuse, in two ways
+## A minority took over 2 s to refuse, in three ways
 
-- **Showed:** in 4 of the first 4,000 simulated seeds, at 2.05 s and more after the cut.
+- **Showed:** in 8 of the first 10,000 simulated seeds, and once more after the first two fixes.
 - **First cause:** a voter's word that the leader was gone counted as proof that it had led until then, even when
   another cut had held that word up for a second. Only a word that is on time counts now;
   `late_word_of_a_lost_leader_does_not_restart_the_wait_for_one`.
 - **Second cause:** a new leader told every voter that it heard them, before it had. Behind a one-way cut, each
   election thus restarted the clients' wait. It now says so only after an answer, and then at once.
+- **Third cause:** a client behind a one-way cut took the pulses that a voter sends at each election for answers
+  to its pings. Those are now `NewPulse`; `news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing`.

@@ -161,25 +161,40 @@ impl Attachment {
                     self.dial_at = now;
                 }
             }
-            StreamEvent::Message(Message::Pulse(pulse)) => self.on_pulse(now, index, pulse, net),
+            StreamEvent::Message(Message::Pulse(it)) => self.on_pulse(now, index, it, true, net),
+            StreamEvent::Message(Message::NewPulse(it)) => {
+                self.on_pulse(now, index, it, false, net)
+            }
             StreamEvent::Message(Message::Map(update)) => self.apply(update),
             StreamEvent::Message(message) => return Heard::FromVoter(message),
         }
         Heard::Handled
     }
 
-    fn on_pulse(&mut self, now: Time, index: usize, pulse: Pulse, net: &mut NetOut) {
-        // Word that a leader is gone shows that it led until just now, unless the word was held up.
-        let on_time = now < self.overdue_at(&self.lines[index]);
+    fn on_answer(&mut self, now: Time, index: usize) {
         let line = &mut self.lines[index];
-        let stream = line.stream;
-        let before = line.pulse.replace(pulse).map(|pulse| pulse.leader_term);
         line.heard_at = now;
         if let Some(asked_at) = line.asked_at.take() {
             self.round_trip = (self.round_trip * 7 + (now - asked_at).min(PATIENCE_MAX)) / 8;
         }
         self.denied = false;
+    }
+
+    fn on_pulse(&mut self, now: Time, index: usize, pulse: Pulse, asked: bool, net: &mut NetOut) {
+        let on_time = now < self.overdue_at(&self.lines[index]);
+        if asked {
+            self.on_answer(now, index);
+        }
+        let line = &mut self.lines[index];
+        let stream = line.stream;
+        let before = line.pulse.replace(pulse).map(|pulse| pulse.leader_term);
         let in_use = self.current == Some(stream);
+        if !asked && !on_time {
+            // Behind a one-way cut a voter is heard and hears nothing, so its leader is of no use.
+            self.route_changes += u64::from(in_use);
+            return;
+        }
+        // Word that a leader is gone shows that it led until just now, unless the word was held up.
         if pulse.leader_term.is_some() || (in_use && on_time && before.flatten().is_some()) {
             self.leader_seen_at = now;
         }
@@ -331,6 +346,16 @@ mod tests {
         let (mut attachment, stream) = attached(net);
         attachment.poll(ms(31), true, net);
         attachment.on_stream(ms(901), stream, pulse(None), net);
+        assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
+    }
+
+    #[test]
+    fn news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing() {
+        let net = &mut NetOut::default();
+        let (mut attachment, stream) = attached(net);
+        attachment.poll(ms(31), true, net);
+        let news = Message::NewPulse(Pulse { leader_term: Some(2), overloaded: false });
+        attachment.on_stream(ms(901), stream, StreamEvent::Message(news), net);
         assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
     }
 

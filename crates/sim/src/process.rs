@@ -157,7 +157,9 @@ impl Process {
             StreamEvent::Message(Message::Reply { reply: Reply::Bytes(bytes), .. }) => {
                 tracing::debug!("{stream:?}: {} bytes of a chunk", bytes.len());
             }
-            StreamEvent::Message(Message::Ping | Message::Pulse(_) | Message::Council(_)) => {
+            StreamEvent::Message(
+                Message::Ping | Message::Pulse(_) | Message::NewPulse(_) | Message::Council(_),
+            ) => {
                 tracing::trace!("{stream:?}: {event:?}");
             }
             _ => tracing::debug!("{stream:?}: {event:?}"),

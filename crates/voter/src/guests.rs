@@ -162,14 +162,19 @@ impl Guests {
         while let Some(&server) = self.outcomes.keys().next() {
             self.send_outcomes(server, net);
         }
+        let mut unasked = Vec::new();
         if std::mem::replace(&mut self.pulse, pulse) != pulse {
-            self.owed_pulse.extend(self.attached());
+            unasked = self.attached();
+            unasked.retain(|stream| !self.owed_pulse.contains(stream));
         }
-        for stream in std::mem::take(&mut self.owed_pulse) {
+        let answers = std::mem::take(&mut self.owed_pulse).into_iter();
+        let answers = answers.map(|stream| (stream, Message::Pulse(pulse)));
+        let news = unasked.into_iter().map(|stream| (stream, Message::NewPulse(pulse)));
+        for (stream, message) in answers.chain(news) {
             if let Some(atlas) = atlas {
                 self.update_map(stream, atlas, net);
             }
-            net.send(stream, Message::Pulse(pulse));
+            net.send(stream, message);
         }
         wake
     }

@@ -20,7 +20,10 @@ pub enum Message {
     },
     /// Asks a voter for a `Pulse`. From a server it is also its sign of life.
     Ping,
+    /// Answers `Attach` or `Ping`.
     Pulse(Pulse),
+    /// The pulse has changed. It comes unasked, so it does not show that the voter hears us.
+    NewPulse(Pulse),
     Map(MapUpdate),
 
     Register(Registration),
