@@ -64,6 +64,23 @@ fn a_hollow_run_moves_every_packet_and_loses_no_frame() {
     assert!((1.0..1.05).contains(&report.writer_bytes_per_byte.unwrap()), "{report}");
 }
 
+/// Control packets overtake the data in the writer's own queue, which thus looks lost.
+const CRAWLING_WRITER: &str = r#"
+duration_s = 4
+drain_s = 25
+cluster.servers = 12
+fabric = { writer_link_mbit = 100, server_link_mbit = 100, delay_us = 100, mtu = 1500 }
+writers = { count = 1, chunks_per_s = 100, sizes = [[20000, 1]] }
+fault = [{ at_s = 1, for_s = 6, kind = "slow_link", target = "writer:0", factor = 0.02 }]"#;
+
+#[test]
+fn a_writer_whose_own_link_crawls_does_not_bury_it_in_repairs() {
+    let workload = Workload::parse(CRAWLING_WRITER, &[]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
+    assert!(report.writer_bytes_per_byte.unwrap() < 2.0, "{report}");
+}
+
 /// Runs drawn seeds with the flaw in place until one breaks one of `rules`.
 fn is_caught(flaw: Flaw, rules: &[Rule]) {
     plant(Some(flaw));
