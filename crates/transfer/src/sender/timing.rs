@@ -8,6 +8,8 @@ const LEAST_RETRY: Duration = Duration::from_millis(1);
 const MOST_RETRY: Duration = Duration::from_millis(250);
 /// Longer than a switch's brief outage.
 const LEAST_PATIENCE: Duration = Duration::from_millis(4);
+/// Longer than any network that a cluster is built on.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
 
 /// The time that servers take to answer, scheduling noise included.
@@ -30,6 +32,12 @@ impl Timing {
         let (took, outlier) = (took.min(4 * self.retry()), took.min(self.patience()));
         match self.peak_at.replace(now) {
             None => (self.smoothed, self.variation) = (took, took / 2),
+            // Many answers that woke from a freeze together have built the estimate up, clipped or
+            // not. Every NACK waits several round trips, so it has to come down at once.
+            Some(_) if self.smoothed > LONG_ROUND_TRIP && took < self.smoothed / 8 => {
+                self.smoothed /= 4;
+                (self.variation, self.peak) = (self.variation / 4, self.peak / 4);
+            }
             Some(at) => {
                 self.variation = (self.variation * 15 + self.smoothed.abs_diff(took)) / 16;
                 self.smoothed = (self.smoothed * 15 + took) / 16;
@@ -92,5 +100,18 @@ impl SizeClass {
 
     pub fn on_hedge(&mut self) {
         self.hedges = (self.hedges - 1.0).max(0.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_prompt_answers_undo_a_flood_of_stale_ones() {
+        let mut timing = Timing::new();
+        (0..500).for_each(|_| timing.on_answer(Time::ZERO, Duration::from_secs(20)));
+        (0..4).for_each(|_| timing.on_answer(Time::ZERO, Duration::from_millis(1)));
+        assert!(timing.round_trip() <= LONG_ROUND_TRIP, "{:?}", timing.round_trip());
     }
 }
