@@ -58,3 +58,25 @@ Each with how it showed, its cause and its fix.
   election thus restarted the clients' wait. It now says so only after an answer, and then at once.
 - **Third cause:** a client behind a one-way cut took the pulses that a voter sends at each election for answers
   to its pings. Those are now `NewPulse`; `news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing`.
+
+## A writer whose own link crawled never recovered
+
+- **Showed:** in 4 of the first 7,000 simulated seeds: up to 88 bytes sent for each byte, and no write settled 20 s after the
+  fault had ended; `a_writer_whose_own_link_crawls_does_not_bury_it_in_repairs`.
+- **Cause:** control packets overtook the data in the writer's own queue, so members asked for it again, and
+  the repairs kept that queue full.
+- **Fix:** a writer bounds the data that no member has confirmed (`sender/egress.rs`).
+
+## Writes stalled for seconds after frozen servers woke
+
+- **Showed:** in about 1 simulated seed in 1,200, as 4 to 10 s with no write settled in a healthy cluster.
+- **Cause:** answers and data that had waited out the freeze raised the writer's round trip to 1 s and the
+  receivers' queueing delay to its cap. Both fell only with traffic, and every NACK waits a multiple of them.
+- **Fix:** a long round trip falls at once on a prompt answer, and the queueing delay halves every 200 ms;
+  `a_few_prompt_answers_undo_a_flood_of_stale_ones`.
+
+## Open: a frozen leader that wakes in a minority vouches for itself
+
+- **Showed:** in 1 of 10,000 simulated seeds, as a `no-majority` after 2.3 s.
+- **Cause:** a voter does not count the time for which it was frozen, so on waking it claims to lead for up to 400 ms
+  more, and a client on its side starts its wait again. It decides nothing in that time.

@@ -7,6 +7,7 @@ use chunkcast_wire::Time;
 /// A sample closes once it has this many packets and has lasted this long...
 const SAMPLE_PACKETS: u32 = 12;
 const SAMPLE_SPAN: Duration = Duration::from_micros(300);
+const QUEUEING_HALF_LIFE: Duration = Duration::from_millis(200);
 /// ...or, on a quiet port, after this long.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(200);
 /// A queue is too long if even the luckiest packet of a sample waited for this many bytes, plus
@@ -132,6 +133,7 @@ pub struct Port {
     share: f64,
     load: f64,
     queueing_us: u32,
+    queueing_faded_at: Time,
     baseline: Baseline,
     sample: Sample,
     last_rate: f64,
@@ -155,6 +157,7 @@ impl Port {
             share: if link.is_finite() { link } else { FIRST_RATE },
             load: 0.0,
             queueing_us: 0,
+            queueing_faded_at: Time::ZERO,
             baseline: Baseline::default(),
             sample: Sample::new(Time::ZERO),
             last_rate: 0.0,
@@ -189,6 +192,7 @@ impl Port {
 
     /// `lost` counts the pieces that this one skipped. `delay_us` is unknown for a stray.
     pub fn on_packet(&mut self, now: Time, wire_bytes: usize, delay_us: Option<u32>, lost: u32) {
+        self.fade_queueing(now);
         // Packets that come in one batch stay in one sample, or its rate would be off by a batch.
         let Sample { began, last, packets, .. } = self.sample;
         if now > last && packets >= SAMPLE_PACKETS && last >= began + SAMPLE_SPAN {
@@ -220,6 +224,18 @@ impl Port {
     pub fn age(&mut self, now: Time) {
         if now - self.sample.began > LONGEST_SAMPLE {
             self.close_sample(now);
+        }
+    }
+
+    /// Fades with time as well as with samples, of which a quiet server has few. The delays of
+    /// packets that waited out a freeze would otherwise hold back its NACKs long afterwards.
+    fn fade_queueing(&mut self, now: Time) {
+        let idle = now - self.queueing_faded_at;
+        if idle >= QUEUEING_HALF_LIFE {
+            let halvings = idle.div_duration_f64(QUEUEING_HALF_LIFE).min(31.0) as u32;
+            self.queueing_us >>= halvings;
+            self.sample.most_delay_us >>= halvings;
+            self.queueing_faded_at = now;
         }
     }
 
