@@ -13,7 +13,6 @@ use crate::bitmap::Bitmap;
 const FINAL_BACKOFF: u32 = 6;
 /// While new data still flows, a longer wait delays nothing and suppresses more.
 const MIDWAY_BACKOFF: u32 = 24;
-const MOST_DOUBT: Duration = Duration::from_millis(500);
 
 /// A writer's word that it has sent everything below `sent`. Control packets overtake data, so
 /// this proves no loss until later data has come, or none has for a while.
@@ -44,9 +43,7 @@ pub struct Gaps {
     frontier: u32,
     settled: Stamp,
     marker: Option<Marker>,
-    /// Markers believed since data last came. Each doubles the wait, as the data may be stuck in a
-    /// long queue that repairs would only join.
-    unproven_markers: u32,
+
     round: Option<Round>,
     /// When our last NACK left, until the writer echoes one.
     unechoed: Option<Time>,
@@ -64,7 +61,7 @@ impl Gaps {
             frontier: 0,
             settled: Stamp(offered.0.wrapping_sub(1)),
             marker: None,
-            unproven_markers: 0,
+
             round: None,
             unechoed: None,
             round_trip: Duration::ZERO,
@@ -97,8 +94,7 @@ impl Gaps {
         let (sent, repaired) = (offer.sent.min(self.pieces), offer.repaired && !crossed);
         let repeat = self.marker.as_ref().is_some_and(|m| (m.sent, m.repaired) == (sent, repaired));
         if sent > 0 && !repeat {
-            let doubt = self.round_trip * ((1 << self.unproven_markers.min(16)) - 1);
-            let quiet = 2 * (self.round_trip + queueing) + doubt.min(MOST_DOUBT);
+            let quiet = 2 * (self.round_trip + queueing);
             let (stamp, believed_at) = (offer.data_stamp, now + quiet);
             self.marker = Some(Marker { sent, stamp, repaired, quiet, believed_at });
         }
@@ -107,7 +103,7 @@ impl Gaps {
     /// Returns whether the piece is new. `index` is within the chunk.
     pub fn on_piece(&mut self, now: Time, index: u32, stamp: Stamp, rng: &mut SmallRng) -> bool {
         let new = self.have.insert(index);
-        self.unproven_markers = 0;
+
         // Other pieces with this very stamp may still follow.
         self.settle(Stamp(stamp.0.wrapping_sub(1)));
         let skipped = index > self.frontier;
@@ -172,7 +168,7 @@ impl Gaps {
     fn believe_marker(&mut self, now: Time, rng: &mut SmallRng) {
         let Some(marker) = self.marker.take() else { return };
         self.settle(marker.stamp);
-        self.unproven_markers += 1;
+
         self.frontier = self.frontier.max(marker.sent);
         if marker.repaired {
             self.asked.clear();

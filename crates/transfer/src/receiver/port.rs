@@ -247,7 +247,7 @@ impl Port {
         self.learn_capacity(seconds, rate, fullness);
         self.book(rate, sample.most_bytes_of_one as f64 / seconds);
         if overflowing {
-            self.capacity = (0.9 * self.capacity).min(2.0 * rate).max(LEAST_SHARE);
+            self.capacity = (0.875 * self.capacity).min(2.0 * rate).max(LEAST_SHARE);
             self.calm_samples = 0;
         }
         if fullness > 1.0 || overflowing {

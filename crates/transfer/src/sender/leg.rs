@@ -73,7 +73,13 @@ impl Leg {
         let piece_bytes = u32::from(shared.piece_bytes);
         let pieces = chunk.size.div_ceil(piece_bytes);
         let small = chunk.size <= prefix.max(piece_bytes);
-        let prefix = if small { pieces } else { (prefix / piece_bytes).max(1) };
+        // Servers that were busy a moment ago are likely to refuse again, so they are asked first.
+        let doubtful = servers.iter().any(|&server| shared.peers[server].refused_lately(now));
+        let prefix = match (small, doubtful) {
+            (true, _) => pieces,
+            (false, true) => 0,
+            (false, false) => (prefix / piece_bytes).max(1),
+        };
         let member =
             |server: &ServerId| Member::new(now, *server, keepers.contains(server), prefix);
         let mut leg = Leg {
@@ -108,6 +114,13 @@ impl Leg {
         (member.keep, member.lagging, member.late, member.step_since) = (true, false, false, now);
         member.needed = true;
         (self.owed, self.polls) = (Some(Occasion::Poll), 0);
+    }
+
+    /// Polls, once in each `gap`, members that we had given up on but cannot replace.
+    pub fn ask_the_silent(&mut self, now: Time, gap: Duration) {
+        if now - self.offered_at >= gap && self.members.iter().any(|member| member.silent) {
+            self.owed = Some(Occasion::Poll);
+        }
     }
 
     fn paced(&self) -> impl Iterator<Item = &Member> {
@@ -280,12 +293,12 @@ impl Leg {
         let settling = shared.class(chunk).settling();
         let (from, wait) = match (tries, self.blocked_since, self.sent_all_at) {
             (Some(tries), ..) => (self.offered_at, retry(tries.saturating_sub(8))),
-            (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls)),
+            (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls / 2)),
             (_, _, Some(at)) if self.repairs.is_empty() && live().any(Member::is_awaited) => {
                 let wait = if self.small && self.serial == 1 {
                     settling * 3 / 2 + retry(0)
                 } else if live().any(|member| member.keep && member.step == Step::Receiving) {
-                    retry(self.polls + 1)
+                    retry(self.polls / 3 + 1)
                 } else {
                     ((self.offered_at - at) / 2).max(shared.timing.patience())
                 };

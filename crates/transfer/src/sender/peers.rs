@@ -34,6 +34,7 @@ pub struct Peer {
     /// It is left alone until then, and if it is not in good health, probed next.
     rests_until: Time,
     rest: Duration,
+    refused_at: Option<Time>,
     heard_at: Option<Time>,
     /// When it last ended a silence. Answers to older questions measure that, not the network.
     back_at: Option<Time>,
@@ -57,6 +58,7 @@ impl Peer {
             health: Health::Good,
             rests_until: Time::ZERO,
             rest: FIRST_REST,
+            refused_at: None,
             heard_at: None,
             back_at: None,
             round_trip: Duration::ZERO,
@@ -91,6 +93,10 @@ impl Peer {
         if let Health::Refusing(refusal) = self.health { Some(refusal) } else { None }
     }
 
+    pub fn refused_lately(&self, now: Time) -> bool {
+        self.refused_at.is_some_and(|at| now - at < LONGEST_REST)
+    }
+
     pub fn is_only_busy(&self) -> bool {
         self.takes_writes && matches!(self.health, Health::Good | Health::Refusing(Refusal::Busy))
     }
@@ -103,7 +109,7 @@ impl Peer {
     }
 
     pub fn on_refused(&mut self, now: Time, refusal: Refusal) {
-        self.health = Health::Refusing(refusal);
+        (self.health, self.refused_at) = (Health::Refusing(refusal), Some(now));
         if now >= self.rests_until {
             self.begin_rest(now);
         }

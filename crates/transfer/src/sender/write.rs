@@ -172,7 +172,9 @@ impl Write {
             self.note_short();
             wake = self.mark_late(now, shared);
             if !self.name_keepers(now, shared, net) {
-                wake = wake.min(now + ((now - self.progress_at) / 2).max(shared.timing.patience()));
+                let gap = ((now - self.progress_at) / 4).max(shared.timing.patience());
+                self.legs.iter_mut().for_each(|leg| leg.ask_the_silent(now, gap));
+                wake = wake.min(now + gap);
             }
             self.dismiss_spares(now);
         }

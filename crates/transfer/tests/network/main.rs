@@ -1,0 +1,7 @@
+//! The transfer protocol on the switch model. Every run is seeded and in virtual time.
+
+mod faults;
+mod outcome;
+mod setup;
+mod workloads;
+mod world;

@@ -1,0 +1,435 @@
+//! Senders and receivers on the switch model, in virtual time. The disks and the log are only delays.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_fabric::{Arrival, Delivery, Fabric, Fault, FaultId, Run};
+use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Ticket};
+use chunkcast_wire::frame::Kind;
+use chunkcast_wire::relay::Place;
+use chunkcast_wire::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::outcome::Outcome;
+use crate::setup::{Setup, ms};
+
+const FSYNC: Duration = Duration::from_micros(500);
+const DISK_BYTES_PER_SECOND: f64 = 1.5e9;
+const COMMIT: Duration = Duration::from_millis(2);
+const WRITER_KEY: KeyId = KeyId(1 << 31);
+
+enum Event {
+    Due { writer: usize },
+    Packets(Delivery<Body>),
+    Stored { life: u32, ticket: Ticket, id: ChunkId },
+    Committed { life: u32, ticket: Ticket, id: ChunkId },
+    Report { life: u32, ticket: Ticket, stage: Stage },
+    Wake,
+}
+
+pub struct Server {
+    pub receiver: Receiver,
+    pub disk_speed: f64,
+    pub dead: bool,
+    /// Its claims reach the log no sooner than this.
+    pub log_from: Time,
+    pub kept: u64,
+    life: u32,
+    disk_free_at: Time,
+}
+
+#[derive(Default)]
+struct Entry {
+    claims: Vec<(usize, u32, Ticket)>,
+    placement: Option<Placement>,
+}
+
+struct Pending {
+    due: Time,
+    size: usize,
+    told_by: usize,
+}
+
+/// Nodes are numbered with the servers first and the writers after them.
+pub struct World {
+    pub setup: Setup,
+    pub now: Time,
+    pub map: ClusterMap,
+    pub servers: Vec<Server>,
+    pub senders: Vec<Sender>,
+    pub fabric: Fabric<Body>,
+    pub outcome: Outcome,
+    /// Holders that the log no longer counts.
+    pub unsound: BTreeSet<ServerId>,
+    events: BTreeMap<(Time, u64), (usize, Event)>,
+    scheduled: u64,
+    wake_at: Vec<Time>,
+    frozen_until: Vec<Time>,
+    next_stall: Vec<Time>,
+    log: BTreeMap<ChunkId, Entry>,
+    pending: BTreeMap<u64, Pending>,
+    loading: bool,
+    payload: Bytes,
+    net: NetOut,
+    rng: SmallRng,
+}
+
+/// Checks every piece against the one payload of which all chunks are a prefix.
+struct Checked(Bytes, usize);
+
+impl Assembly for Checked {
+    fn put(&mut self, offset: usize, piece: &[u8]) {
+        assert!(
+            std::ptr::eq(&self.0[offset..offset + piece.len()], piece)
+                || self.0[offset..].starts_with(piece)
+        );
+        self.1 += piece.len();
+    }
+
+    fn finish(self: Box<Self>) -> Bytes {
+        assert_eq!(self.0.len(), self.1, "every byte arrives exactly once");
+        self.0
+    }
+}
+
+pub fn addr(node: usize) -> Addr {
+    Addr::new((0x0a00_0000 + node as u32).into(), 7000)
+}
+
+fn node_at(addr: Addr) -> usize {
+    (addr.ip().to_bits() - 0x0a00_0000) as usize
+}
+
+impl World {
+    pub fn new(setup: Setup) -> World {
+        let mut rng = SmallRng::seed_from_u64(setup.seed);
+        let mut payload = vec![0; setup.sizes.iter().copied().max().unwrap_or(0)];
+        rng.fill(&mut payload[..]);
+        let nodes = setup.servers + setup.writers;
+        let mut world = World {
+            now: Time::ZERO,
+            map: setup.map(&mut rng),
+            servers: Vec::new(),
+            senders: Vec::new(),
+            fabric: Fabric::new(setup.fabric.clone(), setup.seed),
+            outcome: Outcome::new(&setup),
+            unsound: BTreeSet::new(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+            wake_at: vec![Time::NEVER; nodes],
+            frozen_until: vec![Time::ZERO; nodes],
+            next_stall: vec![Time::ZERO; nodes],
+            log: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            loading: true,
+            payload: payload.into(),
+            net: NetOut::default(),
+            rng,
+            setup,
+        };
+        (0..world.setup.servers).for_each(|server| world.add_server(server));
+        (0..world.setup.writers).for_each(|writer| world.add_writer(writer));
+        world
+    }
+
+    fn add_server(&mut self, server: usize) {
+        self.fabric.plug(
+            addr(server),
+            self.place(server),
+            &self.map.joins(ServerId(server as u16)),
+        );
+        let (receiver, never) = (self.receiver(server), Time::ZERO);
+        let (log_from, disk_free_at) = (never, never);
+        self.servers.push(Server {
+            receiver,
+            disk_speed: 1.0,
+            dead: false,
+            log_from,
+            kept: 0,
+            life: 0,
+            disk_free_at,
+        });
+    }
+
+    fn add_writer(&mut self, writer: usize) {
+        let node = self.setup.servers + writer;
+        self.fabric.plug(addr(node), self.place(node), &[]);
+        let mut sender = Sender::new(SenderConfig {
+            transport: self.setup.transport,
+            mtu: self.setup.fabric.mtu as usize,
+            rate_limit_bits: self.setup.bound_bits(),
+            seed: self.rng.random(),
+        });
+        sender.set_map(&self.map);
+        self.senders.push(sender);
+        let open_loop = self.setup.chunks_per_s > 0.0;
+        for _ in 0..if open_loop { 1 } else { self.setup.in_flight } {
+            let at = Time(self.rng.random_range(0..5_000_000));
+            self.schedule(at, node, Event::Due { writer });
+        }
+    }
+
+    fn receiver(&mut self, server: usize) -> Receiver {
+        let link_bits = self.setup.fabric.server_link_mbit * 1_000_000;
+        let config = ReceiverConfig {
+            me: ServerId(server as u16),
+            memory_bytes: self.setup.memory_bytes,
+            socket_bytes: 8 << 20,
+            link_bits: (self.setup.links_known && link_bits > 0).then_some(link_bits),
+            seed: self.rng.random(),
+        };
+        let payload = self.payload.clone();
+        Receiver::new(config, Box::new(move |size| Box::new(Checked(payload.slice(..size), 0))))
+    }
+
+    pub fn place(&self, node: usize) -> Place {
+        match self.map.location(ServerId(node as u16)) {
+            Some(at) => Place::Server { server: at.server, rack: at.rack },
+            None => format!("writer:{}", node - self.setup.servers).parse().unwrap(),
+        }
+    }
+
+    pub fn places(&self, nodes: impl IntoIterator<Item = usize>) -> Vec<Place> {
+        nodes.into_iter().map(|node| self.place(node)).collect()
+    }
+
+    pub fn apply(&mut self, fault: Fault, lasts: Option<Duration>) {
+        self.scheduled += 1;
+        self.fabric.apply(self.now, FaultId(self.scheduled), fault, lasts);
+    }
+
+    pub fn freeze(&mut self, node: usize, lasts: Duration) {
+        self.frozen_until[node] = self.now + lasts;
+    }
+
+    pub fn restart(&mut self, server: usize) {
+        self.servers[server].receiver = self.receiver(server);
+        self.servers[server].life += 1;
+        self.servers[server].dead = false;
+    }
+
+    /// Starts a write outside the load.
+    pub fn put(&mut self, writer: usize, id: &str, size: usize) {
+        self.scheduled += 1;
+        let chunk =
+            Chunk { id: ChunkId::new(id).unwrap(), digest: Digest([0; 32]), size: size as u32 };
+        self.senders[writer].start(self.now, self.scheduled, chunk, self.payload.slice(..size));
+        self.pending.insert(self.scheduled, Pending { due: self.now, size, told_by: 0 });
+        self.outcome.offered_bytes += size as u64;
+        self.schedule(self.now, self.setup.servers + writer, Event::Wake);
+    }
+
+    pub fn holders(&self, id: &str) -> [ServerId; REPLICAS] {
+        self.log[&ChunkId::new(id).unwrap()].placement.unwrap().servers()
+    }
+
+    pub fn open_writes(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn longest_open(&self) -> Duration {
+        self.pending.values().map(|pending| self.now - pending.due).max().unwrap_or_default()
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            let own = self.events.first_key_value().map_or(Time::NEVER, |(key, _)| key.0);
+            let next = own.min(self.fabric.next_at());
+            self.now = self.now.max(next.min(end));
+            if next > end {
+                return;
+            }
+            if let Some(Arrival::Datagrams(delivery)) = self.fabric.poll(self.now) {
+                self.handle(node_at(delivery.to), Event::Packets(delivery));
+            } else if own <= self.now {
+                let (_, (node, event)) = self.events.pop_first().unwrap();
+                self.handle(node, event);
+            }
+        }
+    }
+
+    /// Ends the load, and checks that every write ends and that all then falls quiet.
+    pub fn finish(mut self) -> Outcome {
+        self.loading = false;
+        self.outcome.load_ended = self.now;
+        self.run(ms(60_000));
+        assert_eq!(self.pending.len(), 0, "writes never ended");
+        assert!(self.events.is_empty(), "timers still run");
+        for server in self.servers.iter().filter(|server| !server.dead) {
+            assert_eq!(server.receiver.held_bytes(), 0);
+        }
+        self.outcome.close(self.fabric.counters(), &self.senders);
+        self.outcome
+    }
+
+    fn schedule(&mut self, at: Time, node: usize, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at, self.scheduled), (node, event));
+    }
+
+    fn handle(&mut self, node: usize, event: Event) {
+        let now = self.now;
+        if !self.setup.stall.is_zero() && now >= self.next_stall[node] {
+            // Mostly short, as on a loaded machine: about a twentieth of the time in all.
+            let stall = self.setup.stall.mul_f64(self.rng.random::<f64>().powi(4));
+            self.frozen_until[node] = self.frozen_until[node].max(now + stall);
+            self.next_stall[node] =
+                now + stall + self.setup.stall.mul_f64(8.0 * self.rng.random::<f64>());
+        }
+        if now < self.frozen_until[node] {
+            return self.schedule(self.frozen_until[node], node, event);
+        }
+        if matches!(event, Event::Wake) && self.wake_at[node] <= now {
+            self.wake_at[node] = Time::NEVER;
+        }
+        let wake = match node.checked_sub(self.setup.servers) {
+            Some(writer) => self.at_writer(node, writer, event),
+            None if self.servers[node].dead => return,
+            None => self.at_server(node, event),
+        };
+        if wake < self.wake_at[node] {
+            self.wake_at[node] = wake;
+            self.schedule(wake, node, Event::Wake);
+        }
+        for Transmit { to, body, .. } in self.net.transmits.drain(..) {
+            let run = match &body {
+                Body::Burst(burst) => Run::burst(addr(node), to, burst),
+                Body::Control(control) => {
+                    let bytes = codec::encode(control).len();
+                    assert!(bytes + DATA_OVERHEAD_BYTES <= 1500);
+                    self.outcome.control_packets += 1;
+                    Run::control(addr(node), to, Kind::of_control(control), bytes)
+                }
+            };
+            self.fabric.send(now, run, body);
+        }
+    }
+
+    fn at_writer(&mut self, node: usize, writer: usize, event: Event) -> Time {
+        let now = self.now;
+        match event {
+            Event::Due { writer } if self.loading => {
+                let size = self.setup.sizes[self.rng.random_range(0..self.setup.sizes.len())];
+                self.put(writer, &format!("run/{}", self.scheduled), size);
+                if self.setup.chunks_per_s > 0.0 {
+                    let gap = self.setup.writers as f64 / self.setup.chunks_per_s;
+                    self.schedule(now + Duration::from_secs_f64(gap), node, Event::Due { writer });
+                }
+            }
+            Event::Packets(delivery) if delivery.flipped_bit.is_none() => {
+                let from = Source { addr: delivery.run().from, key: WRITER_KEY };
+                let Body::Control(control) = delivery.payload() else {
+                    panic!("data for a writer")
+                };
+                self.senders[writer].on_control(now, from, control.clone(), &mut self.net);
+            }
+            _ => {}
+        }
+        while let Some(event) = self.senders[writer].next_event() {
+            match event {
+                SenderEvent::Decided { token, verdict: Verdict::Placed(_), .. } => {
+                    self.on_placed(node, writer, token)
+                }
+                SenderEvent::Decided { .. } => {}
+                SenderEvent::Refused { refusal, .. } => self.outcome.refusals.push(refusal),
+            }
+        }
+        self.senders[writer].poll(now, &mut self.net)
+    }
+
+    /// Two verdicts will do, which stands in for the client's short wait for a silent holder.
+    fn on_placed(&mut self, node: usize, writer: usize, token: u64) {
+        let Some(pending) = self.pending.get_mut(&token) else { return };
+        pending.told_by += 1;
+        if pending.told_by >= self.setup.verdicts_awaited {
+            self.outcome.on_acknowledged(self.now, writer, pending.due, pending.size, self.loading);
+            self.pending.remove(&token);
+            self.senders[writer].finish(self.now, token, &mut self.net);
+            if self.setup.chunks_per_s == 0.0 && self.setup.in_flight > 0 {
+                self.schedule(self.now, node, Event::Due { writer });
+            }
+        }
+    }
+
+    fn at_server(&mut self, node: usize, event: Event) -> Time {
+        let (now, server) = (self.now, &mut self.servers[node]);
+        match event {
+            Event::Packets(delivery) if delivery.flipped_bit.is_none() => {
+                let from = Source { addr: delivery.run().from, key: WRITER_KEY };
+                match delivery.payload() {
+                    Body::Control(control) => {
+                        server.receiver.on_control(now, from, control.clone(), &mut self.net)
+                    }
+                    Body::Burst(burst) => {
+                        let pieces = burst.pieces().skip(delivery.packets.start as usize);
+                        for data in pieces.take(delivery.packets.len()) {
+                            server.receiver.on_data(now, from, data, &mut self.net);
+                        }
+                    }
+                }
+            }
+            Event::Stored { life, ticket, id } if life == server.life => {
+                server.receiver.report(now, ticket, Stage::Stored, &mut self.net);
+                let at = now.max(server.log_from) + COMMIT;
+                self.schedule(at, node, Event::Committed { life, ticket, id });
+            }
+            Event::Committed { life, ticket, id } if life == server.life => {
+                self.commit(node, life, ticket, id)
+            }
+            Event::Report { life, ticket, stage } if life == server.life => {
+                server.receiver.report(now, ticket, stage, &mut self.net);
+            }
+            _ => {}
+        }
+        while let Some(keep) = self.servers[node].receiver.next_keep() {
+            let disk = &mut self.servers[if self.setup.shared_disk { 0 } else { node }];
+            let writing = keep.bytes.len() as f64 / DISK_BYTES_PER_SECOND / disk.disk_speed;
+            disk.disk_free_at = disk.disk_free_at.max(now) + Duration::from_secs_f64(writing);
+            let at = disk.disk_free_at + FSYNC;
+            self.servers[node].kept += 1;
+            self.outcome.disk_bytes += keep.bytes.len() as u64;
+            let (life, ticket, id) = (self.servers[node].life, keep.ticket, keep.chunk.id);
+            self.schedule(at, node, Event::Stored { life, ticket, id });
+        }
+        let receiver = &mut self.servers[node].receiver;
+        self.outcome.most_held_bytes = self.outcome.most_held_bytes.max(receiver.held_bytes());
+        receiver.poll(now, &mut self.net)
+    }
+
+    /// The log's rule in short. A restart voids a server's pending claims.
+    fn commit(&mut self, node: usize, life: u32, ticket: Ticket, id: ChunkId) {
+        let holder = |node: usize| Holder { server: ServerId(node as u16), incarnation: 1 };
+        let entry = self.log.entry(id).or_default();
+        entry.claims.retain(|&(other, life, _)| other != node && self.servers[other].life == life);
+        entry.claims.push((node, life, ticket));
+        let unsound = |holder: &Holder| self.unsound.contains(&holder.server);
+        match &mut entry.placement {
+            None if entry.claims.len() == REPLICAS => {
+                let holders = std::array::from_fn(|at| holder(entry.claims[at].0));
+                entry.placement = Some(Placement { generation: 1, holders });
+            }
+            Some(placement) if !placement.names(holder(node).server) => {
+                if let Some(at) = placement.holders.iter().position(unsound) {
+                    (placement.holders[at], placement.generation) =
+                        (holder(node), placement.generation + 1);
+                }
+            }
+            _ => {}
+        }
+        let (stage, told) = match entry.placement {
+            None => (Stage::Counted, vec![(node, life, ticket)]),
+            Some(placement) => {
+                let short = placement.holders.iter().any(unsound);
+                let verdict =
+                    if short { Verdict::Short(placement) } else { Verdict::Placed(placement) };
+                (Stage::Decided(verdict), std::mem::take(&mut entry.claims))
+            }
+        };
+        for (node, life, ticket) in told {
+            self.schedule(self.now + FSYNC, node, Event::Report { life, ticket, stage });
+        }
+    }
+}

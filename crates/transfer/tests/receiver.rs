@@ -1,0 +1,156 @@
+//! Receivers driven by hand: suppression in a large group, and what strangers can make them do.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, Transport};
+use chunkcast_wire::*;
+
+const ONE_WAY: Duration = Duration::from_micros(50);
+const PIECE: [u8; 1000] = [7; 1000];
+
+fn source(port: u16, may_write: bool) -> Source {
+    Source { addr: Addr::new([10, 0, 0, 1].into(), port), key: KeyId::new(1, may_write) }
+}
+
+fn receiver(me: u16, seed: u64) -> Receiver {
+    let (me, memory_bytes, socket_bytes) = (ServerId(me), 1 << 20, 1 << 20);
+    let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: None, seed };
+    Receiver::new(config, Box::new(|size| Box::new(vec![0; size])))
+}
+
+fn offer(keepers: u16, pieces: usize) -> Offer {
+    Offer {
+        transfer: TransferId(1),
+        serial: 1,
+        chunk: Chunk::of(ChunkId::new("run/1").unwrap(), &PIECE.repeat(pieces)).unwrap(),
+        piece_bytes: PIECE.len() as u16,
+        duties: (0..keepers)
+            .map(|n| Duty { server: ServerId(n), keep: true, answer: true })
+            .collect(),
+        sent: 0,
+        repaired: true,
+        stamp: Stamp(0),
+        data_stamp: Stamp(0),
+        round_trip_us: 2 * ONE_WAY.as_micros() as u32,
+        oldest_open: 0,
+    }
+}
+
+fn piece(index: u32) -> Data<'static> {
+    Data { transfer: TransferId(1), index, repair: false, stamp: Stamp(0), payload: &PIECE }
+}
+
+/// The NACKs of 200 receivers that all lose pieces 1 to 8, with `pieces - 10` still to come.
+fn nacks_of_200(seed: u64, pieces: usize) -> usize {
+    let (writer, offer, mut net) = (source(1, true), offer(200, pieces), NetOut::default());
+    let mut receivers: Vec<Receiver> =
+        (0..200).map(|n| receiver(n, seed << 8 | u64::from(n))).collect();
+    let mut first_due = Time::NEVER;
+    for receiver in &mut receivers {
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer.clone()), &mut net);
+        [0, 9]
+            .into_iter()
+            .for_each(|index| receiver.on_data(Time::ZERO, writer, piece(index), &mut net));
+        first_due = first_due.min(receiver.poll(Time::ZERO, &mut net));
+    }
+    // The first NACK goes to the writer, and its echo comes back.
+    let echoed = first_due + 2 * ONE_WAY;
+    for receiver in &mut receivers {
+        receiver.poll(echoed, &mut net);
+        let echo = Control::Repairing { transfer: offer.transfer, pieces: PieceSet::of(1..9) };
+        receiver.on_control(echoed, writer, echo, &mut net);
+        receiver.poll(echoed + Duration::from_secs(1), &mut net);
+    }
+    net.transmits.iter().filter(|sent| matches!(sent.body, Body::Control(Control::Nack(_)))).count()
+}
+
+#[test]
+fn two_hundred_receivers_that_lose_the_same_packets_send_few_nacks() {
+    for pieces in [10, 20] {
+        let mean = (0..200).map(|seed| nacks_of_200(seed, pieces)).sum::<usize>() as f64 / 200.0;
+        println!("{mean} NACKs");
+        assert!((1.0..=5.0).contains(&mean));
+    }
+}
+
+#[test]
+fn data_may_overtake_its_offer_and_replays_change_nothing() {
+    let (writer, mut receiver, mut net) = (source(1, true), receiver(0, 1), NetOut::default());
+    receiver.on_data(Time::ZERO, writer, piece(0), &mut net);
+    for _ in 0..3 {
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)), &mut net);
+    }
+    assert_eq!(receiver.next_keep().unwrap().bytes, PIECE[..]);
+    receiver.on_control(Time::ZERO, writer, Control::Release(TransferId(1)), &mut net);
+    receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)), &mut net);
+    receiver.on_data(Time::ZERO, writer, piece(0), &mut net);
+    assert!(receiver.next_keep().is_none());
+    assert_eq!((net.transmits.len(), receiver.poll(Time::ZERO, &mut net)), (1, Time::NEVER));
+}
+
+#[test]
+fn readers_cannot_offer_and_writers_cannot_touch_each_others_transfers() {
+    let (mut receiver, mut net) = (receiver(0, 1), NetOut::default());
+    receiver.on_control(Time::ZERO, source(1, false), Control::Offer(offer(1, 0)), &mut net);
+    let Body::Control(Control::Status(status)) = net.transmits[0].body else { panic!("no status") };
+    assert_eq!(status.progress, Progress::Reached(Stage::Failed(Refusal::Denied)));
+
+    receiver.on_control(Time::ZERO, source(1, true), Control::Offer(offer(1, 1)), &mut net);
+    receiver.on_data(Time::ZERO, source(2, true), piece(0), &mut net);
+    receiver.on_control(Time::ZERO, source(2, true), Control::Release(TransferId(1)), &mut net);
+    assert!(receiver.next_keep().is_none());
+    receiver.on_data(Time::ZERO, source(1, true), piece(0), &mut net);
+    assert!(receiver.next_keep().is_some());
+}
+
+/// Random bytes seldom decode to a packet of an open transfer, so this damages real ones instead.
+#[test]
+fn fuzz_both_ends_with_damaged_packets() {
+    bolero::check!().with_type::<Vec<(u8, u8, u8)>>().for_each(|damage| {
+        let at = |n| Location { server: ServerId(n), rack: n, addr: source(n, true).addr };
+        let map = ClusterMap::seed(source(9, true).addr, &[at(0), at(1), at(2)], &[]);
+        let config = SenderConfig {
+            transport: Transport::Multicast,
+            mtu: 1500,
+            rate_limit_bits: Some(1 << 30),
+            seed: 1,
+        };
+        let (mut sender, mut net, mut now) = (Sender::new(config), NetOut::default(), Time::ZERO);
+        let mut receivers = [0, 1, 2].map(|n| receiver(n, 1));
+        let (writer, bytes) = (source(7, true), Bytes::from_static(&[0; 20_000]));
+        sender.set_map(&map);
+        sender.start(now, 1, Chunk { size: 20_000, ..offer(0, 0).chunk }, bytes);
+        for &(wait, place, value) in damage {
+            now += Duration::from_micros(u64::from(wait).pow(2));
+            sender.poll(now, &mut net);
+            receivers.iter_mut().for_each(|receiver| _ = receiver.poll(now, &mut net));
+            for Transmit { to, body, .. } in std::mem::take(&mut net.transmits) {
+                match (body, receivers.get_mut(usize::from(to.port()))) {
+                    (Body::Burst(burst), Some(receiver)) => {
+                        let kept =
+                            burst.pieces().filter(|data| data.index % 4 != u32::from(value % 8));
+                        kept.for_each(|data| receiver.on_data(now, writer, data, &mut net));
+                    }
+                    (Body::Control(control), receiver) => {
+                        let mut bytes = codec::encode(&control);
+                        bytes
+                            .get_mut(usize::from(place))
+                            .into_iter()
+                            .for_each(|byte| *byte = value);
+                        match (codec::decode(&bytes), receiver) {
+                            (Ok(control), Some(receiver)) => {
+                                receiver.on_control(now, writer, control, &mut net)
+                            }
+                            (Ok(control), None) => {
+                                sender.on_control(now, writer, control, &mut net)
+                            }
+                            (Err(_), _) => {}
+                        }
+                    }
+                    (Body::Burst(_), None) => {}
+                }
+            }
+        }
+    });
+}
