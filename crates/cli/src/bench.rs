@@ -69,6 +69,10 @@ pub struct Bench {
 }
 
 impl Bench {
+    pub fn simulates(&self) -> bool {
+        matches!(self.fabric, Fabric::Sim)
+    }
+
     pub fn run(self, json: bool) -> Result<()> {
         let workload = self.workload.load()?;
         let workload = if self.no_faults { workload.without_faults() } else { workload };

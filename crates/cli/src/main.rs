@@ -104,7 +104,13 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let is_node =
         matches!(arguments.command, Command::Server(_) | Command::Relay(_) | Command::Lab(_));
-    start_logging(if is_node { "warn,chunkcast=info" } else { "error" });
+    // Simulated servers would report every fault that is dealt to them.
+    let simulates = match &arguments.command {
+        Command::Bench(bench) => bench.simulates(),
+        command => matches!(command, Command::Sim(_)),
+    };
+    let quiet = if simulates { "off" } else { "error" };
+    start_logging(if is_node { "warn,chunkcast=info" } else { quiet });
     allow_many_files();
     exit::report(run(arguments))
 }
