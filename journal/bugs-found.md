@@ -75,8 +75,11 @@ Each with how it showed, its cause and its fix.
 - **Fix:** a long round trip falls at once on a prompt answer, and the queueing delay halves every 200 ms;
   `a_few_prompt_answers_undo_a_flood_of_stale_ones`.
 
-## Open: a frozen leader that wakes in a minority vouches for itself
+## A moment's false leader restarted a minority's wait
 
-- **Showed:** in 1 of 10,000 simulated seeds, as a `no-majority` after 2.3 s.
-- **Cause:** a voter does not count the time for which it was frozen, so on waking it claims to lead for up to 400 ms
-  more, and a client on its side starts its wait again. It decides nothing in that time.
+- **Showed:** in 2 of 10,000 simulated seeds, as a `no-majority` 2.3 and 2.5 s after the cut.
+- **Cause:** a leader that wakes from a freeze, or a follower that gets a held-up heartbeat, vouches for a lost
+  leader for up to 400 ms. It decides nothing, but a client on its side began its wait again.
+- **Fix:** after 600 ms with no leader, one that returns ends the wait only if it stays for 500 ms;
+  `a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait`. By arithmetic, a false leader within those
+  600 ms can still put the refusal at 2.5 s.

@@ -15,6 +15,8 @@ const PATIENCE_MIN: Duration = Duration::from_millis(60);
 const PATIENCE_MAX: Duration = Duration::from_millis(400);
 /// Longer than an election, so that one does not make every node dial every voter.
 const LEADERLESS_PATIENCE: Duration = Duration::from_millis(600);
+/// Longer than a voter can be wrong about a leader, after a freeze or a held-up heartbeat.
+const PROBATION: Duration = Duration::from_millis(500);
 /// While searching, one more voter is dialled this often.
 const DIAL_EVERY: Duration = Duration::from_millis(100);
 /// A silent stream is dialled anew, because TCP backs off for longer than a cut may last.
@@ -40,6 +42,8 @@ pub struct Attachment {
     dial_at: Time,
     round_trip: Duration,
     leader_seen_at: Time,
+    /// Since when a leader has been vouched for again, after a long time with none.
+    on_probation_since: Option<Time>,
     denied: bool,
     seeker: MapSeeker,
 }
@@ -79,6 +83,7 @@ impl Attachment {
             dial_at: now,
             round_trip: Duration::ZERO,
             leader_seen_at: now,
+            on_probation_since: None,
             denied: false,
             seeker: MapSeeker::new(spread),
         }
@@ -196,7 +201,10 @@ impl Attachment {
         }
         // Word that a leader is gone shows that it led until just now, unless the word was held up.
         if pulse.leader_term.is_some() || (in_use && on_time && before.flatten().is_some()) {
-            self.leader_seen_at = now;
+            self.see_leader(now);
+        }
+        if in_use && (pulse.leader_term.is_none() || !on_time) {
+            self.on_probation_since = None;
         }
         if pulse.leader_term.is_some() {
             if !in_use || before != Some(pulse.leader_term) {
@@ -207,6 +215,14 @@ impl Attachment {
         } else if self.current.is_none() {
             self.route_changes += 1;
             self.current = Some(stream);
+        }
+    }
+
+    /// A leader that returns is used at once, but ends the count of time without one only if it stays.
+    fn see_leader(&mut self, now: Time) {
+        let was_long_gone = now - self.leader_seen_at >= LEADERLESS_PATIENCE;
+        if !was_long_gone || now - *self.on_probation_since.get_or_insert(now) >= PROBATION {
+            (self.leader_seen_at, self.on_probation_since) = (now, None);
         }
     }
 
@@ -357,6 +373,20 @@ mod tests {
         let news = Message::NewPulse(Pulse { leader_term: Some(2), overloaded: false });
         attachment.on_stream(ms(901), stream, StreamEvent::Message(news), net);
         assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
+    }
+
+    #[test]
+    fn a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait() {
+        let leaderless_after = |stays_ms: u64| {
+            let net = &mut NetOut::default();
+            let (mut attachment, stream) = attached(net);
+            attachment.on_stream(ms(2), stream, pulse(None), net);
+            attachment.on_stream(ms(1002), stream, pulse(Some(1)), net);
+            assert_eq!(attachment.leaderless_for(ms(1002)), Duration::ZERO);
+            attachment.on_stream(ms(1002 + stays_ms), stream, pulse(None), net);
+            attachment.leaderless_for(ms(1002 + stays_ms)).as_millis()
+        };
+        assert_eq!([leaderless_after(400), leaderless_after(500)], [1400, 0]);
     }
 
     #[test]
