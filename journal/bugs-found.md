@@ -50,7 +50,7 @@ Each with how it showed, its cause and its fix.
 
 ## A minority took over 2 s to refuse, in three ways
 
-- **Showed:** in 8 of the first 10,000 simulated seeds, and once more after the first two fixes.
+- **Showed:** in 8 of the first 10,000 simulated seeds, and twice more after the first two fixes.
 - **First cause:** a voter's word that the leader was gone counted as proof that it had led until then, even when
   another cut had held that word up for a second. Only a word that is on time counts now;
   `late_word_of_a_lost_leader_does_not_restart_the_wait_for_one`.
@@ -69,7 +69,7 @@ Each with how it showed, its cause and its fix.
 
 ## Writes stalled for seconds after frozen servers woke
 
-- **Showed:** in about 1 simulated seed in 1,200, as 4 to 10 s with no write settled in a healthy cluster.
+- **Showed:** among the 7 of 10,000 simulated seeds that had 4 to 10 s with no write settled in a healthy cluster.
 - **Cause:** answers and data that had waited out the freeze raised the writer's round trip to 1 s and the
   receivers' queueing delay to its cap. Both fell only with traffic, and every NACK waits a multiple of them.
 - **Fix:** a long round trip falls at once on a prompt answer, and the queueing delay halves every 200 ms;
@@ -83,3 +83,9 @@ Each with how it showed, its cause and its fix.
 - **Fix:** after 600 ms with no leader, one that returns ends the wait only if it stays for 500 ms;
   `a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait`. By arithmetic, a false leader within those
   600 ms can still put the refusal at 2.5 s.
+
+## Open: a writer can still stall for seconds after its faults have ended
+
+- **Shows:** in 5 of 10,000 simulated seeds at 26a0a07 (1894, 3034, 4937, 8590, 8615), as `majority-writes`: 4 to 8 s
+  with no write settled. No answer is wrong and nothing is lost.
+- **Cause:** not found. The two stalls above were timers that a fault had stretched and that shrank too slowly.
