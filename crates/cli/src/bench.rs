@@ -1,11 +1,14 @@
 //! `bench` and `demo`.
 
 use std::cell::Cell;
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use chunkcast_lab::{Step, Workload};
+use anyhow::{Context, Result, bail, ensure};
+use chunkcast_lab::{Chart, Page, Step, Workload};
 use chunkcast_testbed::bench::{Outcome, Progress, Settings};
 use chunkcast_testbed::{BadInput, FabricKind, TransportKind};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
@@ -60,6 +63,16 @@ pub struct Bench {
     /// Record every call and fault here, for `chunkcast check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Draw the run as one self-contained page: its figures, and goodput, waits, NACKs and drops
+    /// over time, with the faults marked
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Draw that page's chart alone, as an image
+    #[arg(long, value_name = "FILE")]
+    svg: Option<PathBuf>,
+    /// The heading of the page and the chart [default: the workload's name]
+    #[arg(long, value_name = "TEXT")]
+    title: Option<String>,
     /// Leave the workload's faults out
     #[arg(long)]
     no_faults: bool,
@@ -76,19 +89,37 @@ impl Bench {
     pub fn run(self, json: bool) -> Result<()> {
         let workload = self.workload.load()?;
         let workload = if self.no_faults { workload.without_faults() } else { workload };
-        let Bench { fabric, transport, history, keep, .. } = self;
-        let fabric = match fabric {
-            Fabric::Relay => FabricKind::Relay,
-            Fabric::Multicast => FabricKind::Multicast,
-            Fabric::Sim if keep || self.dir.is_some() => {
-                bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
-            }
-            Fabric::Sim => return sim::bench(&workload, transport.into(), history, json),
+        let Bench { fabric, transport, history, keep, dir, .. } = self;
+        if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
+            bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
+        }
+        // A bad path should show now, and not after the run.
+        let (html, svg) = (create(self.html)?, create(self.svg)?);
+        let parent = dir.unwrap_or_else(std::env::temp_dir);
+        let settings =
+            |fabric| Settings { fabric, transport, parent, keep, history: history.clone() };
+        let outcome = match fabric {
+            Fabric::Relay => run(&workload, &settings(FabricKind::Relay))?,
+            Fabric::Multicast => run(&workload, &settings(FabricKind::Multicast))?,
+            Fabric::Sim => sim::simulate(&workload, transport.into(), history)?,
         };
-        let parent = self.dir.unwrap_or_else(std::env::temp_dir);
-        let outcome = run(&workload, &Settings { fabric, transport, parent, keep, history })?;
-        conclude(&outcome, json, "")
+        let name = self.workload.workload.file_stem().unwrap_or_default().to_string_lossy();
+        let (report, title) = (&outcome.report, self.title.as_deref().unwrap_or(&name));
+        let drawn = draw(html, Page { report, title }).and(draw(svg, Chart::new(report, title)));
+        conclude(&outcome, json, "").and(drawn)
     }
+}
+
+fn create(path: Option<PathBuf>) -> Result<Option<File>> {
+    let create = |path: PathBuf| {
+        File::create(&path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    path.map(create).transpose()
+}
+
+fn draw(file: Option<File>, drawing: impl Display) -> Result<()> {
+    let Some(mut file) = file else { return Ok(()) };
+    file.write_all(drawing.to_string().as_bytes()).context("cannot write the run's chart")
 }
 
 #[derive(clap::Args)]

@@ -59,7 +59,7 @@ impl Sim {
         let Some(seed) = self.seed.map(u64::from) else { return self.run_many(json) };
         let (workload, transport) = (draw(seed), transport_of(seed));
         if !self.print {
-            return bench(&workload, transport, self.history, json);
+            return bench::conclude(&simulate(&workload, transport, self.history)?, json, "");
         }
         let transport = format!("{transport:?}").to_lowercase();
         output::write(format_args!("# Drawn with --transport {transport}.\n{}", workload.to_toml()))
@@ -103,12 +103,11 @@ impl Sim {
     }
 }
 
-pub fn bench(
+pub fn simulate(
     workload: &Workload,
     transport: Transport,
     history_file: Option<PathBuf>,
-    json: bool,
-) -> Result<()> {
+) -> Result<Outcome> {
     let create = |path: PathBuf| {
         File::create(&path).with_context(|| format!("cannot create the history {}", path.display()))
     };
@@ -119,5 +118,5 @@ pub fn bench(
     if let Some(file) = history_file {
         history.write(file).context("cannot write the history")?;
     }
-    bench::conclude(&Outcome { incidents: Vec::new(), report }, json, "")
+    Ok(Outcome { incidents: Vec::new(), report })
 }

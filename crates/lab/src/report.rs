@@ -1,5 +1,8 @@
 //! The figures of one run. Waits and counts come from the history; traffic from the fabric.
 
+mod axis;
+mod chart;
+mod page;
 mod summary;
 mod timeline;
 mod writes;
@@ -9,6 +12,8 @@ use std::collections::BTreeMap;
 use chunkcast_check::{Call, History, Op, Outcome, Peak, Violation, check};
 use serde::Serialize;
 
+pub use self::chart::Chart;
+pub use self::page::Page;
 pub use self::timeline::{FaultMark, Sample, TICK_NS, Tick};
 use self::writes::{Frame, Writes};
 use crate::{Host, MILLISECOND, Nanos, Workload, nanos, seconds};

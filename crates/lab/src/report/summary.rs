@@ -8,22 +8,15 @@ const CHART_COLUMNS: usize = 60;
 const MAX_FAULTS_SHOWN: usize = 16;
 const MAX_TARGETS_SHOWN: usize = 4;
 
+/// A label and its figures.
+type Row = (&'static str, String);
+
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Report { load_s, fabric, transport, seed, .. } = self;
-        writeln!(
-            f,
-            "{load_s:.1} s of load; fabric {fabric}, transport {transport}, seed {seed}\n"
-        )?;
-        self.write_outcome(f)?;
-        self.write_costs(f)?;
-        let faults: Vec<&FaultMark> = self.timeline.iter().flat_map(|tick| &tick.faults).collect();
-        for (number, fault) in faults.iter().take(MAX_FAULTS_SHOWN).enumerate() {
-            row(f, if number == 0 { "Faults" } else { "" }, [Some(fault.to_string())])?;
+        writeln!(f, "{}\n", self.setting())?;
+        for (label, text) in self.rows(self.chart()) {
+            writeln!(f, "  {label:<12} {text}")?;
         }
-        let more = faults.len().checked_sub(MAX_FAULTS_SHOWN).filter(|&more| more > 0);
-        row(f, "", [more.map(|more| format!("and {more} more"))])?;
-        self.notes.iter().try_for_each(|note| row(f, "Note", [Some(note.clone())]))?;
         if self.violations == 0 {
             return write!(f, "\nEvery promise held: 0 violations.");
         }
@@ -33,34 +26,57 @@ impl Display for Report {
 }
 
 impl Report {
-    fn write_outcome(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    pub(super) fn setting(&self) -> String {
+        let Report { load_s, fabric, transport, seed, .. } = self;
+        format!("{load_s:.1} s of load; fabric {fabric}, transport {transport}, seed {seed}")
+    }
+
+    pub(super) fn faults(&self) -> impl Iterator<Item = &FaultMark> {
+        self.timeline.iter().flat_map(|tick| &tick.faults)
+    }
+
+    /// `bars` go under the goodput.
+    pub(super) fn rows(&self, bars: Option<String>) -> Vec<Row> {
+        let mut rows = Vec::new();
+        self.add_outcome(&mut rows, bars);
+        self.add_costs(&mut rows);
+        for (number, fault) in self.faults().take(MAX_FAULTS_SHOWN).enumerate() {
+            rows.push((if number == 0 { "Faults" } else { "" }, fault.to_string()));
+        }
+        let more = self.faults().skip(MAX_FAULTS_SHOWN).count();
+        rows.extend((more > 0).then(|| ("", format!("and {more} more"))));
+        rows.extend(self.notes.iter().map(|note| ("Note", note.clone())));
+        rows
+    }
+
+    fn add_outcome(&self, rows: &mut Vec<Row>, bars: Option<String>) {
         let any = |count: u64, what: &str| (count > 0).then(|| format!("{count} {what}"));
         let Report { offered, acked, frames_lost, goodput_mb_s, acked_per_s, .. } = self;
         let frames = format!("{offered} offered, {acked} acknowledged, {frames_lost} lost");
-        row(f, "Frames", [Some(frames), any(self.unsettled, "writes never settled")])?;
+        row(rows, "Frames", [Some(frames), any(self.unsettled, "writes never settled")]);
         let goodput = format!("{goodput_mb_s:.1} MB/s, {acked_per_s:.1} chunks/s");
         let fairness = self.writer_fairness.map(|index| format!("fairness {index:.3}"));
-        row(f, "Goodput", [Some(goodput), fairness])?;
-        row(f, "", [self.chart()])?;
+        row(rows, "Goodput", [Some(goodput), fairness]);
+        row(rows, "", [bars]);
         let stall = format!("longest stall {:.1} ms", self.longest_stall_ms);
-        row(f, "Write waits", [self.ack_ms.map(|waits| waits.to_string()), Some(stall)])?;
+        row(rows, "Write waits", [self.ack_ms.map(|waits| waits.to_string()), Some(stall)]);
         let refusals = [
             any(self.refused_busy, "busy"),
             any(self.refused_no_majority, "no-majority"),
             any(self.conflicts, "conflict"),
         ];
-        row(f, "Refusals", refusals)?;
+        row(rows, "Refusals", refusals);
         let reads = [
             any(self.reads, "made"),
             any(self.reads_not_found, "not found"),
             any(self.reads_refused, "refused"),
         ];
-        row(f, "Reads", reads)?;
-        row(f, "Read waits", [self.read_ms.map(|waits| waits.to_string())])?;
-        row(f, "Read-back", [self.readback_mb_s.map(|speed| format!("{speed:.1} MB/s"))])
+        row(rows, "Reads", reads);
+        row(rows, "Read waits", [self.read_ms.map(|waits| waits.to_string())]);
+        row(rows, "Read-back", [self.readback_mb_s.map(|speed| format!("{speed:.1} MB/s"))]);
     }
 
-    fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    fn add_costs(&self, rows: &mut Vec<Row>) {
         let count = |count: Option<u64>, what: &str| count.map(|count| format!("{count} {what}"));
         let real = |value: Option<f64>, what: &str| value.map(|value| format!("{value:.2} {what}"));
         let mb = |bytes: Option<u64>| bytes.map(|bytes| bytes as f64 / 1e6);
@@ -68,30 +84,30 @@ impl Report {
             real(self.writer_bytes_per_byte, "sent by writers"),
             real(self.disk_bytes_per_byte, "written to disks"),
         ];
-        row(f, "Per byte", per_byte)?;
+        row(rows, "Per byte", per_byte);
         let sending = [
             real(self.rate_over_bound, "of the rate bound at most"),
             real(self.narrowed_share.map(|share| share * 100.0), "% of transfers narrowed"),
         ];
-        row(f, "Sending", sending)?;
+        row(rows, "Sending", sending);
         let drops = [
             count(self.injected_drops, "injected"),
             count(self.overflow_drops, "by full switch buffers"),
             count(self.host_drops, "by this machine"),
         ];
-        row(f, "Drops", drops)?;
+        row(rows, "Drops", drops);
         let repair = [
             count(self.lossy_transfers, "lossy transfers"),
             count(self.nack_packets, "NACKs"),
             real(mb(self.lost_bytes), "MB lost"),
             real(mb(self.repair_bytes), "MB sent again"),
         ];
-        row(f, "Repair", repair)?;
+        row(rows, "Repair", repair);
         let batches = real(self.decisions_per_batch, "decisions a batch");
-        row(f, "Log", [batches, count(self.elections, "elections")])?;
+        row(rows, "Log", [batches, count(self.elections, "elections")]);
         let memory =
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
-        row(f, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), memory])
+        row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), memory]);
     }
 
     /// Goodput over time, as one line of bars.
@@ -105,13 +121,9 @@ impl Report {
     }
 }
 
-fn row(
-    f: &mut Formatter<'_>,
-    label: &str,
-    parts: impl IntoIterator<Item = Option<String>>,
-) -> fmt::Result {
+fn row(rows: &mut Vec<Row>, label: &'static str, parts: impl IntoIterator<Item = Option<String>>) {
     let parts: Vec<String> = parts.into_iter().flatten().collect();
-    if parts.is_empty() { Ok(()) } else { writeln!(f, "  {label:<12} {}", parts.join(", ")) }
+    rows.extend((!parts.is_empty()).then(|| (label, parts.join(", "))));
 }
 
 impl Display for Percentiles {
