@@ -8,11 +8,11 @@ mod sockets;
 mod window;
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
 use chunkcast_wire::relay::{Notice, Place};
-use chunkcast_wire::{Addr, Body, Core, Data, NetOut, Source, Time, Transmit, codec};
+use chunkcast_wire::{Addr, Body, Core, Data, NetOut, Source, Stamp, Time, Transmit, codec};
 use mio::Registry;
 use socket2::InterfaceIndexOrAddress;
 
@@ -131,7 +131,7 @@ impl Datagrams {
     fn deliver(&mut self, core: &mut impl Core, net: &mut NetOut, counters: &mut NetCounters) {
         let now = clock::now();
         let stamp = clock::stamp(now);
-        for (socket, datagram) in self.batch.datagrams() {
+        for (socket, waited, datagram) in self.batch.datagrams(SystemTime::now()) {
             if let Route::Relay(relays) = &mut self.route
                 && Notice::is_notice(datagram)
             {
@@ -142,9 +142,10 @@ impl Datagrams {
                 Admission::Fresh(header, payload) => {
                     let from = Source { addr: header.from, key: header.key };
                     if header.kind.is_bulk() {
-                        let Header { transfer, index, kind, sent, .. } = header;
+                        let Header { transfer, index, kind, sent, late_us, .. } = header;
                         let repair = kind == Kind::Repair;
-                        let data = Data { transfer, index, repair, stamp: sent, payload };
+                        let held_us = (waited.as_micros() as u32).saturating_add(late_us.into());
+                        let data = Data { transfer, index, repair, stamp: sent, held_us, payload };
                         self.bulk_bytes += payload.len() as u64;
                         core.on_data(now, from, data, net);
                     } else if let Ok(control) = codec::decode(payload) {
@@ -201,7 +202,8 @@ impl Datagrams {
         if to.ip().is_multicast() && matches!(self.route, Route::Unicast) {
             return Err(NetError::NoMulticast);
         }
-        let (stamp, hop) = (clock::stamp(clock::now()), self.route.hop(to));
+        let now = clock::now();
+        let (stamp, hop) = (clock::stamp(now), self.route.hop(to));
         let header = Header { key, stamp, ..Header::new(Kind::Control, to, self.addr) };
         let mut push = |header: Header, follows, payload: &[u8]| {
             if self.outflow.is_full(HEADER_BYTES + payload.len() + SEAL_BYTES) {
@@ -216,9 +218,10 @@ impl Datagrams {
                 push(Header { kind, ..header }, false, &codec::encode(&control));
             }
             Body::Burst(burst) => {
-                for Data { transfer, index, repair, stamp: sent, payload } in burst.pieces() {
+                let late_us = Stamp::of(now).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
+                for Data { transfer, index, repair, stamp: sent, payload, .. } in burst.pieces() {
                     let kind = Kind::of_data(repair);
-                    let header = Header { kind, transfer, index, sent, ..header };
+                    let header = Header { kind, transfer, index, sent, late_us, ..header };
                     push(header, index != burst.first_index, payload);
                 }
             }

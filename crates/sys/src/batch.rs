@@ -183,10 +183,11 @@ impl RecvBatch {
         Ok(count == BATCH)
     }
 
-    /// Each datagram, with the socket that it came from.
-    pub fn datagrams(&self) -> impl Iterator<Item = (Addr, &[u8])> {
-        self.runs.iter().zip(self.buffer.chunks_exact(SLOT_BYTES)).flat_map(|(run, slot)| {
-            slot[..run.len].chunks(run.segment.max(1)).map(|datagram| (run.from, datagram))
+    /// Each datagram, with the socket that it came from and how long it had waited in ours by `now`.
+    pub fn datagrams(&self, now: SystemTime) -> impl Iterator<Item = (Addr, Duration, &[u8])> {
+        self.messages().flat_map(move |Message { from, bytes, segment, arrived }| {
+            let waited = arrived.and_then(|at| now.duration_since(at).ok()).unwrap_or_default();
+            bytes.chunks(segment.max(1)).map(move |datagram| (from, waited, datagram))
         })
     }
 

@@ -4,8 +4,8 @@
 //!
 //! ```text
 //!  0 version   1 kind    2 to (6)     8 from (6)       14 key (4)     18 sealer (12)
-//! 30 count (6)          36 stamp (8) 44 transfer (8)   52 index (4)   56 sent (4)
-//! 60 payload ...       seal (16)
+//! 30 count (6)          36 stamp (7) 43 transfer (8)   51 index (3)   54 sent (4)
+//! 58 late (2)           60 payload ...       seal (16)
 //! ```
 
 use std::net::Ipv4Addr;
@@ -13,7 +13,7 @@ use std::net::Ipv4Addr;
 use crate::{Addr, Control, KeyId, Stamp, TransferId};
 
 /// Covers the header and the encoding of [`Control`].
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
 /// What IPv4 and UDP put in front of a datagram.
@@ -67,14 +67,16 @@ pub struct Header {
     pub sealer: SealerId,
     /// Counts what the sealer has sent to `to` under `key`, bulk and control apart. 48 bits.
     pub count: u64,
-    /// The sealer's clock, in microseconds, by which replays are told from new datagrams.
+    /// The sealer's clock, in microseconds, by which replays are told from new datagrams. 56 bits.
     pub stamp: u64,
     /// Zero unless the kind is bulk.
     pub transfer: TransferId,
-    /// The piece's place in its chunk. Zero unless the kind is bulk.
+    /// The piece's place in its chunk, in 24 bits. Zero unless the kind is bulk.
     pub index: u32,
     /// The piece's own stamp, as its writer's core gave it. Zero unless the kind is bulk.
     pub sent: Stamp,
+    /// How many microseconds after `sent` the writer's host let it go. Zero unless the kind is bulk.
+    pub late_us: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -102,6 +104,7 @@ impl Header {
             transfer,
             index: 0,
             sent: Stamp(0),
+            late_us: 0,
         }
     }
 
@@ -114,10 +117,11 @@ impl Header {
         bytes[14..18].copy_from_slice(&self.key.0.to_be_bytes());
         bytes[18..30].copy_from_slice(&self.sealer.0);
         bytes[30..36].copy_from_slice(&self.count.to_be_bytes()[2..]);
-        bytes[36..44].copy_from_slice(&self.stamp.to_be_bytes());
-        bytes[44..52].copy_from_slice(&self.transfer.0.to_be_bytes());
-        bytes[52..56].copy_from_slice(&self.index.to_be_bytes());
-        bytes[56..60].copy_from_slice(&self.sent.0.to_be_bytes());
+        bytes[36..43].copy_from_slice(&self.stamp.to_be_bytes()[1..]);
+        bytes[43..51].copy_from_slice(&self.transfer.0.to_be_bytes());
+        bytes[51..54].copy_from_slice(&self.index.to_be_bytes()[1..]);
+        bytes[54..58].copy_from_slice(&self.sent.0.to_be_bytes());
+        bytes[58..60].copy_from_slice(&self.late_us.to_be_bytes());
         bytes
     }
 
@@ -137,10 +141,11 @@ impl Header {
             key: KeyId(u32::from_be_bytes(field(datagram, 14))),
             sealer: SealerId(field(datagram, 18)),
             count: u64::from_be_bytes(field(datagram, 28)) & ((1 << 48) - 1),
-            stamp: u64::from_be_bytes(field(datagram, 36)),
-            transfer: TransferId(u64::from_be_bytes(field(datagram, 44))),
-            index: u32::from_be_bytes(field(datagram, 52)),
-            sent: Stamp(u32::from_be_bytes(field(datagram, 56))),
+            stamp: u64::from_be_bytes(field(datagram, 35)) & ((1 << 56) - 1),
+            transfer: TransferId(u64::from_be_bytes(field(datagram, 43))),
+            index: u32::from_be_bytes(field(datagram, 50)) & ((1 << 24) - 1),
+            sent: Stamp(u32::from_be_bytes(field(datagram, 54))),
+            late_us: u16::from_be_bytes(field(datagram, 58)),
         };
         Ok((header, &datagram[HEADER_BYTES..datagram.len() - SEAL_BYTES]))
     }
@@ -172,10 +177,11 @@ mod tests {
             key: KeyId::new(7, true),
             sealer: SealerId(*b"twelve bytes"),
             count: (1 << 47) + 5,
-            stamp: u64::MAX - 1,
+            stamp: (1 << 56) - 2,
             transfer: TransferId(99),
-            index: 12,
+            index: (1 << 23) + 12,
             sent: Stamp(34),
+            late_us: 56,
         };
         let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));

@@ -22,6 +22,9 @@ pub struct Data<'a> {
     pub repair: bool,
     /// When it left the writer, from which a receiver tells how long it has queued.
     pub stamp: Stamp,
+    /// How much of the time since `stamp` it spent in the two hosts, waiting for their processes to
+    /// run. That says nothing of the network.
+    pub held_us: u32,
     pub payload: &'a [u8],
 }
 
@@ -42,7 +45,7 @@ impl Burst {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
         (self.first_index..)
             .zip(self.payload.chunks(self.piece_bytes.into()))
-            .map(move |(index, payload)| Data { transfer, index, repair, stamp, payload })
+            .map(move |(index, payload)| Data { transfer, index, repair, stamp, held_us: 0, payload })
     }
 }
 

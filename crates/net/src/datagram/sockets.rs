@@ -120,6 +120,8 @@ impl Port {
         // Without these, datagrams come one by one and drops go uncounted.
         let _ = sys::set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, 1);
         let _ = sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
+        // Without this, a process that is slow to read looks like a congested network.
+        let _ = sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1);
         socket.bind(&addr.into())?;
         registry.register(&mut SourceFd(&socket.as_raw_fd()), Token(token), Interest::READABLE)?;
         Ok(Port { socket: socket.into(), readable: false, drops: 0, groups: Vec::new() })

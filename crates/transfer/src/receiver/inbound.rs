@@ -103,10 +103,13 @@ impl Inbound {
         }
     }
 
-    /// Notes a data packet. Returns how many microseconds it spent in queues, unless it is a short
-    /// one, which crosses each link sooner than the others.
+    /// Notes a data packet. Returns how many microseconds it spent in the network's queues, unless
+    /// it is a short one, which crosses each link sooner than the others.
+    ///
+    /// Time in the hosts is left out: credit already keeps a slow process's socket from overflowing.
     pub fn heard_data(&mut self, now: Time, data: Data<'_>) -> Option<u32> {
         let delay_us = self.heard(now, data.stamp, MOST_STAMP_LEAD.as_micros() as i32);
+        let delay_us = delay_us.saturating_sub(data.held_us);
         (2 * data.payload.len() > self.piece_bytes || self.pieces == 1).then_some(delay_us)
     }
 
