@@ -38,7 +38,14 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
 }
 
 fn piece(index: u32) -> Data<'static> {
-    Data { transfer: TransferId(1), index, repair: false, stamp: Stamp(0), held_us: 0, payload: &PIECE }
+    Data {
+        transfer: TransferId(1),
+        index,
+        repair: false,
+        stamp: Stamp(0),
+        held_us: 0,
+        payload: &PIECE,
+    }
 }
 
 /// The NACKs of 200 receivers that all lose pieces 1 to 8, with `pieces - 10` still to come.

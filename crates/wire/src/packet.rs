@@ -43,9 +43,9 @@ pub struct Burst {
 impl Burst {
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
-        (self.first_index..)
-            .zip(self.payload.chunks(self.piece_bytes.into()))
-            .map(move |(index, payload)| Data { transfer, index, repair, stamp, held_us: 0, payload })
+        (self.first_index..).zip(self.payload.chunks(self.piece_bytes.into())).map(
+            move |(index, payload)| Data { transfer, index, repair, stamp, held_us: 0, payload },
+        )
     }
 }
 

@@ -244,7 +244,14 @@ impl Receiver {
             let mut inbound = Inbound::new(now, offer, (self.assembler)(size));
             for early in self.early.take(now, key) {
                 let (index, stamp, payload) = (early.index, early.stamp, &early.payload[..]);
-                let data = Data { transfer: offer.transfer, index, repair: false, stamp, held_us: 0, payload };
+                let data = Data {
+                    transfer: offer.transfer,
+                    index,
+                    repair: false,
+                    stamp,
+                    held_us: 0,
+                    payload,
+                };
                 inbound.on_piece(now, data, &mut host.rng);
             }
             Box::new(inbound)
