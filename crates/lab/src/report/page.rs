@@ -80,7 +80,12 @@ mod tests {
         let history = History { faults: vec![fault], ..History::default() };
         let samples = vec![Sample { at_ns: SECOND, nack_packets: 7, ..Sample::default() }];
         let measured = Measured { samples, notes: vec!["<script>".into()], ..Measured::default() };
-        let report = Report::new(&Workload::parse("", &[]).unwrap(), &history, &measured);
+        let report = Report::new(
+            &Workload::parse("duration_s = 2\ncluster.servers = 6\nwriters.count = 1", &[])
+                .unwrap(),
+            &history,
+            &measured,
+        );
         let page = Page { report: &report, title: "<script>" }.to_string();
         for wanted in [">power loss<", ">NACKs<", ">Drops<", "&lt;script&gt;"] {
             assert!(page.contains(wanted), "{wanted} is missing");
