@@ -1,6 +1,9 @@
 //! `bench` and `demo`.
 
+mod search;
+
 use std::cell::Cell;
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Write;
@@ -13,6 +16,7 @@ use chunkcast_testbed::bench::{Outcome, Progress, Settings};
 use chunkcast_testbed::{BadInput, FabricKind, TransportKind};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
+use self::search::SearchArguments;
 use crate::{output, sim};
 
 /// Where there is no terminal to draw a bar on, progress takes a line this often.
@@ -79,6 +83,8 @@ pub struct Bench {
     /// Leave the cluster's folder, with its logs and data
     #[arg(long)]
     keep: bool,
+    #[command(flatten)]
+    search: SearchArguments,
 }
 
 impl Bench {
@@ -89,6 +95,11 @@ impl Bench {
     pub fn run(self, json: bool) -> Result<()> {
         let workload = self.workload.load()?;
         let workload = if self.no_faults { workload.without_faults() } else { workload };
+        if self.search.search {
+            let dir = self.dir.clone().unwrap_or_else(std::env::temp_dir);
+            let dir = (!matches!(self.fabric, Fabric::Sim)).then_some(&*dir);
+            return self.search.run(&workload, &self.arguments_for_probes(), dir, json);
+        }
         let Bench { fabric, transport, history, keep, dir, .. } = self;
         if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
             bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
@@ -108,6 +119,21 @@ impl Bench {
         let drawn = draw(html, Page { report, title }).and(draw(svg, Chart::new(report, title)));
         conclude(&outcome, json, "").and(drawn)
     }
+
+    fn arguments_for_probes(&self) -> Vec<OsString> {
+        let mut arguments = vec![self.workload.workload.clone().into()];
+        let mut add = |name: &str, value: OsString| arguments.extend([name.into(), value]);
+        self.workload.set.iter().for_each(|setting| add("--set", setting.into()));
+        add("--fabric", name_of(&self.fabric));
+        add("--transport", name_of(&self.transport));
+        self.dir.iter().for_each(|dir| add("--dir", dir.into()));
+        arguments.extend(self.no_faults.then(|| "--no-faults".into()));
+        arguments
+    }
+}
+
+fn name_of(choice: &impl clap::ValueEnum) -> OsString {
+    choice.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
 }
 
 fn create(path: Option<PathBuf>) -> Result<Option<File>> {

@@ -10,6 +10,7 @@ mod payload;
 mod plan;
 mod report;
 mod schedule;
+mod search;
 mod target;
 mod workload;
 
@@ -19,6 +20,7 @@ pub use load::*;
 pub use payload::*;
 pub use report::*;
 pub use schedule::*;
+pub use search::{RateSearch, backlog_grew};
 pub use target::*;
 pub use workload::*;
 

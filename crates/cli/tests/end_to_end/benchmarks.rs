@@ -166,3 +166,17 @@ fn the_demo_tells_its_story() {
     assert!(demo.text().contains("0 violations") && demo.text().contains("In short"));
     assert_eq!(cluster_folder(&room), None);
 }
+
+#[test]
+fn a_search_finds_the_rate_that_a_writers_link_allows() {
+    let room = room_with("");
+    // 8 Mbit/s carries under 100 chunks of 10 kB a second, from each of two writers.
+    let options = "--set writers.count=2 --set fabric.writer_link_mbit=8 --set duration_s=5 \
+                   --set writers.sizes=[[10000,1]] --set writers.chunks_per_s=100";
+    let line = format!("bench w.toml --search --fabric sim --json {options}");
+    let findings = run(room.dir(), &line).ok().json();
+    let rate = findings["chunks_per_s"].as_f64().unwrap();
+    assert!((100.0..200.0).contains(&rate), "{findings}");
+    assert!(findings["failed_at_chunks_per_s"].as_f64().unwrap() <= rate * 1.05);
+    run(room.dir(), "bench w.toml --search --binary ./absent").fails(2, "absent");
+}
