@@ -61,13 +61,18 @@ pub struct Server {
     /// that is untrue, acknowledged chunks can be lost
     #[arg(long)]
     trust_disk: bool,
+    /// Write through the page cache, so that a staged power cut drops all that was not synced
+    #[arg(long)]
+    no_direct_io: bool,
 }
 
 impl Server {
     pub fn run(self) -> Result<()> {
         let stop = stop_on_signal()?;
         let file = ServerFile::load(self.config.path())?;
-        let open = |path: &Path| Ok(Arc::new(RealDisk::open(path)?) as Arc<dyn Disk>);
+        let open = |path: &Path| {
+            Ok(Arc::new(RealDisk::open(path)?.with_direct_io(!self.no_direct_io)) as Arc<dyn Disk>)
+        };
         Ok(chunkcast_server::run(&ServerFile { trust_disk: self.trust_disk, ..file }, open, stop)?)
     }
 }

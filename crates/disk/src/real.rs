@@ -26,6 +26,7 @@ pub struct RealDisk {
     /// Holds the lock, which the kernel drops when the process dies.
     folder: fs::File,
     tables: Mutex<BTreeMap<String, Weak<LsmTable>>>,
+    direct_io: bool,
 }
 
 impl RealDisk {
@@ -57,7 +58,15 @@ impl RealDisk {
     }
 
     fn unlocked(path: &Path) -> io::Result<RealDisk> {
-        Ok(RealDisk { path: path.into(), folder: fs::File::open(path)?, tables: Mutex::default() })
+        let folder = fs::File::open(path)?;
+        Ok(RealDisk { path: path.into(), folder, tables: Mutex::default(), direct_io: true })
+    }
+
+    /// Direct writes outlive most staged power cuts, synced or not. Without them, a test of the
+    /// power also tests the syncs.
+    pub fn with_direct_io(mut self, direct_io: bool) -> RealDisk {
+        self.direct_io = direct_io;
+        self
     }
 
     fn table_path(&self, name: &str) -> PathBuf {
@@ -95,6 +104,7 @@ impl Disk for RealDisk {
         };
         let file = match access {
             Access::Buffered => open(OFlags::empty()),
+            Access::Direct if !self.direct_io => open(OFlags::empty()),
             Access::Direct => open(OFlags::DIRECT).or_else(|error| match error.kind() {
                 io::ErrorKind::InvalidInput => open(OFlags::empty()),
                 _ => Err(error),
