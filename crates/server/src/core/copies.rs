@@ -68,6 +68,9 @@ enum Phase {
         verdict: Verdict,
     },
     Freeing,
+    /// The disk was too full to record the release. It is tried again: the copy may have an old
+    /// note, and then nothing else would ever look at it.
+    Unfreed,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -105,6 +108,7 @@ impl Copies {
         let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
         let rivals = self.table.range(first..).take_while(|(chunk, _)| chunk.id == *id);
         rivals
+            .filter(|(_, copy)| !matches!(copy.phase, Phase::Unfreed))
             .map(|(_, copy)| !matches!(copy.phase, Phase::Unnoted { .. } | Phase::Damaged { .. }))
             .max()
     }
@@ -121,10 +125,12 @@ impl Copies {
                 self.claims.close(&chunk);
                 self.check(chunk, want, jobs);
             }
-            (Phase::Unnoted { .. }, want @ (Want::Keep { .. } | Want::Reclaim)) => {
+            (Phase::Unnoted { .. }, want @ (Want::Keep { .. } | Want::Reclaim))
+            | (Phase::Unfreed, want @ Want::Keep { .. }) => {
                 self.check(chunk, want, jobs);
             }
-            (Phase::Claimed { .. } | Phase::Damaged { .. } | Phase::Unnoted { .. }, _) => {}
+            (Phase::Claimed { .. } | Phase::Damaged { .. }, _) => {}
+            (Phase::Unnoted { .. } | Phase::Unfreed, _) => {}
             // One inspection at a time is enough, however many readers trip over the copy.
             (_, Want::Inspect) => {}
             (_, want) => copy.deferred.push_back(want),
@@ -177,7 +183,8 @@ impl Copies {
                 self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::NoSpace));
                 Some(Phase::Unnoted { record: record.clone(), verdict: *verdict })
             }
-            // A copy that could not be freed has no note, so the next start claims and frees it.
+            (Phase::Freeing, Err(Failure::Full)) => Some(Phase::Unfreed),
+            // A failed disk cannot record the end of a lapse either, so the next start claims again.
             _ => None,
         };
         if let Some(phase) = next {
@@ -228,6 +235,9 @@ impl Copies {
             if let Phase::Unnoted { record, verdict } = &copy.phase {
                 jobs.submit(Job::Note(record.clone()), Purpose::Copy(chunk.clone()));
                 copy.phase = Phase::Noting { record: record.clone(), verdict: *verdict };
+            } else if let Phase::Unfreed = copy.phase {
+                jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
+                copy.phase = Phase::Freeing;
             }
         }
         if planted(Flaw::FreeOnLocalTimeout) {
@@ -305,6 +315,23 @@ mod tests {
         assert_eq!(bench.claim(), None);
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
         assert!(bench.claim().is_some());
+    }
+
+    #[test]
+    fn a_release_that_a_full_disk_refused_is_tried_again_unless_the_copy_is_kept_anew() {
+        let mut bench = Bench::default();
+        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+        bench.finish(Ok(Done::Saved));
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Surplus { placement: placement() });
+        bench.finish(Err(Failure::Full));
+        assert!(bench.copies.in_progress(&chunk(1)), "the lapse is not made good yet");
+        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
+        assert!(matches!(bench.finish(Err(Failure::Full)), Job::Free(_)));
+        bench.keep();
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
+        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
+        assert_eq!(bench.jobs.drain_new().count(), 0);
     }
 
     #[test]
