@@ -23,6 +23,9 @@ const DIAL_EVERY: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_millis(1000);
 /// After this long with no leader, the map's voters may all have been replaced.
 const DOUBT_MAP_AFTER: Duration = Duration::from_millis(800);
+/// A file names only the founders, so it is doubted soon enough to find their successors before
+/// a first call gives up on the majority.
+const DOUBT_FILE_AFTER: Duration = Duration::from_millis(150);
 
 /// A node's tie to the log: one stream to one voter, and the map that comes over it.
 ///
@@ -144,7 +147,7 @@ impl Attachment {
         net: &mut NetOut,
     ) -> Heard {
         if self.seeker.owns(stream) {
-            if let Some(update) = self.seeker.on_stream(event, net) {
+            if let Some(update) = self.seeker.on_stream(now, stream, event, net) {
                 self.apply(update);
             }
             return Heard::Handled;
@@ -244,8 +247,10 @@ impl Attachment {
         if now >= search_at {
             self.dial(now, net);
         }
-        if self.leaderless_for(now) >= DOUBT_MAP_AFTER {
-            self.seeker.poll(now, &self.map, self.own_server, net);
+        let only_has_file = self.map.version == 0 && self.current.is_none();
+        let doubt_after = if only_has_file { DOUBT_FILE_AFTER } else { DOUBT_MAP_AFTER };
+        if self.leaderless_for(now) >= doubt_after {
+            wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
         } else {
             self.seeker.stop(net);
         }
@@ -353,6 +358,24 @@ mod tests {
                 opened(net).pop().map(|stream| attachment.on_stream(ms(700), stream, closed, net))
             };
             assert_eq!((0..100).map_while(|_| refused()).count(), 5);
+        }
+    }
+
+    #[test]
+    fn a_new_client_soon_asks_servers_when_the_founders_are_dead_or_silent() {
+        for refused in [false, true] {
+            let (net, map) = (&mut NetOut::default(), map_of(6));
+            let survivor = StreamOp::Open(map.location(ServerId(5)).unwrap().addr);
+            let mut attachment = Attachment::new(map, None, 5, ms(0));
+            let asks_survivor = |now| {
+                attachment.poll(now, true, net);
+                let found = net.stream_ops.iter().any(|(_, op)| *op == survivor);
+                for stream in opened(net).into_iter().filter(|_| refused) {
+                    attachment.on_stream(now, stream, StreamEvent::Closed { denied: false }, net);
+                }
+                found
+            };
+            assert!((0..500).map(ms).any(asks_survivor));
         }
     }
 

@@ -6,12 +6,17 @@ use chunkcast_wire::{
     ClusterMap, MapUpdate, Message, NetOut, Reply, Request, ServerId, StreamEvent, StreamId, Time,
 };
 
-const ASK_EVERY: Duration = Duration::from_millis(500);
+/// While nobody answers, one more server is asked this often, and at once after a refusal.
+const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
+/// After an answer, or so many questions, there is a rest.
+const MAX_QUESTIONS: usize = 8;
+const REST: Duration = Duration::from_millis(500);
 
-/// Asks storage servers for their map, one at a time. So a node finds voters that were all seated
-/// after its map was made, and a client in a minority finds servers that its file does not list.
+/// Asks storage servers for their map. So a node finds voters that were all seated after its map
+/// was made, and a client in a minority finds servers that its file does not list.
 pub struct MapSeeker {
-    stream: Option<StreamId>,
+    streams: Vec<StreamId>,
+    asked: usize,
     ask_at: Time,
     turn: usize,
     preferred: Option<ServerId>,
@@ -19,47 +24,71 @@ pub struct MapSeeker {
 
 impl MapSeeker {
     pub fn new(turn: usize) -> MapSeeker {
-        MapSeeker { stream: None, ask_at: Time::ZERO, turn, preferred: None }
+        MapSeeker { streams: Vec::new(), asked: 0, ask_at: Time::ZERO, turn, preferred: None }
     }
 
     pub fn owns(&self, stream: StreamId) -> bool {
-        self.stream == Some(stream)
+        self.streams.contains(&stream)
     }
 
     pub fn prefer(&mut self, server: ServerId) {
         self.preferred = Some(server);
     }
 
-    pub fn poll(&mut self, now: Time, map: &ClusterMap, me: Option<ServerId>, net: &mut NetOut) {
+    /// Returns when to call again.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        map: &ClusterMap,
+        me: Option<ServerId>,
+        net: &mut NetOut,
+    ) -> Time {
         if now < self.ask_at {
-            return;
+            return self.ask_at;
         }
-        self.stop(net);
-        self.ask_at = now + ASK_EVERY;
+        if self.asked == MAX_QUESTIONS {
+            self.stop(net);
+        }
+        self.asked += 1;
+        self.ask_at = now + if self.asked == MAX_QUESTIONS { REST } else { ASK_NEXT_AFTER };
         self.turn = self.turn.wrapping_add(1);
         let in_turn = || map.members.keys().nth(self.turn % map.members.len().max(1)).copied();
         let server = self.preferred.take().or_else(in_turn).filter(|&server| Some(server) != me);
         if let Some(location) = server.and_then(|server| map.location(server)) {
             let stream = net.open(location.addr);
             net.send(stream, Message::Request { number: 0, request: Request::Map });
-            self.stream = Some(stream);
+            self.streams.push(stream);
         }
+        self.ask_at
     }
 
-    pub fn on_stream(&mut self, event: StreamEvent, net: &mut NetOut) -> Option<MapUpdate> {
-        if matches!(event, StreamEvent::Up { .. }) {
-            return None;
-        }
-        self.stop(net);
+    pub fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) -> Option<MapUpdate> {
         match event {
-            StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }) => Some(update),
-            _ => None,
+            StreamEvent::Up { .. } => None,
+            StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }) => {
+                self.stop(net);
+                self.ask_at = now + REST;
+                Some(update)
+            }
+            _ => {
+                self.streams.retain(|&open| open != stream);
+                net.close(stream);
+                if self.asked < MAX_QUESTIONS {
+                    self.ask_at = now;
+                }
+                None
+            }
         }
     }
 
     pub fn stop(&mut self, net: &mut NetOut) {
-        if let Some(stream) = self.stream.take() {
-            net.close(stream);
-        }
+        self.asked = 0;
+        self.streams.drain(..).for_each(|stream| net.close(stream));
     }
 }
