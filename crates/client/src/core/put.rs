@@ -94,6 +94,7 @@ impl Put {
             Some(Refusal::Busy) => Error::Busy,
             Some(Refusal::NoSpace) => Error::NoSpace,
             Some(Refusal::NoMajority) => Error::NoMajority,
+            _ if means.attachment.route().is_none() => Error::NoMajority,
             _ => Error::Unavailable,
         };
         Ending::Now(Err(error))
