@@ -165,7 +165,7 @@ pub struct Drain {
     /// Let it take new copies again
     #[arg(long)]
     undo: bool,
-    /// Return only when every copy has moved
+    /// Return only when every copy has moved, and its seat among the voters
     #[arg(long, conflicts_with = "undo")]
     wait: bool,
     #[command(flatten)]
@@ -184,7 +184,7 @@ impl Drain {
                 "{server} is draining; `status` shows what is left."
             ));
         }
-        aftermath::await_whole_chunks(&client)?;
+        aftermath::await_drained(&client, server)?;
         output::line(format_args!("{server} is drained, and can be stopped."))
     }
 }

@@ -64,21 +64,29 @@ fn unfinished(status: Option<&ClusterStatus>, claims_too: bool) -> Option<String
     })
 }
 
-/// Returns once no chunk is short of copies or waits to be moved. Writes may go on meanwhile.
-pub fn await_whole_chunks(client: &Client) -> Result<()> {
-    await_quiet(client, false)
+/// Returns once no chunk is short of copies or waits to be moved, and `server` has no seat. Writes
+/// may go on meanwhile.
+pub fn await_drained(client: &Client, server: ServerId) -> Result<()> {
+    await_quiet(client, |status| {
+        let votes = status.is_some_and(|it| it.seats.iter().any(|seat| seat.server == server));
+        let seat = || format!("{server} still votes; add a server that can take its seat");
+        unfinished(status, false).or_else(|| votes.then(seat))
+    })
 }
 
-/// Returns once, moreover, every abandoned claim has expired.
+/// Returns once no chunk is short of copies, and every abandoned claim has expired.
 pub fn await_healing(client: &Client) -> Result<()> {
-    await_quiet(client, true)
+    await_quiet(client, |status| unfinished(status, true))
 }
 
-fn await_quiet(client: &Client, claims_too: bool) -> Result<()> {
+fn await_quiet(
+    client: &Client,
+    unfinished: impl Fn(Option<&ClusterStatus>) -> Option<String>,
+) -> Result<()> {
     let (mut last, mut since) = (None, Instant::now());
     loop {
         let status = status(client);
-        let left = unfinished(status.as_ref(), claims_too);
+        let left = unfinished(status.as_ref());
         let now = Some((left.clone(), status.map(|status| status.healing.rebuilt)));
         if now != last {
             (last, since) = (now, Instant::now());
