@@ -53,7 +53,8 @@ fn disks_match_records(story: &Story, audit: &Audit, found: &mut Findings) {
         for &holder in &record.placement.holders {
             let mut copies = story.copies.iter().filter(|copy| copy.server == holder);
             let holds = copies.any(|copy| copy.good && copy.content == record.content);
-            if !holds && audit.servers.contains(&holder) {
+            // Once disks are audited, a holder without one, a destroyed machine's, holds nothing.
+            if !holds && !audit.servers.is_empty() {
                 let detail =
                     || format!("server:{holder} has no good copy in {:?}", record.placement);
                 found.add(Rule::HoldersHold, story.id, detail);

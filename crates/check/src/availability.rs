@@ -45,7 +45,9 @@ fn minority_breach(op: &Timed, cut: &Blow, story: &Story, faults: &Faults) -> Op
             Outcome::Acked(_) | Outcome::NotFound | Outcome::Located { confirmed: true, .. } => {
                 return Some(Rule::MinorityDecidesNothing);
             }
-            Outcome::Unavailable if op.sent().is_some() && op.outer().from > noticed => {
+            Outcome::Unavailable | Outcome::Busy
+                if op.sent().is_some() && op.outer().from > noticed =>
+            {
                 return Some(Rule::MinorityRefuses);
             }
             _ => {}

@@ -173,6 +173,7 @@ fn a_minority_refuses_in_time_and_by_name() {
     assert_eq!(refusal((9_000, 11_900), NoMajority), []);
     assert_eq!(refusal((11_000, 13_100), NoMajority), [Rule::MinorityRefuses]);
     assert_eq!(refusal((13_000, 13_100), Unavailable), [Rule::MinorityRefuses]);
+    assert_eq!(refusal((13_000, 13_100), Busy), [Rule::MinorityRefuses]);
 }
 
 #[test]
@@ -221,6 +222,9 @@ fn the_disks_match_the_log() {
     assert_eq!(rules(&audited(&WHOLE[..2])), [Rule::HoldersHold]);
     assert_eq!(rules(&audited(&[(5, true), (6, false), (7, true)])), [Rule::HoldersHold]);
     assert_eq!(rules(&audited(&[&WHOLE[..], &[(8, true)]].concat())), [Rule::SurplusFreed]);
+    let mut destroyed = audited(&WHOLE[..2]);
+    destroyed.audit.as_mut().unwrap().servers.retain(|&server| server != 7);
+    assert_eq!(rules(&destroyed), [Rule::HoldersHold]);
     let forgotten = History { audit: Some(Audit::default()), ..audited(&[]) };
     assert_eq!(rules(&forgotten), [Rule::Survives]);
 }
