@@ -89,3 +89,33 @@ Each with how it showed, its cause and its fix.
 - **Shows:** in 5 of 10,000 simulated seeds at 26a0a07 (1894, 3034, 4937, 8590, 8615), as `majority-writes`: 4 to 8 s
   with no write settled. No answer is wrong and nothing is lost.
 - **Cause:** not found. The two stalls above were timers that a fault had stretched and that shrank too slowly.
+
+## Released copies stayed for ever on a disk that had been full
+
+- **Showed:** `chaos.toml`, seed 5, on the relay: 53 times `surplus-freed`. A slow conductor had by chance put a
+  rollback, a full disk and a restart of one server within 3 s. Aimed at, it left 682 copies; the simulator left none.
+- **Cause:** the server claimed its copies again and was told to free them, but the journal's 64 spare pages ran out.
+  A failed free was dropped, on the reasoning that such a copy has no note and is claimed at the next start. These had notes.
+- **Fix:** the free is repeated, and the lapse is not made good before it succeeds. `full_disk_after_a_fence` in
+  `scripts/black-box` left 115 copies before.
+
+## New clients said `no-majority` of a healthy cluster
+
+- **Showed:** `voters_die_for_good` in `scripts/black-box`: 4 puts failed once the founding voters had been replaced.
+  Loads never saw it, because their clients live long and follow the map.
+- **Cause:** a cluster file names only the founders. A client asked one storage server for a map after 800 ms, and
+  the next 500 ms later, but gave up at 1,100 ms. So it had one try, which a dead server used up.
+- **Fix:** with no word from any founder it asks after 150 ms, then another server every 50 ms, or at once if refused.
+
+## `drain --wait` said that a server could be stopped while it still voted
+
+- **Showed:** `add_and_drain` in `scripts/black-box`.
+- **Cause:** it waited for the copies to move, and a few copies move faster than a seat.
+- **Fix:** it waits for the seat too.
+
+## Two things that the checker let pass
+
+- **Showed:** in reading it against [the promises](../docs/promises.md). No run had done either.
+- **Cause:** a holder whose disk was not audited counted as good, so a record could name a destroyed machine for
+  ever. And a minority could answer `busy` where it must say `no-majority`.
+- **Fix:** both are violations. A `put` with a timeout under 1.1 s and no leader in reach now says `no-majority` too.
