@@ -7,10 +7,11 @@ use chunkcast_wire::{
 };
 
 use crate::map_seeker::MapSeeker;
+use crate::patience::Patience;
 
 const PING_WHILE_IDLE: Duration = Duration::from_millis(400);
 const PING_WHILE_WAITING: Duration = Duration::from_millis(30);
-/// The least time for which a ping goes unanswered before other voters are tried.
+/// The least time for which a ping goes unanswered before the voter's word of a leader is doubted.
 const PATIENCE_MIN: Duration = Duration::from_millis(60);
 const PATIENCE_MAX: Duration = Duration::from_millis(400);
 /// Longer than an election, so that one does not make every node dial every voter.
@@ -19,6 +20,8 @@ const LEADERLESS_PATIENCE: Duration = Duration::from_millis(600);
 const PROBATION: Duration = Duration::from_millis(500);
 /// While searching, one more voter is dialled this often.
 const DIAL_EVERY: Duration = Duration::from_millis(100);
+/// Until so many lines are open, the next follows sooner: any two voters may be frozen at once.
+const PROMPT_LINES: usize = 3;
 /// A silent stream is dialled anew, because TCP backs off for longer than a cut may last.
 const REDIAL_AFTER: Duration = Duration::from_millis(1000);
 /// After this long with no leader, the map's voters may all have been replaced.
@@ -40,10 +43,13 @@ pub struct Attachment {
     route_changes: u64,
     own_server: Option<ServerId>,
     next_seat: usize,
+    /// Seats to skip after each attachment, so that a failed voter's guests do not all go to one.
+    skip: usize,
     /// Streams closed on us since a voter last had a leader.
     refusals: usize,
     dial_at: Time,
     round_trip: Duration,
+    patience: Patience,
     leader_seen_at: Time,
     /// Since when a leader has been vouched for again, after a long time with none.
     on_probation_since: Option<Time>,
@@ -76,6 +82,7 @@ impl Attachment {
         let own_seat = map.seats.iter().position(|seat| Some(seat.server) == own_server);
         Attachment {
             next_seat: own_seat.unwrap_or(spread % map.seats.len().max(1)),
+            skip: spread / map.seats.len().max(1),
             map,
             map_changed: true,
             lines: Vec::new(),
@@ -85,6 +92,7 @@ impl Attachment {
             refusals: 0,
             dial_at: now,
             round_trip: Duration::ZERO,
+            patience: Patience::default(),
             leader_seen_at: now,
             on_probation_since: None,
             denied: false,
@@ -184,6 +192,7 @@ impl Attachment {
         line.heard_at = now;
         if let Some(asked_at) = line.asked_at.take() {
             self.round_trip = (self.round_trip * 7 + (now - asked_at).min(PATIENCE_MAX)) / 8;
+            self.patience.on_waited(now, now - asked_at);
         }
         self.denied = false;
     }
@@ -213,12 +222,23 @@ impl Attachment {
             if !in_use || before != Some(pulse.leader_term) {
                 self.route_changes += 1;
             }
+            if !in_use {
+                self.on_moving(now);
+            }
             (self.current, self.refusals) = (Some(stream), 0);
             self.hang_up(net, |line| line.stream != stream);
         } else if self.current.is_none() {
             self.route_changes += 1;
             self.current = Some(stream);
         }
+    }
+
+    /// The voter that is left may only have been slow, and then the next may be too.
+    fn on_moving(&mut self, now: Time) {
+        if let Some(asked_at) = self.current_line().and_then(|line| line.asked_at) {
+            self.patience.on_waited(now, now - asked_at);
+        }
+        self.next_seat += self.skip;
     }
 
     /// A leader that returns is used at once, but ends the count of time without one only if it stays.
@@ -260,7 +280,7 @@ impl Attachment {
     fn search_at(&self) -> Time {
         let Some(line) = self.current_line() else { return Time::ZERO };
         match self.route() {
-            Some(_) => self.overdue_at(line),
+            Some(_) => line.asked_at.map_or(Time::NEVER, |at| at + self.patience.span()),
             None => self.overdue_at(line).min(self.leader_seen_at + LEADERLESS_PATIENCE),
         }
     }
@@ -281,6 +301,11 @@ impl Attachment {
                 net.send(stream, Message::Attach { map_version: self.map.version });
                 let asked_at = Some(now);
                 self.lines.push(Line { stream, voter, pulse: None, heard_at: now, asked_at });
+                let only_silence = self.refusals == 0
+                    && self.lines.iter().all(|it| it.pulse.is_none_or(|p| p.leader_term.is_some()));
+                if only_silence && self.lines.len() < PROMPT_LINES {
+                    self.dial_at = self.dial_at.min(now + self.patience.span());
+                }
                 return;
             }
         }
@@ -343,6 +368,17 @@ mod tests {
         assert_eq!(attachment.route(), Some(second));
         assert!(attachment.route_changes() > changes);
         assert_eq!(net.stream_ops, [(first, StreamOp::Close)]);
+    }
+
+    #[test]
+    fn two_frozen_voters_in_a_row_are_passed_in_under_100_ms() {
+        let net = &mut NetOut::default();
+        let (mut attachment, _) = attached(net);
+        let dials = (500..600).filter(|&at| {
+            attachment.poll(ms(at), true, net);
+            !opened(net).is_empty()
+        });
+        assert_eq!(dials.count(), 2);
     }
 
     #[test]

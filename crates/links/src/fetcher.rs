@@ -11,6 +11,8 @@ use chunkcast_wire::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::patience::Patience;
+
 /// A holder is silent when it has said nothing for this long, plus the time that its bytes take.
 const PATIENCE_MIN: Duration = Duration::from_millis(40);
 /// A stream that stays silent for this much longer is closed.
@@ -36,6 +38,9 @@ pub struct Fetched {
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
 /// judged for each stream, not each request, so a long queue at a live holder causes no extra reads.
 ///
+/// A large reply gives no sign until it is whole. So a ping goes ahead of a large request on an
+/// idle stream, and a frozen holder shows in the same short time whatever the chunk's size.
+///
 /// The owner bounds the number of fetches.
 pub struct Fetcher {
     fetches: BTreeMap<u64, Fetch>,
@@ -46,6 +51,7 @@ pub struct Fetcher {
     finished: VecDeque<Fetched>,
     requests_sent: u64,
     nanos_per_byte: f64,
+    patience: Patience,
     check_at: Time,
     rng: SmallRng,
 }
@@ -63,6 +69,8 @@ struct Line {
     requests: BTreeMap<u64, (u64, u32)>,
     /// The last reply, or the request that ended an idle spell.
     active_at: Time,
+    /// When the unanswered ping left.
+    pinged_at: Option<Time>,
 }
 
 impl Line {
@@ -81,6 +89,7 @@ impl Fetcher {
             finished: VecDeque::new(),
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
+            patience: Patience::default(),
             check_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -117,10 +126,17 @@ impl Fetcher {
             StreamEvent::Message(Message::Reply { number, reply }) => {
                 self.on_reply(now, server, number, reply)
             }
+            StreamEvent::Message(Message::Pulse(_)) => self.on_pulse(now, server),
             StreamEvent::Closed { .. } => self.drop_line(now, server),
             _ => {}
         }
         None
+    }
+
+    fn on_pulse(&mut self, now: Time, server: ServerId) {
+        if let Some(at) = self.lines.get_mut(&server).and_then(|line| line.pinged_at.take()) {
+            self.patience.on_waited(now, now - at);
+        }
     }
 
     fn on_reply(&mut self, now: Time, server: ServerId, number: u64, reply: Reply) {
@@ -169,9 +185,14 @@ impl Fetcher {
             stream: net.open(holder.addr),
             requests: BTreeMap::new(),
             active_at: now,
+            pinged_at: None,
         });
         if line.requests.is_empty() {
             line.active_at = now;
+            if fetch.record.chunk.size >= TELLING_REPLY_BYTES {
+                line.pinged_at = Some(now);
+                net.send(line.stream, Message::Ping);
+            }
         }
         self.requests_sent += 1;
         let number = self.requests_sent;
@@ -199,13 +220,14 @@ impl Fetcher {
             };
             self.check_at = self.check_at.min(now + CHECK_EVERY);
             let usual = Duration::from_nanos((self.nanos_per_byte * f64::from(largest)) as u64);
+            let frozen = line.pinged_at.is_some_and(|at| now - at >= self.patience.span());
             if quiet >= HANG_UP_AFTER + usual * 8 {
                 // The link may be slower than we think, and must get longer next time.
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
                 }
                 unwanted.push(server);
-            } else if quiet >= PATIENCE_MIN + usual * 2 {
+            } else if frozen || quiet >= PATIENCE_MIN + usual * 2 {
                 self.suspect_until.insert(server, now + SUSPECT_FOR);
                 let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
                     let last = self.fetches.get(token).and_then(|fetch| fetch.open.last());
@@ -246,7 +268,11 @@ mod tests {
     use crate::tests::{map_of, ms};
 
     fn started() -> Fetcher {
-        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap();
+        started_on(5)
+    }
+
+    fn started_on(size: u32) -> Fetcher {
+        let chunk = Chunk { size, ..Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap() };
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
         let mut fetcher = Fetcher::new(1);
         fetcher.start(7, Record { chunk, placement: Placement { generation: 1, holders } }, None);
@@ -274,6 +300,15 @@ mod tests {
         assert_eq!(asked(&mut fetcher, ms(70), net), None);
         fetcher.on_stream(ms(75), first, reply(number, Reply::Bytes("frame".into())));
         assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
+    }
+
+    #[test]
+    fn a_large_read_leaves_a_frozen_holder_soon_and_waits_for_a_live_one() {
+        let (mut fetcher, net) = (started_on(64 << 20), &mut NetOut::default());
+        asked(&mut fetcher, ms(0), net).unwrap();
+        let (live, _) = asked(&mut fetcher, ms(40), net).unwrap();
+        fetcher.on_stream(ms(41), live, StreamEvent::Message(Message::Pulse(Default::default())));
+        assert_eq!(asked(&mut fetcher, ms(500), net), None);
     }
 
     #[test]

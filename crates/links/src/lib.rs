@@ -4,6 +4,7 @@
 mod attachment;
 mod fetcher;
 mod map_seeker;
+mod patience;
 
 pub use attachment::{Attachment, Heard};
 pub use fetcher::{Fetched, Fetcher};

@@ -18,7 +18,8 @@ pub enum Message {
     Attach {
         map_version: u64,
     },
-    /// Asks a voter for a `Pulse`. From a server it is also its sign of life.
+    /// Asks a voter, or a holder that is read from, for a `Pulse`. From a server to its voter it is
+    /// also its sign of life.
     Ping,
     /// Answers `Attach` or `Ping`.
     Pulse(Pulse),

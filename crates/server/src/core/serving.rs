@@ -42,6 +42,9 @@ impl ServerCore {
                     net.send(stream, Message::Reply { number, reply });
                 }
             }
+            StreamEvent::Message(Message::Ping) => {
+                net.send(stream, Message::Pulse(self.attachment.pulse()));
+            }
             StreamEvent::BytesSent(size) => self.reads.release(now, stream, size),
             StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.dismiss(stream, net),
         }
