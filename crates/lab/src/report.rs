@@ -3,6 +3,7 @@
 mod axis;
 mod chart;
 mod page;
+mod rebuilds;
 mod summary;
 mod timeline;
 mod writes;
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 pub use self::chart::Chart;
 pub use self::page::Page;
+pub use self::rebuilds::Rebuilds;
 pub use self::timeline::{FaultMark, Sample, TICK_NS, Tick};
 use self::writes::{Frame, Writes};
 use crate::{Host, MILLISECOND, Nanos, Workload, nanos, seconds};
@@ -40,6 +42,7 @@ pub struct Measured {
     pub narrowed_share: Option<f64>,
     pub decisions_per_batch: Option<f64>,
     pub elections: Option<u64>,
+    pub rebuilds: Rebuilds,
     /// Used by writers and servers during the load.
     pub cpu_s: Option<f64>,
     pub server_rss_mib_max: Option<f64>,
@@ -100,6 +103,8 @@ pub struct Report {
     pub narrowed_share: Option<f64>,
     pub decisions_per_batch: Option<f64>,
     pub elections: Option<u64>,
+    /// While lost copies were being rebuilt during the load, taking each to be of the mean size.
+    pub rebuild_mb_s: Option<f64>,
     pub cpu_s_per_gb: Option<f64>,
     pub server_rss_mib_max: Option<f64>,
     pub readback_mb_s: Option<f64>,
@@ -159,6 +164,9 @@ impl Report {
             narrowed_share: measured.narrowed_share,
             decisions_per_batch: measured.decisions_per_batch,
             elections: measured.elections,
+            rebuild_mb_s: (measured.rebuilds.copies_per_s()).and_then(|per_s| {
+                ratio(per_s * bytes(frames()) as f64 / 1e6, frames().len() as f64)
+            }),
             cpu_s_per_gb: measured.cpu_s.and_then(|cpu_s| ratio(cpu_s, acked_gb)),
             server_rss_mib_max: measured.server_rss_mib_max,
             readback_mb_s: readback_mb_s(history),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chunkcast_check::{History, Peak};
 use chunkcast_fabric::{FabricConfig, Tally};
-use chunkcast_lab::{Host, Load, Measured, Report, Sample, Schedule, TICK_NS, Workload};
+use chunkcast_lab::{Host, Load, Measured, Rebuilds, Report, Sample, Schedule, TICK_NS, Workload};
 use chunkcast_transfer::Transport;
 use chunkcast_wire::{REPLICAS, Time};
 
@@ -93,7 +93,10 @@ impl World {
             self.client(host).pid.into_iter().for_each(|pid| self.stir(pid));
         }
         let mut schedule = Schedule::new(&self.workload);
+        let mut rebuilds = Rebuilds::default();
         while !self.loads_are_done() {
+            let rebuilt = self.voters().map(|(_, core)| core.ledger().counters().rebuilt).max();
+            rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
             let fault_at = schedule.next_at().map_or(Time::NEVER, |at| Time(self.origin.0 + at));
             self.run_to(fault_at.min(self.now + LOOK_EVERY));
             let council = self.council();
@@ -101,7 +104,7 @@ impl World {
                 self.carry_out(&step);
             }
         }
-        let measured = self.measure(before);
+        let measured = Measured { rebuilds, ..self.measure(before) };
         for host in self.workload.clients() {
             if let Some(load) = self.client(host).load.take() {
                 let ops = load.finish_with(self.elapsed(), |payload| self.content(payload));

@@ -105,6 +105,7 @@ impl Report {
         row(rows, "Repair", repair);
         let batches = real(self.decisions_per_batch, "decisions a batch");
         row(rows, "Log", [batches, count(self.elections, "elections")]);
+        row(rows, "Healing", [real(self.rebuild_mb_s, "MB/s rebuilt")]);
         let memory =
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
         row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), memory]);

@@ -7,7 +7,7 @@ use anyhow::Result;
 use chunkcast_check::{History, Peak};
 use chunkcast_client::Client;
 use chunkcast_fabric::{Counters, Tally};
-use chunkcast_lab::{Host, Measured, Sample, TICK_NS, Workload};
+use chunkcast_lab::{Host, Measured, Nanos, Sample, TICK_NS, Workload};
 use chunkcast_wire::ClusterStatus;
 use chunkcast_wire::relay::Place;
 
@@ -73,6 +73,10 @@ impl Meter {
             let Some(process) = cluster.slot(Host::Server(server)).running() else { continue };
             self.usage.extend(process.usage().map(|usage| ((server, process.pid), usage)));
         }
+    }
+
+    pub fn on_status(&mut self, at: Nanos, status: &ClusterStatus) {
+        self.measured.rebuilds.observe(at, status.healing.rebuilt);
     }
 
     fn server_cpu(&self) -> Duration {
