@@ -131,7 +131,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
             "state": state(server),
             "up": server.up,
             "draining": server.member.draining,
-            "incarnation": server.member.incarnation,
+            "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
             "voter": voters.clone().any(|seat| seat.server == at.server),
             "leader": status.leader == Some(at.server),
         })

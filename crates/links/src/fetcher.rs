@@ -169,8 +169,9 @@ impl Fetcher {
             let member = map.members.get(server)?;
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
             let owed = self.lines.get(server).map_or(0, Line::owed_bytes);
-            let holder = Holder { server: *server, incarnation: member.incarnation };
-            let unsound = member.fenced || !fetch.record.placement.holders.contains(&holder);
+            let sound =
+                |it: &Holder| it.server == *server && member.incarnations.contains(it.incarnation);
+            let unsound = member.fenced || !fetch.record.placement.holders.iter().any(sound);
             Some(((unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {

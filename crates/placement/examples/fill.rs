@@ -54,7 +54,7 @@ fn fill(mut records: RecordStore, total: u64, random: bool) -> std::io::Result<(
     println!("made {} groups in {:.2?}", ledger.map().groups.len(), start.elapsed());
     for location in servers {
         let request =
-            Registration { location, nonce: 1, replaces: 0, incarnation: 0, mark: Mark::default() };
+            Registration { location, nonce: 1, replaces: 0, disks: vec![Some(Default::default())] };
         ledger.apply(Command::Register(request), &mut records, &mut Vec::new())?;
     }
     let mut writing: Option<JoinHandle<_>> = None;
@@ -93,7 +93,8 @@ fn entry(numbers: std::ops::Range<u64>, random: bool) -> Vec<u8> {
             let server = ServerId((u16::from(chunk.digest.0[0]) + copy * 200) % SERVERS);
             let claims = vec![Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds }];
             let mark = Mark { session: 1, writes: number };
-            Command::Claims(Claims { server, session: 1, mark, claims }).append_to(&mut batch);
+            Command::Claims(Claims { server, session: 1, disk: 0, mark, claims })
+                .append_to(&mut batch);
         }
     }
     batch

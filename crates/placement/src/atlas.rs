@@ -133,7 +133,8 @@ mod tests {
     fn member(server: u16, incarnation: u32) -> Member {
         let addr = "10.0.0.1:7000".parse().unwrap();
         let location = Location { server: ServerId(server), rack: server % 7, addr };
-        Member { location, incarnation, fenced: false, draining: false }
+        let incarnations = chunkcast_wire::Incarnations::one(incarnation);
+        Member { location, incarnations, fenced: false, draining: false }
     }
 
     fn founded(servers: u16) -> Atlas {

@@ -55,7 +55,7 @@ impl Entry {
             let holder = self.placement.holders[place];
             match map.members.get(&holder.server) {
                 _ if self.damaged & (1 << place) != 0 => Standing::Lost,
-                Some(member) if member.incarnation != holder.incarnation => Standing::Lost,
+                Some(member) if !member.incarnations.contains(holder.incarnation) => Standing::Lost,
                 Some(member) if member.fenced => Standing::Fenced,
                 Some(member) if member.draining => Standing::Draining,
                 Some(_) => Standing::Settled,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, Mark, Member, Outcome,
-    Placement, Registration, Seat, ServerId, Session,
+    Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
+    Outcome, Placement, Registration, Seat, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,10 +156,10 @@ impl Ledger {
     }
 
     fn set_member(&mut self, member: Member) {
-        let standing = |member: &Member| (member.incarnation, member.fenced, member.draining);
+        let standing = |member: &Member| (member.incarnations, member.fenced, member.draining);
         let old = self.map().members.get(&member.location.server);
         // No record names a server that has never registered.
-        let holds = old.is_some_and(|old| old.incarnation != 0);
+        let holds = old.is_some_and(|old| !old.incarnations.is_empty());
         self.upheavals += u64::from(holds && old.map(standing) != Some(standing(&member)));
         self.atlas.set_member(member);
     }
@@ -177,29 +177,25 @@ impl Ledger {
     fn register(&mut self, request: Registration) -> Admission {
         let server = request.location.server;
         let old = self.map().members.get(&server).copied();
-        let mut incarnation = old.map_or(0, |member| member.incarnation);
+        let mut incarnations = old.map(|member| member.incarnations).unwrap_or_default();
         let mut account = self.accounts.get(&server).copied().unwrap_or_default();
         let repeated = account.open
             && account.nonce == request.nonce
             && request.replaces == account.session - 1;
-        if request.replaces == account.session {
+        let has_disk = request.disks.iter().take(MAX_DISKS).any(Option::is_some);
+        if request.replaces == account.session && has_disk {
             let session = account.session + 1;
             account =
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
-            if incarnation == 0 || request.incarnation != incarnation || request.mark < account.mark
-            {
-                account.lapses += u32::from(incarnation != 0);
-                account.mark = Mark::default();
-                incarnation = session;
-            }
+            incarnations = account.admit(incarnations, &request.disks);
             self.accounts.insert(server, account);
             self.pending.take(|claim| claim.holder.server == server);
             let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
-            self.set_member(Member { location, incarnation, fenced: false, draining });
+            self.set_member(Member { location, incarnations, fenced: false, draining });
         } else if !repeated {
             return Admission::Outdated { newest: account.session };
         }
-        Admission::Welcome { session: account.session, incarnation, lapses: account.lapses }
+        Admission::Welcome { session: account.session, incarnations, lapses: account.lapses }
     }
 
     fn claims(
@@ -208,14 +204,15 @@ impl Ledger {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let Claims { server, session, mark, mut claims } = batch;
+        let Claims { server, session, disk, mark, mut claims } = batch;
         let current = self.accounts.get_mut(&server).filter(|a| a.open && a.session == session);
         let (Some(account), Some(member)) = (current, self.atlas.map().members.get(&server)) else {
             notices.push(Notice::SessionEnded { server, session });
             return Ok(());
         };
-        let holder = Holder { server, incarnation: member.incarnation };
-        account.witness(mark);
+        let Some(incarnation) = member.incarnations.of(disk) else { return Ok(()) };
+        let holder = Holder { server, incarnation };
+        account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
         for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
             let content = (digest, size);

@@ -16,7 +16,7 @@ use crate::{Entry, Ledger, Records};
 
 const LEDGER_KEY: &[u8] = &[0];
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 type Layer = BTreeMap<ChunkId, Entry>;
 

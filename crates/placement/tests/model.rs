@@ -102,11 +102,22 @@ impl Sent {
             Sent::Claim { server, session, number, content, damaged, mark } => {
                 let kind = if damaged { ClaimKind::Damaged } else { ClaimKind::Holds };
                 let claims = vec![Claim { number, chunk: chunk(content), kind }];
-                Command::Claims(Claims { server: location(server).server, session, mark, claims })
+                Command::Claims(Claims {
+                    server: location(server).server,
+                    session,
+                    disk: 0,
+                    mark,
+                    claims,
+                })
             }
             Sent::Register { server, nonce, replaces, incarnation, mark } => {
                 let location = location(server);
-                Command::Register(Registration { location, nonce, replaces, incarnation, mark })
+                Command::Register(Registration {
+                    location,
+                    nonce,
+                    replaces,
+                    disks: vec![Some(DiskState { incarnation, mark })],
+                })
             }
             Sent::Fence { server, session } => {
                 Command::Fence { server: location(server).server, session }
@@ -183,7 +194,8 @@ impl World {
     fn translate(&mut self, notice: Notice) -> Option<(ServerId, Told)> {
         match notice {
             Notice::Admitted { server, nonce, admission } => Some(match admission {
-                Admission::Welcome { session, incarnation, .. } => {
+                Admission::Welcome { session, incarnations, .. } => {
+                    let incarnation = incarnations.first();
                     (server, Told::Welcome { nonce, session, incarnation })
                 }
                 Admission::Outdated { newest } => (server, Told::Outdated { nonce, newest }),
@@ -196,7 +208,7 @@ impl World {
                 {
                     self.misled |= placement.holders.iter().any(|holder| {
                         let member = self.ledger.map().members[&holder.server];
-                        member.fenced || member.incarnation != holder.incarnation
+                        member.fenced || !member.incarnations.contains(holder.incarnation)
                     });
                 }
                 let released = !matches!(outcome, Outcome::Pending | Outcome::Holder { .. });

@@ -135,7 +135,8 @@ impl World {
             ..ServerConfig::new(at, self.rng.random())
         };
         let map = seed_map(&self.workload);
-        let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));
+        let core =
+            ServerCore::new(config, map, vec![Some(recovered)], assembler, clock.read(self.now));
         let (program, socket) = (Program::Server(running(core)), self.socket(number, at.addr));
         self.machine(number).server =
             Some(self.spawn(Host::Server(number), program, clock, socket));
@@ -186,7 +187,7 @@ impl World {
     pub fn on_server_effect(&mut self, number: u16, pid: Pid, effect: ServerEffect) {
         let folder = self.machine(number).voter_folder.clone();
         match effect {
-            ServerEffect::Job { tag, job } => self.submit_job(number, pid, tag, job),
+            ServerEffect::Job { tag, job, .. } => self.submit_job(number, pid, tag, job),
             ServerEffect::TakeSeat { seat, map } if voter::seat_on(&folder) < Some(seat) => {
                 tracing::info!("takes {seat:?}");
                 self.leave_seat(number);

@@ -89,7 +89,7 @@ mod tests {
         let chunk = Chunk::of(ChunkId::new(&"x".repeat(MAX_ID_BYTES)).unwrap(), b"").unwrap();
         let claim = |number| Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds };
         let claims = (0..count).map(claim).collect();
-        Claims { server: ServerId(0), session: 1, mark: Mark::default(), claims }
+        Claims { server: ServerId(0), session: 1, disk: 0, mark: Mark::default(), claims }
     }
 
     #[test]

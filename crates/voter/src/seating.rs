@@ -97,7 +97,11 @@ impl Seating {
         }
         let healthy = map.members.values().filter(|member| {
             let server = member.location.server;
-            member.takes_writes() && ledger.session(server).1 && is_up(server)
+            // A voter's folder is on its server's first disk.
+            member.takes_writes()
+                && member.incarnations.first() != 0
+                && ledger.session(server).1
+                && is_up(server)
         });
         let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
         let free = healthy.clone().filter(|member| seat_of(member.location.server).is_none());
@@ -107,7 +111,7 @@ impl Seating {
         }) {
             let change =
                 SeatChange::AddLearner(ledger.atlas().unused_seat(), member.location.server);
-            return Some(Move::Change(change, Some(member.incarnation)));
+            return Some(Move::Change(change, Some(member.incarnations.first())));
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
         let mut seated = healthy.filter_map(|member| seat_of(member.location.server));
@@ -122,7 +126,8 @@ impl Seating {
         peer: Option<&PeerStatus>,
     ) -> Fitness {
         let Some(member) = ledger.map().members.get(&seat.server) else { return Fitness::Gone };
-        let first = Watch { since: now, last_caught_up: now, incarnation: member.incarnation };
+        let first =
+            Watch { since: now, last_caught_up: now, incarnation: member.incarnations.first() };
         let Watch { since, last_caught_up, incarnation } =
             self.known.entry(seat.id).or_insert(first);
         if peer.is_none_or(|peer| peer.caught_up) {
@@ -135,13 +140,15 @@ impl Seating {
         let silence = peer.map_or(Duration::ZERO, |peer| peer.silent_for);
         // A rolled back disk changes the incarnation too, but its voter answers again.
         if *incarnation == 0 || silence < WIPED_AFTER / 4 {
-            *incarnation = member.incarnation;
+            *incarnation = member.incarnations.first();
         }
         let silence = silence.min(now - *since);
         let patience = match seat.joining {
-            Some(chosen) if chosen != member.incarnation || member.fenced => return Fitness::Gone,
+            Some(chosen) if chosen != member.incarnations.first() || member.fenced => {
+                return Fitness::Gone;
+            }
             Some(_) => self.repair_after.max(MIN_LEARNER_PATIENCE),
-            None if *incarnation != member.incarnation => WIPED_AFTER,
+            None if *incarnation != member.incarnations.first() => WIPED_AFTER,
             None => self.repair_after,
         };
         match member.draining {

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Incarnation, ServerId};
+use crate::{Addr, Incarnation, Incarnations, ServerId};
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,8 +26,8 @@ impl Location {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub location: Location,
-    /// 0 until the server first registers.
-    pub incarnation: Incarnation,
+    /// Empty until the server first registers.
+    pub incarnations: Incarnations,
     /// Away for too long: its copies do not count, and are being rebuilt elsewhere.
     pub fenced: bool,
     /// Being emptied on purpose: its copies count, but it takes no new ones.
@@ -97,7 +97,8 @@ pub struct MapUpdate {
 impl ClusterMap {
     /// All that a configuration file knows: servers, and which of them voted at the founding.
     pub fn seed(multicast: Addr, servers: &[Location], voters: &[ServerId]) -> ClusterMap {
-        let member = |location| Member { location, incarnation: 0, fenced: false, draining: false };
+        let incarnations = Incarnations::default();
+        let member = |location| Member { location, incarnations, fenced: false, draining: false };
         ClusterMap {
             version: 0,
             multicast,

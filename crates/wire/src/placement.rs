@@ -7,9 +7,43 @@ use crate::{Chunk, Location, REPLICAS, ServerId};
 /// Counts a server's registrations. Only claims of its newest session count.
 pub type Session = u32;
 
-/// The session in which a server's disk began its present, unbroken history. A wiped or rolled
-/// back disk starts a new incarnation, which holds nothing until it claims it.
+/// Names one unbroken history of one of a server's disks. A wiped or rolled back disk starts a new
+/// incarnation, which holds nothing until it claims it.
 pub type Incarnation = u32;
+
+/// The most disks that one server can have.
+pub const MAX_DISKS: usize = 16;
+
+/// A disk's place in its server's configuration. It holds for one session.
+pub type DiskNumber = u8;
+
+/// The incarnation of each of a server's disks, by number. 0 is no disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incarnations(pub [Incarnation; MAX_DISKS]);
+
+impl Incarnations {
+    /// Of a server with a single disk.
+    pub fn one(incarnation: Incarnation) -> Incarnations {
+        Incarnations(std::array::from_fn(|disk| if disk == 0 { incarnation } else { 0 }))
+    }
+
+    /// Of the first disk, which also holds the voter's folder.
+    pub fn first(&self) -> Incarnation {
+        self.0[0]
+    }
+
+    pub fn of(&self, disk: DiskNumber) -> Option<Incarnation> {
+        self.0.get(usize::from(disk)).copied().filter(|&incarnation| incarnation != 0)
+    }
+
+    pub fn contains(&self, incarnation: Incarnation) -> bool {
+        incarnation != 0 && self.0.contains(&incarnation)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Incarnations::default()
+    }
+}
 
 /// How far a disk's history has come. It only grows, and is durable before a claim carries it, so
 /// a disk that shows a lower mark than the log has seen is an old copy.
@@ -59,7 +93,13 @@ pub struct Registration {
     pub nonce: u64,
     /// The session to be replaced, 0 for none. A late duplicate names an old one and is refused.
     pub replaces: Session,
-    /// What the disk says of itself; 0 and the least mark if it is empty.
+    /// What each disk says of itself, by number; `None` for one that has failed.
+    pub disks: Vec<Option<DiskState>>,
+}
+
+/// The default is an empty disk's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskState {
     pub incarnation: Incarnation,
     pub mark: Mark,
 }
@@ -68,7 +108,7 @@ pub struct Registration {
 pub enum Admission {
     Welcome {
         session: Session,
-        incarnation: Incarnation,
+        incarnations: Incarnations,
         /// How often the log has stopped counting on this server's copies (a fence, a new
         /// incarnation). After each time, the server claims all that it has again.
         lapses: u32,
@@ -77,11 +117,12 @@ pub enum Admission {
     Outdated { newest: Session },
 }
 
-/// One server's claims, in rising order of number.
+/// One server's claims for copies on one of its disks, in rising order of number.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claims {
     pub server: ServerId,
     pub session: Session,
+    pub disk: DiskNumber,
     /// At least the mark at which each of these copies became durable.
     pub mark: Mark,
     pub claims: Vec<Claim>,

@@ -124,3 +124,36 @@ fn servers_are_added_and_drained() {
     assert!(!lab.holders("run/1").contains(&holder));
     lab.assert_holds("run/1", b"frame");
 }
+
+#[test]
+fn a_server_that_loses_one_of_its_disks_loses_only_the_copies_on_it() {
+    const CHUNKS: u64 = 40;
+    let lab = Lab::up("--servers 3 --repair-after 600");
+    let home = lab.data("server:1").parent().unwrap().to_owned();
+    let restart_after = |change: &dyn Fn()| {
+        lab.kill("server:1");
+        change();
+        lab.run("dev start . server:1").ok();
+    };
+    restart_after(&|| {
+        let file = fs::read_to_string(home.join("server.toml")).unwrap();
+        fs::write(home.join("server.toml"), file + "more_data = ['b', 'c']\n").unwrap();
+    });
+    (0..CHUNKS).for_each(|n| drop(lab.put(&format!("run/{n}"), &frame(n, 50_000))));
+
+    restart_after(&|| {
+        fs::remove_dir_all(home.join("b")).unwrap();
+        fs::write(home.join("b"), "not a folder any more").unwrap();
+    });
+    lab.await_status("the lost copies were rebuilt", |status| {
+        status["servers"][1]["disks"] == 2 && status["health"] == "healthy"
+    });
+    let generation =
+        |n| lab.run(&format!("locate run/{n} --json")).ok().json()["generation"].clone();
+    let untouched = (0..CHUNKS).filter(|&n| generation(n) == 1).count() as u64;
+    assert!((CHUNKS / 2..CHUNKS).contains(&untouched), "{untouched} kept their placement");
+
+    lab.kill("server:0");
+    lab.kill("server:2");
+    (0..CHUNKS).for_each(|n| lab.assert_holds(&format!("run/{n}"), &frame(n, 50_000)));
+}

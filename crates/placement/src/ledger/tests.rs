@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use chunkcast_wire::{Digest, Location};
 
+use chunkcast_wire::{DiskState, Mark};
+
 use super::*;
 use ClaimKind::{Damaged, Holds};
 
@@ -45,16 +47,16 @@ impl Log {
     /// Returns the incarnation and the lapses.
     fn register(&mut self, server: u16, incarnation: u32, mark: Mark) -> (u32, u32) {
         let (location, replaces) = (location(server), self.ledger.session(ServerId(server)).0);
-        let command =
-            Command::Register(Registration { location, nonce: 1, replaces, incarnation, mark });
+        let disks = vec![Some(DiskState { incarnation, mark })];
+        let command = Command::Register(Registration { location, nonce: 1, replaces, disks });
         let notices = self.apply(command.clone());
         assert_eq!(self.apply(command), notices, "a repeat opens no second session");
         match notices[..] {
             [
                 Notice::Admitted {
-                    admission: Admission::Welcome { incarnation, lapses, .. }, ..
+                    admission: Admission::Welcome { incarnations, lapses, .. }, ..
                 },
-            ] => (incarnation, lapses),
+            ] => (incarnations.first(), lapses),
             _ => panic!("{notices:?}"),
         }
     }
@@ -66,7 +68,7 @@ impl Log {
             Chunk { id: ChunkId::new("run/1").unwrap(), digest: Digest([content; 32]), size: 9 };
         let claims = vec![Claim { number: self.number, chunk, kind }];
         let mark = Mark { session, writes: 10 };
-        outcomes(self.apply(Command::Claims(Claims { server, session, mark, claims })))
+        outcomes(self.apply(Command::Claims(Claims { server, session, disk: 0, mark, claims })))
     }
 
     fn fence(&mut self, server: u16) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chunkcast_wire::{Chunk, Claim, ClaimKind, Outcome, Time};
+use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, Time};
 
 /// The most claims on their way at once, so that a slow log is not buried in repeats.
 const MAX_UNANSWERED: usize = 1024;
@@ -35,6 +35,7 @@ pub struct OpenClaims {
 
 struct Open {
     kind: ClaimKind,
+    disk: DiskNumber,
     sent: Option<Sent>,
 }
 
@@ -47,9 +48,9 @@ struct Sent {
 
 impl OpenClaims {
     /// Replaces any open claim for the chunk.
-    pub fn open(&mut self, chunk: Chunk, kind: ClaimKind) {
+    pub fn open(&mut self, chunk: Chunk, kind: ClaimKind, disk: DiskNumber) {
         self.close(&chunk);
-        self.claims.insert(chunk.clone(), Open { kind, sent: None });
+        self.claims.insert(chunk.clone(), Open { kind, disk, sent: None });
         self.unsent.push_back(chunk);
     }
 
@@ -95,25 +96,29 @@ impl OpenClaims {
             if !sent.counted {
                 self.patience = self.patience.max((sent.repeat_at - sent.at) * 2);
             }
-            Some((chunk.clone(), open.kind))
+            Some((chunk.clone(), open.kind, open.disk))
         });
-        for (chunk, kind) in due.collect::<Vec<_>>() {
-            self.open(chunk, kind);
+        for (chunk, kind, disk) in due.collect::<Vec<_>>() {
+            self.open(chunk, kind, disk);
         }
         if deadline == Time::NEVER {
             self.patience = Duration::ZERO;
         }
     }
 
-    /// Numbers the claims that may be sent now.
-    pub fn take_batch(&mut self, now: Time) -> Vec<Claim> {
-        let mut batch = Vec::new();
+    /// Numbers the claims that may be sent now, for as long as they are of one disk.
+    pub fn take_batch(&mut self, now: Time) -> Option<(DiskNumber, Vec<Claim>)> {
+        let (mut disk, mut batch) = (None, Vec::new());
         while self.unanswered < MAX_UNANSWERED
             && let Some(chunk) = self.unsent.pop_front()
         {
             let Some(open @ Open { sent: None, .. }) = self.claims.get_mut(&chunk) else {
                 continue;
             };
+            if *disk.get_or_insert(open.disk) != open.disk {
+                self.unsent.push_front(chunk);
+                break;
+            }
             self.last_number += 1;
             self.unanswered += 1;
             let number = self.last_number;
@@ -122,7 +127,7 @@ impl OpenClaims {
             self.by_number.insert(number, chunk.clone());
             batch.push(Claim { number, chunk, kind: open.kind });
         }
-        batch
+        Some((disk?, batch))
     }
 }
 
@@ -131,14 +136,18 @@ mod tests {
     use super::*;
     use crate::core::tests::chunk;
 
+    fn batch(claims: &mut OpenClaims, now: Time) -> Vec<Claim> {
+        claims.take_batch(now).unwrap_or_default().1
+    }
+
     #[test]
     fn the_release_of_an_earlier_claim_is_not_heard() {
         let mut claims = OpenClaims::default();
-        claims.open(chunk(1), ClaimKind::Holds);
-        let first = claims.take_batch(Time::ZERO)[0].number;
+        claims.open(chunk(1), ClaimKind::Holds, 0);
+        let first = batch(&mut claims, Time::ZERO)[0].number;
         claims.repeat_due(Time::NEVER);
         assert_eq!(claims.on_outcome(Time::ZERO, first, Outcome::Expired), None);
-        let second = claims.take_batch(Time::ZERO)[0].number;
+        let second = batch(&mut claims, Time::ZERO)[0].number;
         assert!(second > first);
         assert_eq!(claims.on_outcome(Time::ZERO, second, Outcome::Expired), Some(chunk(1)));
         assert!(!claims.waiting());
@@ -147,11 +156,11 @@ mod tests {
     #[test]
     fn only_so_many_claims_are_unanswered_at_once() {
         let mut claims = OpenClaims::default();
-        (0..=MAX_UNANSWERED).for_each(|n| claims.open(chunk(n), ClaimKind::Holds));
-        assert_eq!(claims.take_batch(Time::ZERO).len(), MAX_UNANSWERED);
-        assert_eq!(claims.take_batch(Time::ZERO), []);
+        (0..=MAX_UNANSWERED).for_each(|n| claims.open(chunk(n), ClaimKind::Holds, 0));
+        assert_eq!(batch(&mut claims, Time::ZERO).len(), MAX_UNANSWERED);
+        assert_eq!(batch(&mut claims, Time::ZERO), []);
         claims.on_outcome(Time::ZERO, 1, Outcome::Pending);
-        assert_eq!(claims.take_batch(Time::ZERO).len(), 1);
+        assert_eq!(batch(&mut claims, Time::ZERO).len(), 1);
     }
 
     /// Runs `claims` against a log that gives each claim `outcome` after `delay`. Returns how many
@@ -164,7 +173,7 @@ mod tests {
                 claims.on_outcome(now, number, outcome);
             }
             claims.repeat_due(now);
-            let batch = claims.take_batch(now);
+            let batch = batch(claims, now);
             sent += batch.len();
             in_flight.extend(batch.iter().map(|claim| (now + delay, claim.number)));
         }
@@ -174,7 +183,7 @@ mod tests {
     #[test]
     fn a_log_that_is_slower_than_the_repeats_is_still_heard() {
         let mut claims = OpenClaims::default();
-        claims.open(chunk(1), ClaimKind::Holds);
+        claims.open(chunk(1), ClaimKind::Holds, 0);
         run(&mut claims, Duration::from_secs(2), Outcome::Conflict);
         assert!(!claims.waiting());
     }
@@ -182,7 +191,7 @@ mod tests {
     #[test]
     fn many_damaged_copies_do_not_flood_the_log() {
         let mut claims = OpenClaims::default();
-        (0..10_000).for_each(|n| claims.open(chunk(n), ClaimKind::Damaged));
+        (0..10_000).for_each(|n| claims.open(chunk(n), ClaimKind::Damaged, 0));
         let sent = run(&mut claims, Duration::ZERO, Outcome::Pending);
         assert!(sent <= 10_000 + 60 * 1000, "{sent}");
     }

@@ -13,7 +13,7 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, Outcome, Record, Refusal, Stage, Time, Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Stage, Time, Verdict,
 };
 
 use super::claims::OpenClaims;
@@ -43,6 +43,8 @@ pub struct Copies {
 
 struct Copy {
     phase: Phase,
+    /// Where the last check found it.
+    disk: DiskNumber,
     tickets: Vec<Ticket>,
     /// Came while a job was open. Each source of wants bounds its own.
     deferred: VecDeque<Want>,
@@ -148,17 +150,23 @@ impl Copies {
         jobs.submit(job, Purpose::Copy(chunk.clone()));
         let (phase, tickets) = (Phase::Checking { job: check }, Vec::from_iter(ticket));
         self.writers_waiting += tickets.len();
-        self.table.insert(chunk, Copy { phase, tickets, deferred: VecDeque::new() });
+        self.table.insert(chunk, Copy { phase, disk: 0, tickets, deferred: VecDeque::new() });
     }
 
-    pub fn on_done(&mut self, chunk: Chunk, result: Result<Done, Failure>, jobs: &mut Jobs) {
+    pub fn on_done(
+        &mut self,
+        chunk: Chunk,
+        disk: DiskNumber,
+        result: Result<Done, Failure>,
+        jobs: &mut Jobs,
+    ) {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let deferred = std::mem::take(&mut copy.deferred);
         let next = match (&copy.phase, result) {
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
-                self.claims.open(chunk.clone(), ClaimKind::Holds);
+                self.claims.open(chunk.clone(), ClaimKind::Holds, disk);
                 Some(Phase::Claimed { counted: false })
             }
             (Phase::Checking { job: Check::Keep }, Err(failure)) => {
@@ -172,11 +180,16 @@ impl Copies {
                     tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
                     self.damage_found += 1;
                 }
-                self.claims.open(chunk.clone(), ClaimKind::Damaged);
+                self.claims.open(chunk.clone(), ClaimKind::Damaged, disk);
                 Some(Phase::Damaged { counted: false })
             }
             (&Phase::Noting { verdict, .. }, Ok(_)) => {
                 self.tell_last(&mut copy.tickets, Stage::Decided(verdict));
+                None
+            }
+            // Its disk is gone, and the log will learn that from the next registration.
+            (Phase::Noting { .. }, Err(Failure::Missing)) => {
+                self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
                 None
             }
             (Phase::Noting { record, verdict }, Err(_)) => {
@@ -188,7 +201,7 @@ impl Copies {
             _ => None,
         };
         if let Some(phase) = next {
-            self.table.insert(chunk.clone(), Copy { phase, ..copy });
+            self.table.insert(chunk.clone(), Copy { phase, disk, ..copy });
         }
         for want in deferred {
             self.want(chunk.clone(), want, jobs);
@@ -209,7 +222,7 @@ impl Copies {
             Outcome::Holder { placement, whole } => {
                 let verdict = if whole { Verdict::Placed } else { Verdict::Short }(placement);
                 let record = Record { chunk: chunk.clone(), placement };
-                jobs.submit(Job::Note(record.clone()), Purpose::Copy(chunk));
+                jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
                 copy.phase = Phase::Noting { record, verdict };
                 return;
             }
@@ -228,12 +241,27 @@ impl Copies {
         jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk));
     }
 
+    /// Forgets the claims for copies on a disk that is no longer used. They die with the session.
+    pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
+        let lost = self.table.extract_if(.., |_, copy| {
+            copy.disk == disk && matches!(copy.phase, Phase::Claimed { .. } | Phase::Damaged { .. })
+        });
+        for (chunk, mut copy) in lost.collect::<Vec<_>>() {
+            self.claims.close(&chunk);
+            self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
+        }
+    }
+
     /// Call a few times a second.
     pub fn on_tick(&mut self, now: Time, jobs: &mut Jobs) {
         self.claims.repeat_due(now);
         for (chunk, copy) in &mut self.table {
             if let Phase::Unnoted { record, verdict } = &copy.phase {
-                jobs.submit(Job::Note(record.clone()), Purpose::Copy(chunk.clone()));
+                jobs.submit_to(
+                    Some(copy.disk),
+                    Job::Note(record.clone()),
+                    Purpose::Copy(chunk.clone()),
+                );
                 copy.phase = Phase::Noting { record: record.clone(), verdict: *verdict };
             } else if let Phase::Unfreed = copy.phase {
                 jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
@@ -274,13 +302,18 @@ mod tests {
 
         /// Finishes the one open job, and returns it.
         fn finish(&mut self, result: Result<Done, Failure>) -> Job {
-            let [(_, job)] = self.jobs.drain_new().collect::<Vec<_>>().try_into().unwrap();
-            self.copies.on_done(chunk(1), result, &mut self.jobs);
+            let [(_, _, job)] = self.jobs.drain_new().collect::<Vec<_>>().try_into().unwrap();
+            self.copies.on_done(chunk(1), 0, result, &mut self.jobs);
             job
         }
 
         fn claim(&mut self) -> Option<(u64, ClaimKind)> {
-            self.copies.claims.take_batch(Time::ZERO).pop().map(|claim| (claim.number, claim.kind))
+            self.copies
+                .claims
+                .take_batch(Time::ZERO)?
+                .1
+                .pop()
+                .map(|claim| (claim.number, claim.kind))
         }
 
         fn outcome(&mut self, number: u64, outcome: Outcome) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
-use chunkcast_wire::{Chunk, ChunkId, Holding, Source};
+use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Source};
 
 use super::reads::Read;
 
@@ -18,7 +18,7 @@ pub enum Purpose {
         otherwise: Holding,
     },
     Patrol,
-    Identity,
+    Identity(DiskNumber),
     Map,
 }
 
@@ -26,24 +26,24 @@ pub enum Purpose {
 #[derive(Default)]
 pub struct Jobs {
     open: BTreeMap<u64, Purpose>,
-    new: Vec<(u64, Job)>,
+    new: Vec<(u64, Option<DiskNumber>, Job)>,
     last_tag: u64,
 }
 
 impl Jobs {
+    /// For whichever disks it concerns.
     pub fn submit(&mut self, job: Job, purpose: Purpose) {
+        self.submit_to(None, job, purpose);
+    }
+
+    pub fn submit_to(&mut self, disk: Option<DiskNumber>, job: Job, purpose: Purpose) {
         self.last_tag += 1;
         self.open.insert(self.last_tag, purpose);
-        self.new.push((self.last_tag, job));
+        self.new.push((self.last_tag, disk, job));
     }
 
-    pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Job)> {
+    pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Option<DiskNumber>, Job)> {
         self.new.drain(..)
-    }
-
-    /// The tag of the job that has been open longest.
-    pub fn oldest(&self) -> Option<u64> {
-        self.open.keys().next().copied()
     }
 
     pub fn finish(&mut self, tag: u64) -> Option<Purpose> {

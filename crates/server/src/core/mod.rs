@@ -14,6 +14,7 @@ mod reads;
 mod rebuilder;
 mod registrar;
 mod serving;
+mod shelves;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,18 +23,18 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Claims, ClusterMap, Control, Core, Data, Holding, Location, Message, NetOut, Outbox,
-    Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
+    Assembler, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location, Message,
+    NetOut, Outbox, Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
 };
 
 use self::copies::{Copies, Want};
-use self::health::DiskHealth;
 use self::jobs::{Jobs, Purpose};
 use self::patrol::{Errand, Patrol, Rates};
 use self::reads::ReadQueue;
 use self::rebuilder::Rebuilder;
 use self::registrar::Registrar;
 use self::serving::ScrubRequest;
+use self::shelves::Shelves;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
@@ -79,8 +80,8 @@ impl ServerConfig {
 
 #[derive(Debug)]
 pub enum ServerEffect {
-    /// To be run on the store, and answered with a [`JobDone`] of the same tag.
-    Job { tag: u64, job: Job },
+    /// To be run on that disk's store, and answered with a [`JobDone`] of the same tag.
+    Job { tag: u64, disk: DiskNumber, job: Job },
     /// The log has given this server a new seat. Unless it runs that seat already, the shell
     /// replaces the voter folder with an empty one for it, and starts a voter there. Repeated until
     /// the seat votes.
@@ -112,40 +113,43 @@ pub struct ServerCore {
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
-    disk: DiskHealth,
+    disks: Shelves,
     saved_map_version: u64,
     saving_map: bool,
     tick_at: Time,
 }
 
 impl ServerCore {
-    /// `map` is what the configuration knows. A map on the disk brings it up to date.
+    /// `map` is what the configuration knows. A map on a disk brings it up to date.
+    /// `recovered` has an entry for each disk, `None` if it could not be opened; one at least was.
     pub fn new(
         config: ServerConfig,
         mut map: ClusterMap,
-        recovered: Recovered,
+        recovered: Vec<Option<Recovered>>,
         assembler: Assembler,
         now: Time,
     ) -> ServerCore {
         let ServerConfig { location, socket_bytes, link_bits, seed, .. } = config;
         let me = location.server;
-        if let Some(saved) = recovered.map.and_then(|bytes| codec::decode(&bytes).ok()) {
+        let opened = || (0..).zip(&recovered).filter_map(|(disk, it)| Some((disk, it.as_ref()?)));
+        for saved in opened().filter_map(|(_, it)| codec::decode(it.map.as_ref()?).ok()) {
             map.apply(saved);
         }
+        let disks = Shelves::new(opened().map(|(disk, _)| disk));
         let read_bytes = config.memory_bytes / READ_MEMORY_SHARE;
         let memory_bytes = config.memory_bytes - read_bytes;
         let receiving = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed };
         let mut receiver = Receiver::new(receiving, assembler);
         receiver.set_refusal(Some(Refusal::Unavailable));
         let (mut copies, mut jobs) = (Copies::default(), Jobs::default());
-        for chunk in recovered.undecided {
+        for chunk in opened().flat_map(|(_, it)| it.undecided.iter().cloned()) {
             copies.want(chunk, Want::Reclaim, &mut jobs);
         }
         ServerCore {
             config,
             saved_map_version: map.version,
             attachment: Attachment::new(map, Some(me), me.0.into(), now),
-            registrar: Registrar::new(location, recovered.identity, recovered.mark, seed),
+            registrar: Registrar::new(location, &recovered, seed),
             receiver,
             copies,
             rebuilder: Rebuilder::new(me, seed),
@@ -157,7 +161,7 @@ impl ServerCore {
             open_answers: 0,
             claimed_by: (0, None),
             damage_seen: 0,
-            disk: DiskHealth::default(),
+            disks,
             saving_map: false,
             tick_at: now,
         }
@@ -171,15 +175,15 @@ impl ServerCore {
     }
 
     fn in_touch(&self, now: Time) -> bool {
-        !self.disk.is_broken() && self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
+        !self.disks.is_broken() && self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
     }
 
     fn refusal(&self, now: Time) -> Option<Refusal> {
-        if self.disk.is_broken() {
+        if self.disks.is_broken() {
             Some(Refusal::NoSpace)
         } else if !self.in_touch(now) {
             Some(Refusal::NoMajority)
-        } else if self.disk.is_full(now) {
+        } else if self.disks.is_full(now) {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
             Some(Refusal::Unavailable)
@@ -220,10 +224,49 @@ impl ServerCore {
             net.send(route, Message::Register(registration));
         }
         let Some(session) = session else { return };
-        let claims = self.copies.claims.take_batch(now);
-        if !claims.is_empty() {
-            let (server, mark) = (self.config.location.server, self.registrar.mark());
-            net.send(route, Message::Claims(Claims { server, session, mark, claims }));
+        while let Some((disk, claims)) = self.copies.claims.take_batch(now) {
+            let (server, mark) = (self.config.location.server, self.registrar.mark(disk));
+            net.send(route, Message::Claims(Claims { server, session, disk, mark, claims }));
+        }
+    }
+
+    fn take_disk_news(&mut self, now: Time, net: &mut NetOut) {
+        for (tag, disk, result) in std::mem::take(&mut self.disks.finished) {
+            if let Ok(Done::Kept { mark }) = result {
+                self.registrar.raise_mark(disk, mark);
+            }
+            if let Some(purpose) = self.jobs.finish(tag) {
+                self.on_job_done(now, purpose, (disk, result), net);
+            }
+        }
+        for disk in self.disks.dropped.drain(..) {
+            self.registrar.on_disk_dropped(disk);
+            self.copies.on_disk_dropped(disk);
+        }
+    }
+
+    fn on_job_done(
+        &mut self,
+        now: Time,
+        purpose: Purpose,
+        (disk, result): (DiskNumber, Result<Done, Failure>),
+        net: &mut NetOut,
+    ) {
+        match (purpose, result) {
+            (Purpose::Copy(chunk), result) => {
+                self.copies.on_done(chunk, disk, result, &mut self.jobs)
+            }
+            (Purpose::Read(read), result) => self.on_read(now, read, result, net),
+            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
+                self.answer(to, id, Holding::Noted(record), net);
+            }
+            (Purpose::Answer { to, id, otherwise }, _) => {
+                self.answer(to, id, otherwise, net);
+            }
+            (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
+            (Purpose::Patrol, _) => self.patrol.on_listed(None),
+            (Purpose::Identity(disk), result) => self.registrar.on_saved(now, disk, result.is_ok()),
+            (Purpose::Map, _) => self.saving_map = false,
         }
     }
 
@@ -259,7 +302,8 @@ impl ServerCore {
 
     fn tick(&mut self, now: Time, out: &mut Outbox<ServerEffect>) {
         self.tick_at = now + TICK;
-        self.disk.on_tick(now, self.jobs.oldest());
+        self.disks.on_tick(now);
+        self.take_disk_news(now, &mut out.net);
         self.copies.on_tick(now, &mut self.jobs);
         if let Some(stream) = self.reads.stuck_stream(now) {
             self.dismiss(stream, &mut out.net);
@@ -269,9 +313,8 @@ impl ServerCore {
             (self.saved_map_version, self.saving_map) = (map.version, true);
             self.jobs.submit(Job::SaveMap(codec::encode(&map.whole()).into()), Purpose::Map);
         }
-        let Some(standing) = self.registrar.standing() else { return };
         let me = self.config.location.server;
-        let joining = Some(standing.incarnation);
+        let joining @ Some(_) = self.registrar.first_incarnation() else { return };
         if let Some(seat) = map.seats.iter().find(|it| it.server == me && it.joining == joining) {
             out.effects.push(ServerEffect::TakeSeat { seat: seat.id, map: map.clone() });
         }
@@ -283,27 +326,8 @@ impl Core for ServerCore {
     type Effect = ServerEffect;
 
     fn on_input(&mut self, now: Time, done: JobDone, out: &mut Outbox<ServerEffect>) {
-        let JobDone { tag, result } = done;
-        match &result {
-            Ok(Done::Kept { mark }) => self.registrar.raise_mark(*mark),
-            Err(failure) => self.disk.on_failure(now, failure),
-            Ok(_) => {}
-        }
-        let Some(purpose) = self.jobs.finish(tag) else { return };
-        match (purpose, result) {
-            (Purpose::Copy(chunk), result) => self.copies.on_done(chunk, result, &mut self.jobs),
-            (Purpose::Read(read), result) => self.on_read(now, read, result, &mut out.net),
-            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
-                self.answer(to, id, Holding::Noted(record), &mut out.net);
-            }
-            (Purpose::Answer { to, id, otherwise }, _) => {
-                self.answer(to, id, otherwise, &mut out.net);
-            }
-            (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
-            (Purpose::Patrol, _) => self.patrol.on_listed(None),
-            (Purpose::Identity, result) => self.registrar.on_saved(now, result.is_ok()),
-            (Purpose::Map, _) => self.saving_map = false,
-        }
+        self.disks.on_done(now, done.tag, done.result);
+        self.take_disk_news(now, &mut out.net);
     }
 
     fn on_stream(
@@ -354,7 +378,7 @@ impl Core for ServerCore {
             self.jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
         }
         let mut wake = self.tick_at;
-        if !self.disk.is_broken() {
+        if !self.disks.is_broken() {
             wake = wake.min(self.heal(now, net));
             self.talk_to_log(now, net);
             let waiting = self.copies.claims.waiting() || self.copies.writers_waiting();
@@ -366,7 +390,11 @@ impl Core for ServerCore {
         }
         self.receiver.set_refusal(self.refusal(now));
         let receiving = self.receiver.poll(now, net);
-        out.effects.extend(self.jobs.drain_new().map(|(tag, job)| ServerEffect::Job { tag, job }));
+        for (tag, disk, job) in self.jobs.drain_new() {
+            self.disks.submit(now, tag, disk, job);
+        }
+        let to_run = self.disks.to_run.drain(..);
+        out.effects.extend(to_run.map(|(tag, disk, job)| ServerEffect::Job { tag, disk, job }));
         wake.min(receiving)
     }
 }

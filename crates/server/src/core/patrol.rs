@@ -166,7 +166,7 @@ mod tests {
         patrol.on_listed(Some(vec![]));
         assert!(patrol.request(Errand::Urgent) > number, "too late for this walk");
         assert_eq!(patrol.take_finished(now, copies), None);
-        copies.on_done(chunk(1), Ok(Done::Saved), jobs);
+        copies.on_done(chunk(1), 0, Ok(Done::Saved), jobs);
         assert_eq!(patrol.take_finished(now, copies), Some((Errand::Urgent, number)));
     }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use chunkcast_store::{Identity, Job};
-use chunkcast_wire::{Admission, Location, Mark, Registration, Session, Time};
+use chunkcast_store::{Identity, Job, Recovered};
+use chunkcast_wire::{
+    Admission, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session, Time,
+};
 
 use super::jobs::{Jobs, Purpose};
 
@@ -11,60 +13,83 @@ const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 /// The server's standing with the log.
 ///
-/// A server with an empty or old disk learns so here: the log gives it a new incarnation, under
-/// which it holds nothing. Until it has a session, it takes no writes.
+/// A server with an empty or old disk learns so here: the log gives that disk a new incarnation,
+/// under which it holds nothing. Until the server has a session, it takes no writes.
 pub struct Registrar {
     location: Location,
+    /// By number. `None` has failed.
+    disks: Vec<Option<Papers>>,
+    nonce: u64,
+    state: State,
+}
+
+/// One disk's part in it.
+struct Papers {
     /// The latest word from the log, and what of it is on the disk.
     identity: Identity,
     saved: Identity,
     saving: Option<Identity>,
     save_at: Time,
     mark: Mark,
-    nonce: u64,
-    state: State,
 }
 
 enum State {
     Asking { replaces: Session, ask_at: Time },
-    Admitted { lapses: u32 },
+    Admitted { session: Session, lapses: u32 },
+}
+
+impl Papers {
+    /// Covers every durable copy and the saved session. The session matters: it makes this history
+    /// of the disk newer than any other that branched from the same old copy.
+    fn mark(&self) -> Mark {
+        self.mark.max(Mark { session: self.saved.session, writes: 0 })
+    }
 }
 
 impl Registrar {
-    pub fn new(location: Location, identity: Identity, mark: Mark, nonce: u64) -> Registrar {
-        let state = State::Asking { replaces: identity.session, ask_at: Time::ZERO };
-        let (saved, save_at) = (identity, Time::ZERO);
-        Registrar { location, identity, saved, saving: None, save_at, mark, nonce, state }
+    pub fn new(location: Location, disks: &[Option<Recovered>], nonce: u64) -> Registrar {
+        let papers = |&Recovered { identity, mark, .. }: &Recovered| Papers {
+            identity,
+            saved: identity,
+            saving: None,
+            save_at: Time::ZERO,
+            mark,
+        };
+        let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
+        let disks = disks.iter().map(|disk| disk.as_ref().map(papers)).collect();
+        Registrar { location, disks, nonce, state: State::Asking { replaces, ask_at: Time::ZERO } }
     }
 
-    /// The identity under which the server may claim, if it may.
-    pub fn standing(&self) -> Option<Identity> {
-        let admitted = matches!(self.state, State::Admitted { .. });
-        (admitted && self.saved.session == self.identity.session).then_some(self.identity)
-    }
-
+    /// The session in which the server may claim, if it may.
     pub fn session(&self) -> Option<Session> {
-        self.standing().map(|identity| identity.session)
+        let State::Admitted { session, .. } = self.state else { return None };
+        self.disks.iter().flatten().all(|disk| disk.saved.session == session).then_some(session)
     }
 
-    /// Covers every durable copy and the saved session. The session matters: it makes this history
-    /// of the disk newer than any other that branched from the same old copy.
-    pub fn mark(&self) -> Mark {
-        self.mark.max(Mark { session: self.saved.session, writes: 0 })
+    /// Of the disk that would hold a voter's folder, while there is a session.
+    pub fn first_incarnation(&self) -> Option<Incarnation> {
+        self.session().and(self.papers(0)).map(|disk| disk.identity.incarnation)
     }
 
-    pub fn raise_mark(&mut self, mark: Mark) {
-        self.mark = self.mark.max(mark);
+    pub fn mark(&self, disk: DiskNumber) -> Mark {
+        self.papers(disk).map(Papers::mark).unwrap_or_default()
+    }
+
+    pub fn raise_mark(&mut self, disk: DiskNumber, mark: Mark) {
+        if let Some(Some(disk)) = self.disks.get_mut(usize::from(disk)) {
+            disk.mark = disk.mark.max(mark);
+        }
     }
 
     /// The count of lapses, if the server has yet to claim its copies again after the last one.
     pub fn lapses_to_make_good(&self) -> Option<u32> {
-        let State::Admitted { lapses } = self.state else { return None };
-        (lapses != self.standing()?.lapses_made_good).then_some(lapses)
+        let State::Admitted { lapses, .. } = self.state else { return None };
+        let owed = self.disks.iter().flatten().any(|it| it.identity.lapses_made_good != lapses);
+        self.session().and(owed.then_some(lapses))
     }
 
     pub fn made_good(&mut self, lapses: u32) {
-        self.identity.lapses_made_good = lapses;
+        self.disks.iter_mut().flatten().for_each(|disk| disk.identity.lapses_made_good = lapses);
     }
 
     pub fn on_admitted(&mut self, nonce: u64, admission: Admission) {
@@ -73,19 +98,31 @@ impl Registrar {
         }
         match admission {
             Admission::Outdated { newest } => self.ask_anew(newest),
-            Admission::Welcome { session, incarnation, lapses } => {
-                tracing::info!(session, incarnation, lapses, "registered");
-                self.identity = Identity { session, incarnation, ..self.identity };
-                self.state = State::Admitted { lapses };
+            Admission::Welcome { session, incarnations, lapses } => {
+                tracing::info!(session, lapses, "registered");
+                for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {
+                    if let Some(disk) = disk {
+                        disk.identity = Identity { session, incarnation, ..disk.identity };
+                    }
+                }
+                self.state = State::Admitted { session, lapses };
             }
         }
     }
 
-    pub fn on_session_ended(&mut self, session: Session) {
-        if matches!(self.state, State::Admitted { .. }) && session == self.identity.session {
-            tracing::warn!(session, "the log has ended this server's session; registering again");
-            self.ask_anew(session);
+    pub fn on_session_ended(&mut self, ended: Session) {
+        if matches!(self.state, State::Admitted { session, .. } if session == ended) {
+            tracing::warn!(ended, "the log has ended this server's session; registering again");
+            self.ask_anew(ended);
         }
+    }
+
+    /// Registering without the disk tells the log, in one entry, that all its copies are lost.
+    pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
+        self.disks[usize::from(disk)] = None;
+        let (State::Asking { replaces: last, .. } | State::Admitted { session: last, .. }) =
+            self.state;
+        self.ask_anew(last);
     }
 
     fn ask_anew(&mut self, replaces: Session) {
@@ -101,56 +138,71 @@ impl Registrar {
 
     /// The registration to send now, if one is due. Call only when there is a route to the log.
     pub fn take_registration(&mut self, now: Time) -> Option<Registration> {
-        let mark = self.mark();
         let State::Asking { replaces, ask_at } = &mut self.state else { return None };
         (now >= *ask_at).then(|| {
             *ask_at = now + REPEAT_AFTER;
-            let (location, nonce, replaces) = (self.location, self.nonce, *replaces);
-            Registration { location, nonce, replaces, incarnation: self.saved.incarnation, mark }
+            let state =
+                |it: &Papers| DiskState { incarnation: it.saved.incarnation, mark: it.mark() };
+            let disks = self.disks.iter().map(|disk| disk.as_ref().map(state)).collect();
+            Registration { location: self.location, nonce: self.nonce, replaces: *replaces, disks }
         })
     }
 
     pub fn save_if_changed(&mut self, now: Time, jobs: &mut Jobs) {
-        if self.identity != self.saved && self.saving.is_none() && now >= self.save_at {
-            self.saving = Some(self.identity);
-            jobs.submit(Job::SaveIdentity(self.identity), Purpose::Identity);
+        for (number, disk) in (0..).zip(&mut self.disks) {
+            let Some(disk) = disk else { continue };
+            if disk.identity != disk.saved && disk.saving.is_none() && now >= disk.save_at {
+                disk.saving = Some(disk.identity);
+                let job = Job::SaveIdentity(disk.identity);
+                jobs.submit_to(Some(number), job, Purpose::Identity(number));
+            }
         }
     }
 
-    pub fn on_saved(&mut self, now: Time, ok: bool) {
-        match self.saving.take() {
-            Some(identity) if ok => self.saved = identity,
-            _ => self.save_at = now + REPEAT_AFTER,
+    pub fn on_saved(&mut self, now: Time, disk: DiskNumber, ok: bool) {
+        let Some(Some(disk)) = self.disks.get_mut(usize::from(disk)) else { return };
+        match disk.saving.take() {
+            Some(identity) if ok => disk.saved = identity,
+            _ => disk.save_at = now + REPEAT_AFTER,
         }
+    }
+
+    fn papers(&self, disk: DiskNumber) -> Option<&Papers> {
+        self.disks.get(usize::from(disk))?.as_ref()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::ServerId;
+    use chunkcast_wire::{Incarnations, ServerId};
 
     use super::*;
 
     #[test]
-    fn a_session_counts_only_once_it_is_on_the_disk() {
+    fn a_session_counts_only_once_it_is_on_every_disk() {
         let at = Location { server: ServerId(1), rack: 0, addr: "127.0.0.1:1".parse().unwrap() };
-        let mut registrar = Registrar::new(at, Identity::default(), Mark::default(), 9);
+        let mut registrar = Registrar::new(at, &vec![Some(Recovered::default()); 2], 9);
         let first = registrar.take_registration(Time::ZERO).unwrap();
         registrar.on_admitted(first.nonce, Admission::Outdated { newest: 4 });
         let second = registrar.take_registration(Time::ZERO).unwrap();
         assert_eq!(second.replaces, 4);
 
-        let welcome = Admission::Welcome { session: 5, incarnation: 5, lapses: 1 };
-        registrar.on_admitted(second.nonce, welcome);
+        let mut incarnations = Incarnations::one(5);
+        incarnations.0[1] = 6;
+        registrar
+            .on_admitted(second.nonce, Admission::Welcome { session: 5, incarnations, lapses: 1 });
         registrar.save_if_changed(Time::ZERO, &mut Jobs::default());
+        registrar.on_saved(Time::ZERO, 0, true);
         assert_eq!(registrar.session(), None);
-        registrar.on_saved(Time::ZERO, true);
-        assert_eq!((registrar.session(), registrar.mark().session), (Some(5), 5));
+        registrar.on_saved(Time::ZERO, 1, true);
+        assert_eq!((registrar.session(), registrar.mark(1).session), (Some(5), 5));
         assert_eq!(registrar.lapses_to_make_good(), Some(1));
 
         registrar.on_session_ended(4);
         assert_eq!(registrar.session(), Some(5));
-        registrar.on_session_ended(5);
+        registrar.on_disk_dropped(0);
         assert_eq!(registrar.session(), None);
+        let disks = registrar.take_registration(Time::ZERO).unwrap().disks;
+        assert_eq!((disks[0], disks[1].unwrap().incarnation), (None, 6));
     }
 }

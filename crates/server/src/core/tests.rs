@@ -40,7 +40,7 @@ impl Rig {
         let location = Location { server, rack: 0, addr: "10.0.0.1:7000".parse().unwrap() };
         let map = ClusterMap::seed(location.addr, &[location], &[server]);
         let (config, assembler) = (ServerConfig::new(location, 1), chunkcast_store::assembler());
-        let core = ServerCore::new(config, map, Recovered::default(), assembler, now);
+        let core = ServerCore::new(config, map, vec![Some(Recovered::default())], assembler, now);
         let mut rig = Rig { core, out: Outbox::default(), now, heard_at: now, jobs: Vec::new() };
         rig.run(1, empty_disk);
         assert_eq!(rig.core.refusal(rig.now), None);
@@ -60,7 +60,7 @@ impl Rig {
                 }
             }
             for effect in self.out.effects.drain(..) {
-                if let ServerEffect::Job { tag, job } = effect {
+                if let ServerEffect::Job { tag, job, .. } = effect {
                     self.jobs.push((tag, job));
                 }
             }
@@ -86,7 +86,8 @@ impl Rig {
 fn voter(message: Message) -> Message {
     match message {
         Message::Register(request) => {
-            let admission = Admission::Welcome { session: 1, incarnation: 1, lapses: 0 };
+            let incarnations = chunkcast_wire::Incarnations::one(1);
+            let admission = Admission::Welcome { session: 1, incarnations, lapses: 0 };
             Message::Admitted { nonce: request.nonce, admission }
         }
         Message::Claims(Claims { session, claims, .. }) => {

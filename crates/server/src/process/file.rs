@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use chunkcast_net::ClusterFile;
-use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, ServerId};
+use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, MAX_DISKS, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::ServerError;
@@ -21,8 +21,11 @@ pub struct ServerFile {
     pub cluster: PathBuf,
     /// The number in the server's name.
     pub id: ServerId,
-    /// The data folder.
+    /// The data folder, for chunks and, while the server votes, for the log.
     pub data: PathBuf,
+    /// A folder on each further disk. Losing a disk loses only the copies on it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more_data: Vec<PathBuf>,
     /// For a server that the cluster file does not list, which joins by starting. It also uses the
     /// next port while it votes.
     pub listen: Option<Addr>,
@@ -50,6 +53,7 @@ impl ServerFile {
             cluster,
             id,
             data,
+            more_data: Vec::new(),
             listen: None,
             rack: None,
             key: None,
@@ -67,7 +71,8 @@ impl ServerFile {
         let text = fs::read_to_string(path).map_err(|it| wrong(format!("{it}; check the path")))?;
         let mut file = ServerFile::parse(&text).map_err(wrong)?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut file.cluster, &mut file.data].into_iter().chain(&mut file.key) {
+        let paths = [&mut file.cluster, &mut file.data].into_iter().chain(&mut file.more_data);
+        for path in paths.chain(&mut file.key) {
             *path = folder.join(&*path);
         }
         Ok(file)
@@ -83,6 +88,9 @@ impl ServerFile {
         let file: ServerFile = toml::from_str(text).map_err(|error| error.to_string())?;
         if file.memory_mib.is_some_and(|mib| !(MIN_MEMORY_MIB..=1 << 20).contains(&mib)) {
             return Err(format!("set memory_mib to at least {MIN_MEMORY_MIB}, and under a TiB"));
+        }
+        if file.more_data.len() >= MAX_DISKS {
+            return Err(format!("a server has {MAX_DISKS} disks at most; shorten more_data"));
         }
         let rates = [file.link_mbit, file.heal_mb_s, file.scrub_mb_s];
         if rates.into_iter().flatten().any(|rate| !(1..=10_000_000).contains(&rate)) {

@@ -16,7 +16,7 @@ use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError, keys,
 };
-use chunkcast_store::{Store, StoreConfig, Workers};
+use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, Workers};
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
 
@@ -54,7 +54,7 @@ pub enum ServerError {
     #[error(transparent)]
     Net(#[from] NetError),
     #[error(transparent)]
-    Store(#[from] chunkcast_store::OpenError),
+    Store(#[from] OpenError),
     #[error(transparent)]
     Voter(#[from] chunkcast_voter::OpenError),
 }
@@ -102,9 +102,8 @@ pub fn run(
     if credential.role() != role {
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
-    let path = file.data.join(CHUNKS_FOLDER);
-    let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
-    let (store, recovered) = Store::open(disk, StoreConfig::new(cluster.id, file.id))?;
+    let (stores, recovered) =
+        open_stores(file, &cluster, &open_disk)?.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
     let endpoint = Endpoint::bind(&cluster, &credential, config)?;
@@ -128,7 +127,7 @@ pub fn run(
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
-    let serving = serve(driver, core, store, events.clone())?;
+    let serving = serve(driver, core, stores, events.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
     spawn("stop", move || drop(stop.recv().map(|()| events.send(Event::Stop(Ok(()))))))?;
 
@@ -140,20 +139,64 @@ pub fn run(
     Ok(result?)
 }
 
+/// A disk that cannot be read is left out, so long as another can. A mistake in the configuration
+/// is never taken for that: it would start the rebuilding of a whole disk.
+fn open_stores(
+    file: &ServerFile,
+    cluster: &ClusterFile,
+    open_disk: &dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
+    let open = |folder: &PathBuf| {
+        let path = folder.join(CHUNKS_FOLDER);
+        let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
+        Ok(Store::open(disk, StoreConfig::new(cluster.id, file.id))?)
+    };
+    let (mut stores, mut trouble) = (Vec::new(), None);
+    for folder in [&file.data].into_iter().chain(&file.more_data) {
+        match open(folder) {
+            Ok(store) => stores.push(Some(store)),
+            Err(error) if is_failed_disk(&error) => {
+                tracing::error!(folder = %folder.display(), "{error}");
+                stores.push(None);
+                trouble = Some(error);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    trouble.filter(|_| stores.iter().all(Option::is_none)).map_or(Ok(stores), Err)
+}
+
+fn is_failed_disk(error: &ServerError) -> bool {
+    use io::ErrorKind::{PermissionDenied, ResourceBusy};
+    match error {
+        ServerError::Folder { error, .. } => {
+            !matches!(error.kind(), PermissionDenied | ResourceBusy)
+        }
+        ServerError::Store(error) => matches!(error, OpenError::Damaged(_) | OpenError::Io(_)),
+        _ => false,
+    }
+}
+
 fn serve(
     driver: Driver<JobDone>,
     core: ServerCore,
-    store: Store,
+    stores: Vec<Option<Store>>,
     events: mpsc::Sender<Event>,
 ) -> Result<JoinHandle<()>, ServerError> {
-    let handle = driver.handle();
-    let workers = Workers::spawn(store, move |tag, result| {
-        handle.send(JobDone { tag, result });
-    });
+    let start = |store| {
+        let handle = driver.handle();
+        Workers::spawn(store, move |tag, result| {
+            handle.send(JobDone { tag, result });
+        })
+    };
+    let workers: Vec<_> = stores.into_iter().map(|store| store.map(start)).collect();
     spawn("server", move || {
         let tell = |event| drop(events.send(event));
         let result = driver.run(core, |effect| match effect {
-            ServerEffect::Job { tag, job } => workers.submit(tag, job),
+            ServerEffect::Job { tag, disk, job } => {
+                let workers = workers[usize::from(disk)].as_ref();
+                workers.expect("the core knows which disks opened").submit(tag, job);
+            }
             ServerEffect::TakeSeat { seat, map } => tell(Event::TakeSeat(seat, map)),
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
         });

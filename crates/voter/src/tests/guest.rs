@@ -85,7 +85,8 @@ impl Guest {
             }
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
-                Admission::Welcome { session, incarnation, .. } => {
+                Admission::Welcome { session, incarnations, .. } => {
+                    let incarnation = incarnations.first();
                     (self.session, self.newest, self.incarnation) =
                         (Some(session), session, incarnation);
                 }
@@ -135,7 +136,12 @@ impl Guest {
             self.net.send(stream, Message::Ping);
             if let Some(location) = self.location.filter(|_| self.session.is_none()) {
                 let (replaces, incarnation) = (self.newest, self.incarnation);
-                let request = Registration { location, nonce: now.0, replaces, incarnation, mark };
+                let request = Registration {
+                    location,
+                    nonce: now.0,
+                    replaces,
+                    disks: vec![Some(DiskState { incarnation, mark })],
+                };
                 self.net.send(stream, Message::Register(request));
             }
         }
@@ -152,7 +158,7 @@ impl Guest {
                 self.open_claims.range(self.sent_through + 1..).map(|(_, c)| c.clone()).collect();
             self.net.send(
                 stream,
-                Message::Claims(Claims { server: location.server, session, mark, claims }),
+                Message::Claims(Claims { server: location.server, session, disk: 0, mark, claims }),
             );
             self.sent_through = self.last_number;
         }

@@ -72,10 +72,11 @@ fn a_minority_never_says_not_found() {
 #[test]
 fn a_key_speaks_only_for_itself() {
     let mut cluster = Cluster::start(9, 4);
-    let claims = Claims { server: ServerId(6), session: 1, mark: Mark::default(), claims: vec![] };
+    let claims =
+        Claims { server: ServerId(6), session: 1, disk: 0, mark: Mark::default(), claims: vec![] };
     let location = cluster::location(6);
     let request =
-        Registration { location, nonce: 1, replaces: 1, incarnation: 0, mark: Mark::default() };
+        Registration { location, nonce: 1, replaces: 1, disks: vec![Some(Default::default())] };
     for message in [Message::Claims(claims), Message::Register(request)] {
         assert!(matches!(cluster.say(7, 0, message), StreamEvent::Closed { .. }));
     }

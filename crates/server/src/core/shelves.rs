@@ -1,0 +1,262 @@
+//! Making a server's disks look like one store.
+
+use std::collections::BTreeMap;
+
+use chunkcast_store::{Done, Failure, Job};
+use chunkcast_wire::{Chunk, DiskNumber, Time};
+
+use super::health::DiskHealth;
+
+type Outcome = Result<Done, Failure>;
+
+/// Each disk is a store of its own, and knows nothing of the others.
+///
+/// A chunk's digest ranks the disks. It is written to the first that has room, and looked for in
+/// the same order, so no table says where it is and the first try nearly always finds it.
+///
+/// A broken disk is dropped until the next start, unless it is the last.
+pub struct Shelves {
+    disks: BTreeMap<DiskNumber, DiskHealth>,
+    /// By the tag of the server's job.
+    errands: BTreeMap<u64, Errand>,
+    /// The jobs that disks have, by their own tags: the disk, and the server's tag.
+    open: BTreeMap<u64, (DiskNumber, u64)>,
+    last_tag: u64,
+    /// For the shell.
+    pub to_run: Vec<(u64, DiskNumber, Job)>,
+    /// For the server, with the disk that gave the outcome.
+    pub finished: Vec<(u64, DiskNumber, Outcome)>,
+    pub dropped: Vec<DiskNumber>,
+}
+
+struct Errand {
+    job: Job,
+    /// Asked from the back, one at a time, until one satisfies.
+    untried: Vec<DiskNumber>,
+    awaited: usize,
+    best: Option<(DiskNumber, Outcome)>,
+}
+
+impl Shelves {
+    /// There is at least one disk.
+    pub fn new(disks: impl Iterator<Item = DiskNumber>) -> Shelves {
+        Shelves {
+            disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
+            errands: BTreeMap::new(),
+            open: BTreeMap::new(),
+            last_tag: 0,
+            to_run: Vec::new(),
+            finished: Vec::new(),
+            dropped: Vec::new(),
+        }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.disks.values().all(DiskHealth::is_broken)
+    }
+
+    pub fn is_full(&self, now: Time) -> bool {
+        self.disks.values().all(|disk| disk.is_full(now))
+    }
+
+    /// Runs the job on the disk named, or else wherever it belongs.
+    pub fn submit(&mut self, now: Time, tag: u64, only: Option<DiskNumber>, job: Job) {
+        let mut untried: Vec<_> = match only {
+            Some(disk) => vec![disk],
+            None => self.disks.keys().copied().collect(),
+        };
+        match &job {
+            Job::Keep { chunk, .. } if only.is_none() => {
+                untried.sort_by_key(|disk| (!self.disks[disk].is_full(now), rank(chunk, *disk)));
+            }
+            Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
+            _ => {}
+        }
+        let at_once = matches!(job, Job::Free(_) | Job::List { .. } | Job::SaveMap(_));
+        let count = if at_once { untried.len() } else { 1 };
+        self.errands.insert(tag, Errand { job, untried, awaited: 0, best: None });
+        self.go_on(tag, count);
+    }
+
+    pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
+        let Some((disk, tag)) = self.open.remove(&own_tag) else { return };
+        if let (Some(health), Err(failure)) = (self.disks.get_mut(&disk), &outcome) {
+            health.on_failure(now, failure);
+        }
+        self.drop_broken();
+        self.take_outcome(tag, disk, outcome);
+    }
+
+    pub fn on_tick(&mut self, now: Time) {
+        for (&disk, health) in &mut self.disks {
+            let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
+            health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
+        }
+        self.drop_broken();
+    }
+
+    fn drop_broken(&mut self) {
+        while !self.is_broken()
+            && let Some((&disk, _)) = self.disks.iter().find(|(_, health)| health.is_broken())
+        {
+            tracing::error!(disk, "going on without this disk; its copies will be rebuilt");
+            self.disks.remove(&disk);
+            self.dropped.push(disk);
+            let orphans: Vec<_> = self.open.extract_if(.., |_, (on, _)| *on == disk).collect();
+            for (_, (_, tag)) in orphans {
+                self.take_outcome(tag, disk, Err(Failure::Missing));
+            }
+        }
+    }
+
+    fn take_outcome(&mut self, tag: u64, disk: DiskNumber, outcome: Outcome) {
+        let Some(errand) = self.errands.get_mut(&tag) else { return };
+        errand.awaited -= 1;
+        if self.disks.contains_key(&disk) {
+            if worth(&outcome) == Worth::Final {
+                errand.untried.clear();
+            }
+            let earlier = errand.best.take();
+            errand.best = Some(combine(&errand.job, earlier, (disk, outcome)));
+        }
+        if errand.awaited == 0 {
+            self.go_on(tag, 1);
+        }
+    }
+
+    /// Asks `count` more disks, or finishes if there are none.
+    fn go_on(&mut self, tag: u64, count: usize) {
+        let Some(errand) = self.errands.get_mut(&tag) else { return };
+        while errand.awaited < count
+            && let Some(disk) = errand.untried.pop()
+        {
+            if self.disks.contains_key(&disk) {
+                errand.awaited += 1;
+                self.last_tag += 1;
+                self.open.insert(self.last_tag, (disk, tag));
+                self.to_run.push((self.last_tag, disk, errand.job.clone()));
+            }
+        }
+        if errand.awaited == 0 {
+            let best = errand.best.take().filter(|(disk, _)| self.disks.contains_key(disk));
+            let nowhere =
+                || (self.disks.keys().next().copied().unwrap_or(0), Err(Failure::Missing));
+            let (disk, outcome) = best.unwrap_or_else(nowhere);
+            self.errands.remove(&tag);
+            self.finished.push((tag, disk, outcome));
+        }
+    }
+}
+
+/// Rendezvous hashing. A digest is random already, so two of its bytes serve each disk.
+fn rank(chunk: &Chunk, disk: DiskNumber) -> [u8; 2] {
+    let (pairs, _) = chunk.digest.0.as_chunks();
+    pairs[usize::from(disk) % pairs.len()]
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Absent,
+    Trouble,
+    /// Good bytes, but another disk may have the copy that is noted.
+    Unnoted,
+    Final,
+}
+
+fn worth(outcome: &Outcome) -> Worth {
+    match outcome {
+        Err(Failure::Missing) | Ok(Done::Found(None)) => Worth::Absent,
+        Err(Failure::Damaged | Failure::Full | Failure::Failed(_)) => Worth::Trouble,
+        Ok(Done::Read { noted: false, .. }) => Worth::Unnoted,
+        Ok(_) | Err(Failure::WrongBytes) => Worth::Final,
+    }
+}
+
+fn combine(
+    job: &Job,
+    earlier: Option<(DiskNumber, Outcome)>,
+    later: (DiskNumber, Outcome),
+) -> (DiskNumber, Outcome) {
+    let Some(earlier) = earlier else { return later };
+    match (job, earlier, later) {
+        (
+            &Job::List { limit, .. },
+            (_, Ok(Done::Listed(mut all))),
+            (disk, Ok(Done::Listed(more))),
+        ) => {
+            all.extend(more);
+            all.sort_by(|a, b| (&a.chunk, a.noted.is_none()).cmp(&(&b.chunk, b.noted.is_none())));
+            all.dedup_by(|a, b| a.chunk == b.chunk);
+            all.truncate(limit);
+            (disk, Ok(Done::Listed(all)))
+        }
+        (_, earlier, later) if worth(&later.1) > worth(&earlier.1) => later,
+        (_, earlier, _) => earlier,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use chunkcast_store::Copy;
+
+    use super::*;
+    use crate::core::tests::chunk;
+
+    /// Runs one job to its end, and gives the disks that were asked and the outcome.
+    fn run(
+        shelves: &mut Shelves,
+        job: Job,
+        disk: impl Fn(DiskNumber) -> Outcome,
+    ) -> (Vec<DiskNumber>, Outcome) {
+        shelves.submit(Time::ZERO, 1, None, job);
+        let mut asked = Vec::new();
+        while let Some((tag, number, _)) = shelves.to_run.pop() {
+            asked.push(number);
+            shelves.on_done(Time::ZERO, tag, disk(number));
+        }
+        let [(_, _, outcome)] = std::mem::take(&mut shelves.finished).try_into().unwrap();
+        (asked, outcome)
+    }
+
+    fn keep() -> Job {
+        Job::Keep { chunk: chunk(1), bytes: Bytes::new() }
+    }
+
+    #[test]
+    fn a_chunk_spills_from_a_full_disk_and_is_found_there() {
+        let mut shelves = Shelves::new(0..3);
+        let (home, _) = run(&mut shelves, keep(), |_| Ok(Done::Saved));
+        let at_home = |failure: Failure| {
+            let home = home[0];
+            move |disk| if disk == home { Err(failure.clone()) } else { Ok(Done::Saved) }
+        };
+        let (written, _) = run(&mut shelves, keep(), at_home(Failure::Full));
+        let (searched, found) = run(&mut shelves, Job::Verify(chunk(1)), at_home(Failure::Missing));
+        assert_eq!((written.len(), &searched, found), (2, &written, Ok(Done::Saved)));
+        assert!(!shelves.is_full(Time::ZERO));
+    }
+
+    #[test]
+    fn failed_disks_are_dropped_but_for_the_last() {
+        let mut shelves = Shelves::new(0..3);
+        let (asked, outcome) = run(&mut shelves, keep(), |_| Err(Failure::Failed("no".into())));
+        assert_eq!(shelves.dropped, asked[..2]);
+        assert!(shelves.is_broken() && matches!(outcome, Err(Failure::Failed(_))));
+    }
+
+    #[test]
+    fn listings_merge_without_skipping_a_copy() {
+        let listed = |indices: &[usize]| {
+            Ok(Done::Listed(
+                indices.iter().map(|&n| Copy { chunk: chunk(n), noted: None }).collect(),
+            ))
+        };
+        let job = Job::List { after: None, limit: 3 };
+        let (_, page) = run(&mut Shelves::new(0..2), job, |disk| match disk {
+            0 => listed(&[1, 2, 7]),
+            _ => listed(&[2, 5, 6]),
+        });
+        assert_eq!(page, listed(&[1, 2, 5]));
+    }
+}
