@@ -12,8 +12,6 @@ use super::peers::Peers;
 const GROUP_CHOICES: usize = 4;
 /// How many usable servers it chooses from when it sends by unicast.
 const SERVER_CHOICES: usize = 12;
-/// Every member of a group writes, so that no spare ever has to be promoted.
-const KEEPERS: usize = 6;
 const CROWD_SECONDS: f64 = 0.5;
 /// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
 const NARROWING_LOADS: (f64, f64) = (0.5, 0.6);
@@ -116,9 +114,9 @@ impl Outlook<'_> {
         2 * silent_or_unfit.count() < self.passed_over.len()
     }
 
-    /// The servers of a route that should write the chunk to disk. The first three claims win.
+    /// The three of a route's servers that should write the chunk to disk.
     pub fn keepers(&mut self, servers: &[ServerId]) -> Vec<ServerId> {
-        self.best(servers.to_vec(), KEEPERS, &[], false)
+        self.best(servers.to_vec(), REPLICAS, &[], false)
     }
 
     /// Picks in turn the cheapest of `choices`, in racks that `beside` and earlier picks are not in.
