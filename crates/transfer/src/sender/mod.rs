@@ -9,6 +9,7 @@ mod repairs;
 mod route;
 mod shared;
 mod timing;
+mod window;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
