@@ -20,11 +20,6 @@ const MIN_PIECE_BYTES: usize = 256;
 /// How far a burst's stamp may lie ahead of the writer's clock.
 const MOST_STAMP_LEAD: Duration = Duration::from_millis(2);
 
-/// How many pieces a member acknowledges at a time: 100 µs of its port, whose rate both ends know.
-fn stride(capacity: f64, piece_bytes: usize) -> u32 {
-    ((capacity * 100e-6 / piece_bytes as f64) as u32).clamp(1, 16)
-}
-
 /// A rate in bytes a second as a [`Report`](chunkcast_wire::Report) carries it. Casts saturate, so
 /// infinity becomes "no limit".
 fn to_kb_s(rate: f64) -> u32 {

@@ -64,10 +64,10 @@ pub struct Status {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// It has `have` pieces, and all below `reached` have arrived or are lost. A spare gets no further than this.
+    /// It has `have` pieces, and grants those below `limit`. A spare gets no further than this.
     Receiving {
         have: u32,
-        reached: u32,
+        limit: u32,
     },
     /// It has every piece, and has handed the chunk to its disk.
     Writing,

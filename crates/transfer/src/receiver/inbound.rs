@@ -13,6 +13,9 @@ use crate::MOST_STAMP_LEAD;
 
 /// A writer repeats an open offer twice a second at least.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Credit lasts this long at the granted pace, so that neither a lost status nor a process that
+/// is slow to wake stalls the writer.
+const CREDIT_SECONDS: f64 = 0.02;
 /// Every open transfer has this much credit whatever others hold, which rules out deadlock.
 const LEAST_CREDIT_PIECES: u32 = 4;
 
@@ -23,7 +26,6 @@ pub struct Allowance {
     pub room: usize,
     /// Its writer's part of the port, in bytes a second.
     pub share: f64,
-    pub capacity: f64,
 }
 
 pub enum State {
@@ -48,6 +50,7 @@ pub struct Inbound {
     heard_at: Time,
     /// The least difference seen between our clock and a stamp: that of a packet that met no queue.
     base_delay_us: i32,
+    limit: u32,
     renew_at: u32,
     told_share: f64,
 }
@@ -68,6 +71,7 @@ impl Inbound {
             pieces,
             heard_at: now,
             base_delay_us: Stamp::of(now).since(offer.stamp),
+            limit: 0,
             renew_at: 0,
             told_share: 0.0,
         }
@@ -141,7 +145,7 @@ impl Inbound {
         self.keep && self.gaps().is_some_and(Gaps::is_whole)
     }
 
-    /// Whether an acknowledgement is due, or its share has moved by a sixteenth.
+    /// Whether the writer's credit runs low, or its share has moved by a sixteenth.
     pub fn owes_credit(&self, share: f64) -> bool {
         let moved = share > self.told_share * 1.0625 || share < self.told_share * 0.9375;
         self.talkative
@@ -153,7 +157,7 @@ impl Inbound {
         ((allowance.room / self.piece_bytes).min(1 << 20) as u32).max(LEAST_CREDIT_PIECES)
     }
 
-    /// The progress to tell the writer.
+    /// The progress to tell the writer, with fresh credit.
     pub fn grant(&mut self, allowance: Allowance) -> Progress {
         let (have, frontier) = match &self.state {
             State::Receiving { gaps, .. } => (gaps.have(), gaps.frontier()),
@@ -161,9 +165,14 @@ impl Inbound {
                 return stage.map_or(Progress::Writing, Progress::Reached);
             }
         };
-        self.renew_at = frontier + crate::stride(allowance.capacity, self.piece_bytes);
+        let paced = (allowance.share * CREDIT_SECONDS / self.piece_bytes as f64) as u32;
+        let window =
+            paced.clamp(2 * LEAST_CREDIT_PIECES, u32::MAX).min(self.room_in_pieces(allowance));
+        self.limit = self.limit.max(frontier + window).min(self.pieces);
+        self.renew_at =
+            if self.limit == self.pieces { u32::MAX } else { self.limit - window * 2 / 3 };
         self.told_share = allowance.share;
-        Progress::Receiving { have, reached: frontier }
+        Progress::Receiving { have, limit: self.limit }
     }
 
     pub fn expires_at(&self) -> Time {

@@ -320,7 +320,7 @@ impl Host {
 
     fn allowance(&self) -> Allowance {
         let room = self.config.socket_bytes / 2 / self.flowing.max(2);
-        Allowance { room, share: self.port.share(), capacity: self.port.capacity() }
+        Allowance { room, share: self.port.share() }
     }
 
     fn refusal_for(&self, now: Time, writer: Source) -> Option<Refusal> {

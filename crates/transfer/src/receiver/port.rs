@@ -19,8 +19,6 @@ const QUEUE_SECONDS: f64 = 200e-6;
 const LONGEST_SWITCH_DELAY_US: u32 = 100_000;
 /// The part of the capacity to aim for. The rest drains queues.
 const TARGET_LOAD: f64 = 0.96;
-/// The advertised rates add up to this many times the link, as few writers use all of theirs.
-const OVERBOOKING: f64 = 1.1;
 const MOST_BOOKING: f64 = 8.0;
 /// What a port of unknown rate is taken to carry until it has carried more.
 const FIRST_RATE: f64 = 12.5e6;
@@ -170,8 +168,7 @@ impl Port {
     }
 
     pub fn share(&self) -> f64 {
-        // Without a configured link there is nothing to advertise, and the windows work alone.
-        self.link * (OVERBOOKING / self.writers.max(1) as f64).min(1.0)
+        self.share
     }
 
     pub fn capacity(&self) -> f64 {

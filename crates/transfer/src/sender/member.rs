@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use chunkcast_wire::{Progress, Refusal, ServerId, Stage, Status, Time, Verdict};
 
-use super::window::Window;
-
 /// A member's progress without its details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Step {
@@ -55,10 +53,6 @@ pub struct Member {
     pub took: [Duration; Step::Ended as usize],
     pub have: u32,
     pub limit: u32,
-    reached: u32,
-    holes: u32,
-    /// Losses below this piece belong to the round trip that has been answered with a cut.
-    cut_at: u32,
     pub verdict: Option<Verdict>,
     serial: u32,
 }
@@ -79,9 +73,6 @@ impl Member {
             took: Default::default(),
             have: 0,
             limit: prefix,
-            reached: 0,
-            holes: 0,
-            cut_at: 0,
             verdict: None,
             serial: 0,
         }
@@ -99,28 +90,6 @@ impl Member {
     /// Whether a keeper has more to tell. A chunk that is short of copies may yet become whole.
     pub fn is_awaited(&self) -> bool {
         self.keep && matches!(self.verdict, None | Some(Verdict::Short(_)))
-    }
-
-    /// Moves the window on, and grows or cuts it.
-    pub fn on_acknowledgement(
-        &mut self,
-        (have, reached): (u32, u32),
-        sent: u32,
-        window: &mut Window,
-        stride: u32,
-    ) {
-        if reached < self.reached {
-            return;
-        }
-        let holes = reached.saturating_sub(have);
-        if holes <= self.holes {
-            window.on_acknowledged(reached - self.reached, sent.saturating_sub(self.reached));
-        } else if reached > self.cut_at {
-            window.on_loss();
-            self.cut_at = sent;
-        }
-        (self.reached, self.holes) = (reached, holes);
-        self.limit = reached.saturating_add(window.pieces(stride));
     }
 
     /// Returns whether the member has come further.
@@ -143,7 +112,9 @@ impl Member {
             (self.step, self.step_since, self.have, self.verdict) = (step, now, 0, None);
         }
         match status.progress {
-            Progress::Receiving { have, .. } => self.have = self.have.max(have),
+            Progress::Receiving { have, limit } => {
+                (self.have, self.limit) = (self.have.max(have), self.limit.max(limit));
+            }
             progress => {
                 // It may have finished just before we named another in its place.
                 (self.keep, self.limit) = (true, u32::MAX);

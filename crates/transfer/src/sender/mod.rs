@@ -9,7 +9,6 @@ mod repairs;
 mod route;
 mod shared;
 mod timing;
-mod window;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};

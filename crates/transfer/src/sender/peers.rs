@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
 
-use super::window::Window;
 use crate::from_kb_s;
 
 /// An older report is no ground to prefer or to avoid a server.
@@ -42,8 +41,6 @@ pub struct Peer {
     pub round_trip: Duration,
     /// Wire bytes a second.
     pub share: f64,
-    pub window: Window,
-    pub window_pace: f64,
     pub capacity: f64,
     pub load: f64,
     pub disk: Duration,
@@ -66,8 +63,6 @@ impl Peer {
             back_at: None,
             round_trip: Duration::ZERO,
             share: f64::INFINITY,
-            window: Window::NEW,
-            window_pace: f64::INFINITY,
             capacity: f64::INFINITY,
             load: 0.0,
             disk: Duration::ZERO,
@@ -192,7 +187,7 @@ impl Peers {
         let peer = &mut self[report.server];
         peer.heard_at = Some(now);
         (peer.share, peer.capacity) =
-            (from_kb_s(report.share_kb_s).min(peer.window_pace), from_kb_s(report.capacity_kb_s));
+            (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
 
         let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());

@@ -129,13 +129,6 @@ impl Write {
                 }
                 return;
             }
-            if let Progress::Receiving { have, reached } = status.progress {
-                let peer = &mut shared.peers[server];
-                let stride = crate::stride(peer.capacity, shared.piece_bytes.into());
-                let member = &mut leg.members[at];
-                member.on_acknowledgement((have, reached), leg.sent, &mut peer.window, stride);
-                peer.window_pace = peer.window.pace(shared.piece_bytes, shared.timing.round_trip());
-            }
             if leg.members[at].on_status(now, status) {
                 self.progress_at = now;
             }
