@@ -25,7 +25,6 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
         serial: 1,
         chunk: Chunk::of(ChunkId::new("run/1").unwrap(), &PIECE.repeat(pieces)).unwrap(),
         piece_bytes: PIECE.len() as u16,
-        to: Addr::new([239, 1, 1, 1].into(), 7000),
         duties: (0..keepers)
             .map(|n| Duty { server: ServerId(n), keep: true, answer: true })
             .collect(),
@@ -62,12 +61,11 @@ fn nacks_of_200(seed: u64, pieces: usize) -> usize {
             .for_each(|index| receiver.on_data(Time::ZERO, writer, piece(index), &mut net));
         first_due = first_due.min(receiver.poll(Time::ZERO, &mut net));
     }
-    // The first NACK reaches the others.
-    let echoed = first_due + ONE_WAY;
+    // The first NACK goes to the writer, and its echo comes back.
+    let echoed = first_due + 2 * ONE_WAY;
     for receiver in &mut receivers {
         receiver.poll(echoed, &mut net);
-        let pieces = PieceSet::of(1..9);
-        let echo = Control::Asked { writer: writer.addr, transfer: offer.transfer, pieces };
+        let echo = Control::Repairing { transfer: offer.transfer, pieces: PieceSet::of(1..9) };
         receiver.on_control(echoed, writer, echo, &mut net);
         receiver.poll(echoed + Duration::from_secs(1), &mut net);
     }

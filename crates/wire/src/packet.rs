@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Addr, ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status,
-};
+use crate::{ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize =
@@ -64,10 +62,8 @@ pub enum Control {
     Offer(Offer),
     Status(Status),
     Nack(Nack),
-    /// From a member to its group: it has asked for these pieces, so nobody else need ask. The
-    /// writer gets a `Nack` of its own, as joining the group would bring it everybody's data.
-    Asked {
-        writer: Addr,
+    /// To the group: these pieces have been asked for, so nobody else need ask.
+    Repairing {
         transfer: TransferId,
         pieces: PieceSet,
     },

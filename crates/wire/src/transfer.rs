@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Chunk, Refusal, ServerId, Time, TransferId, Verdict};
+use crate::{Chunk, Refusal, ServerId, Time, TransferId, Verdict};
 
 /// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +28,6 @@ pub struct Offer {
     pub serial: u32,
     pub chunk: Chunk,
     pub piece_bytes: u16,
-    /// Where the data goes, and so where members hear each other.
-    pub to: Addr,
     /// A server that hears the offer but is not listed has no part in the transfer.
     pub duties: Vec<Duty>,
     /// Every piece below this has been sent.

@@ -9,8 +9,8 @@ use rand::rngs::SmallRng;
 
 use crate::bitmap::Bitmap;
 
-/// The longest random wait, in round trips. RFC 5401 gives four where NACKs are multicast.
-const FINAL_BACKOFF: u32 = 4;
+/// The longest random wait, in round trips. RFC 5401 gives six where NACKs are unicast and echoed.
+const FINAL_BACKOFF: u32 = 6;
 /// While new data still flows, a longer wait delays nothing and suppresses more.
 const MIDWAY_BACKOFF: u32 = 24;
 
@@ -45,8 +45,8 @@ pub struct Gaps {
     marker: Option<Marker>,
 
     round: Option<Round>,
-    /// When any member last asked. An offer soon after may have crossed that NACK.
-    last_nack: Option<Time>,
+    /// When our last NACK left, until the writer echoes one.
+    unechoed: Option<Time>,
     round_trip: Duration,
     /// How many members ask, this one included; 0 if this one is a spare and does not.
     askers: usize,
@@ -63,7 +63,7 @@ impl Gaps {
             marker: None,
 
             round: None,
-            last_nack: None,
+            unechoed: None,
             round_trip: Duration::ZERO,
             askers: 0,
         }
@@ -90,7 +90,7 @@ impl Gaps {
     pub fn on_offer(&mut self, now: Time, offer: &Offer, askers: usize, queueing: Duration) {
         self.round_trip = Duration::from_micros(offer.round_trip_us.clamp(50, 500_000).into());
         self.askers = askers;
-        let crossed = self.last_nack.is_some_and(|at| now - at < 2 * self.round_trip);
+        let crossed = self.unechoed.is_some_and(|at| now - at < 2 * self.round_trip);
         let (sent, repaired) = (offer.sent.min(self.pieces), offer.repaired && !crossed);
         let repeat = self.marker.as_ref().is_some_and(|m| (m.sent, m.repaired) == (sent, repaired));
         if sent > 0 && !repeat {
@@ -119,8 +119,8 @@ impl Gaps {
         new
     }
 
-    pub fn on_overheard(&mut self, now: Time, pieces: &PieceSet) {
-        self.last_nack = Some(now);
+    pub fn on_repairing(&mut self, pieces: &PieceSet) {
+        self.unechoed = None;
         if !planted(Flaw::NoNackSuppression) {
             self.note_asked(pieces);
         }
@@ -146,7 +146,7 @@ impl Gaps {
             return None;
         }
         self.note_asked(&pieces);
-        self.last_nack = Some(now);
+        self.unechoed = Some(now);
         Some((self.settled, pieces))
     }
 

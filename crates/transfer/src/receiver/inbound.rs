@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Addr, Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Time};
+use chunkcast_wire::{Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Time};
 use rand::rngs::SmallRng;
 
 use super::Ticket;
@@ -35,7 +35,6 @@ pub enum State {
 
 pub struct Inbound {
     pub chunk: Chunk,
-    pub to: Addr,
     pub state: State,
     pub serial: u32,
     pub keep: bool,
@@ -61,7 +60,6 @@ impl Inbound {
         let pieces = offer.chunk.size.div_ceil(offer.piece_bytes.into());
         Inbound {
             chunk: offer.chunk.clone(),
-            to: offer.to,
             state: State::Receiving { assembly, gaps: Gaps::new(pieces, offer.stamp) },
             serial: 0,
             keep: false,

@@ -131,11 +131,10 @@ impl Receiver {
     pub fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Offer(offer) => self.on_offer(now, from, &offer, net),
-            Control::Asked { writer, transfer, pieces } => {
-                let writer = Source { addr: writer, key: from.key };
-                let inbound = self.transfers.get_mut(&(transfer, writer));
+            Control::Repairing { transfer, pieces } => {
+                let inbound = self.transfers.get_mut(&(transfer, from));
                 if let Some(gaps) = inbound.and_then(|inbound| inbound.gaps_mut()) {
-                    gaps.on_overheard(now, &pieces);
+                    gaps.on_repairing(&pieces);
                 }
             }
             Control::Release(transfer) if from.key.may_write() => self.end((transfer, from), None),
@@ -180,10 +179,6 @@ impl Receiver {
             let most = inbound.room_in_pieces(host.allowance());
             let nack = inbound.gaps_mut().and_then(|gaps| gaps.poll(now, most, &mut host.rng));
             if let Some((settled, pieces)) = nack {
-                if inbound.to.ip().is_multicast() {
-                    let (writer, key, pieces) = (writer.addr, writer.key, pieces.clone());
-                    net.control(inbound.to, key, Control::Asked { writer, transfer, pieces });
-                }
                 let nack = Nack { transfer, settled, pieces };
                 net.control(writer.addr, writer.key, Control::Nack(nack));
             }

@@ -195,9 +195,14 @@ impl Leg {
         self.repairs.is_empty() && !self.has_credit()
     }
 
-    pub fn on_nack(&mut self, now: Time, nack: &Nack, shared: &mut Shared) {
-        if !shared.egress.is_queued(now, nack.settled) {
-            self.repairs.on_nack(nack, self.sent);
+    pub fn on_nack(&mut self, now: Time, nack: &Nack, shared: &mut Shared, net: &mut NetOut) {
+        if shared.egress.is_queued(now, nack.settled) {
+            return;
+        }
+        let pieces = self.repairs.on_nack(nack, self.sent);
+        if !pieces.bits.is_empty() {
+            let echo = Control::Repairing { transfer: self.id, pieces };
+            shared.outlet.control(now, self.to, echo, net);
         }
     }
 
@@ -326,7 +331,6 @@ impl Leg {
             serial: self.serial,
             chunk: chunk.clone(),
             piece_bytes: shared.piece_bytes,
-            to: self.to,
             duties: duties.collect(),
             sent: self.sent,
             repaired: self.repairs.is_empty(),

@@ -143,7 +143,7 @@ impl Sender {
         write.close(now, &mut self.shared, net);
     }
 
-    pub fn on_control(&mut self, now: Time, _from: Source, control: Control, _net: &mut NetOut) {
+    pub fn on_control(&mut self, now: Time, _from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Status(status) if self.shared.peers.knows(status.report.server) => {
                 self.on_report(now, &status.report);
@@ -160,7 +160,7 @@ impl Sender {
                 if let Some((write, shared)) = self.wake(now, nack.transfer)
                     && let Some(leg) = write.legs.iter_mut().find(|leg| leg.id == nack.transfer)
                 {
-                    leg.on_nack(now, &nack, shared);
+                    leg.on_nack(now, &nack, shared, net);
                 }
             }
             _ => {}
