@@ -16,9 +16,8 @@ use chunkcast_wire::{
 /// What the real store rounds a record up to, header included.
 const RECORD_BYTES: u64 = chunkcast_disk::BLOCK_BYTES as u64;
 
-static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
-
 pub fn bytes(size: usize) -> Bytes {
+    static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
     Bytes::from_static(&ZEROS[..size])
 }
 
@@ -31,10 +30,6 @@ struct Nothing(usize);
 
 impl Assembly for Nothing {
     fn put(&mut self, _offset: usize, _piece: &[u8]) {}
-
-    fn get(&self, bytes: std::ops::Range<usize>) -> &[u8] {
-        &ZEROS[bytes]
-    }
 
     fn finish(self: Box<Self>) -> Bytes {
         bytes(self.0)

@@ -94,10 +94,6 @@ impl Assembly for Buffer {
         self[offset..offset + piece.len()].copy_from_slice(piece);
     }
 
-    fn get(&self, bytes: std::ops::Range<usize>) -> &[u8] {
-        &self[bytes]
-    }
-
     fn finish(self: Box<Self>) -> Bytes {
         Bytes::from_owner(*self)
     }

@@ -5,7 +5,6 @@
 //! Neither does I/O or reads a clock. `docs/transfer.md` describes the protocol.
 
 mod bitmap;
-mod parity;
 mod receiver;
 mod sender;
 mod timers;

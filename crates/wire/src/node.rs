@@ -160,8 +160,6 @@ impl<E> Default for Outbox<E> {
 pub trait Assembly: Send {
     /// `offset + piece.len()` is within the size that the assembly was made for.
     fn put(&mut self, offset: usize, piece: &[u8]);
-    /// Bytes that have been put.
-    fn get(&self, bytes: std::ops::Range<usize>) -> &[u8];
     fn finish(self: Box<Self>) -> Bytes;
 }
 
@@ -171,10 +169,6 @@ pub type Assembler = Box<dyn FnMut(usize) -> Box<dyn Assembly> + Send>;
 impl Assembly for Vec<u8> {
     fn put(&mut self, offset: usize, piece: &[u8]) {
         self[offset..offset + piece.len()].copy_from_slice(piece);
-    }
-
-    fn get(&self, bytes: std::ops::Range<usize>) -> &[u8] {
-        &self[bytes]
     }
 
     fn finish(self: Box<Self>) -> Bytes {

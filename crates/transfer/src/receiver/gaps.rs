@@ -1,6 +1,5 @@
 //! Which pieces are missing, and when to ask for them.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
@@ -9,7 +8,6 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::bitmap::Bitmap;
-use crate::parity::Layout;
 
 /// The longest random wait, in round trips. RFC 5401 gives six where NACKs are unicast and echoed.
 const FINAL_BACKOFF: u32 = 6;
@@ -38,13 +36,7 @@ struct Round {
 /// never sends more NACKs than it has heard packets, and none to a dead writer.
 pub struct Gaps {
     pieces: u32,
-    layout: Layout,
-    /// Pieces that have arrived, or that parity stands in for.
     have: Bitmap,
-    /// Those that parity stands in for.
-    erased: Bitmap,
-    /// How much parity of each block stands in for nothing yet.
-    unspent: BTreeMap<u32, u32>,
     /// Asked for by us or by another member, and not yet known to be lost again.
     asked: Bitmap,
     /// Every piece below this has arrived or is lost.
@@ -61,12 +53,9 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    pub fn new(layout: Layout, offered: Stamp) -> Gaps {
+    pub fn new(pieces: u32, offered: Stamp) -> Gaps {
         Gaps {
-            pieces: layout.pieces,
-            layout,
-            erased: Bitmap::default(),
-            unspent: BTreeMap::new(),
+            pieces,
             have: Bitmap::default(),
             asked: Bitmap::default(),
             frontier: 0,
@@ -111,25 +100,14 @@ impl Gaps {
         }
     }
 
-    /// Returns whether the piece is new. `index` is within the chunk, or new parity.
+    /// Returns whether the piece is new. `index` is within the chunk.
     pub fn on_piece(&mut self, now: Time, index: u32, stamp: Stamp, rng: &mut SmallRng) -> bool {
-        let parity = index >= self.pieces;
-        let frees_parity = self.erased.contains(index);
-        let new = parity || self.have.insert(index) || frees_parity;
-        if let Some(block) = self.layout.block_of(index).filter(|_| parity || frees_parity) {
-            self.erased.remove(index);
-            *self.unspent.entry(block).or_default() += 1;
-        }
+        let new = self.have.insert(index);
 
         // Other pieces with this very stamp may still follow.
         self.settle(Stamp(stamp.0.wrapping_sub(1)));
-        let skipped = !parity && index > self.frontier;
-        if !parity {
-            self.frontier = self.frontier.max(index + 1);
-        }
-        if parity || skipped || frees_parity {
-            self.spend_parity();
-        }
+        let skipped = index > self.frontier;
+        self.frontier = self.frontier.max(index + 1);
         match &mut self.marker {
             Some(marker) if stamp.since(marker.stamp) > 0 => self.believe_marker(now, rng),
             Some(marker) => marker.believed_at = now + marker.quiet,
@@ -139,30 +117,6 @@ impl Gaps {
             self.begin_round(now, rng);
         }
         new
-    }
-
-    pub fn is_erased(&self, piece: u32) -> bool {
-        self.erased.contains(piece)
-    }
-
-    /// Also stands in for pieces still to come, if that makes the block whole.
-    fn spend_parity(&mut self) {
-        for (&block, unspent) in self.unspent.iter_mut().filter(|(_, unspent)| **unspent > 0) {
-            let mut gaps =
-                Vec::from_iter(self.layout.originals(block).filter(|&it| !self.have.contains(it)));
-            if gaps.len() > *unspent as usize {
-                gaps.retain(|&piece| piece < self.frontier);
-            }
-            for piece in gaps.into_iter().take(*unspent as usize) {
-                self.have.insert(piece);
-                self.erased.insert(piece);
-                *unspent -= 1;
-            }
-        }
-    }
-
-    fn gaps_in(&self, block: u32, below: u32) -> impl Iterator<Item = u32> {
-        self.layout.originals(block).filter(move |&it| it < below && !self.have.contains(it))
     }
 
     pub fn on_repairing(&mut self, pieces: &PieceSet) {
@@ -184,11 +138,7 @@ impl Gaps {
         }
         let below = self.round.take_if(|round| round.due <= now)?.below;
         let unasked = |below| self.have.absent_from_both(&self.asked, below);
-        // The writer counts a block's gaps against all its parity under way, so it is told of all.
-        let mut blocks = Vec::from_iter(unasked(below).filter_map(|it| self.layout.block_of(it)));
-        blocks.dedup();
-        let gaps = blocks.into_iter().flat_map(|block| self.gaps_in(block, below));
-        let pieces = PieceSet::of(gaps.take(most as usize));
+        let pieces = PieceSet::of(unasked(below).take(most as usize));
         if unasked(self.frontier).any(|piece| piece >= below) {
             self.begin_round(now, rng);
         }
@@ -210,13 +160,6 @@ impl Gaps {
         for piece in pieces.iter().take_while(|&piece| piece < self.pieces) {
             self.asked.insert(piece);
         }
-        let parity = pieces.iter().filter(|&piece| piece >= self.pieces);
-        let blocks = Vec::from_iter(parity.filter_map(|piece| self.layout.block_of(piece)));
-        for coming in blocks.chunk_by(|a, b| a == b) {
-            for piece in Vec::from_iter(self.gaps_in(coming[0], self.frontier).take(coming.len())) {
-                self.asked.insert(piece);
-            }
-        }
         if let Some(marker) = &mut self.marker {
             marker.repaired = false;
         }
@@ -227,7 +170,6 @@ impl Gaps {
         self.settle(marker.stamp);
 
         self.frontier = self.frontier.max(marker.sent);
-        self.spend_parity();
         if marker.repaired {
             self.asked.clear();
         }

@@ -1,6 +1,5 @@
 //! One transfer, as a member sees it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
@@ -11,7 +10,6 @@ use super::Ticket;
 use super::gaps::Gaps;
 use super::port::Usage;
 use crate::MOST_STAMP_LEAD;
-use crate::parity::{Coder, Layout};
 
 /// A writer repeats an open offer twice a second at least.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,9 +47,6 @@ pub struct Inbound {
     pub timer: Time,
     piece_bytes: usize,
     pieces: u32,
-    layout: Layout,
-    /// Bounded by the layout's stock.
-    parity: BTreeMap<u32, Vec<u8>>,
     heard_at: Time,
     /// The least difference seen between our clock and a stamp: that of a packet that met no queue.
     base_delay_us: i32,
@@ -63,12 +58,9 @@ pub struct Inbound {
 impl Inbound {
     pub fn new(now: Time, offer: &Offer, assembly: Box<dyn Assembly>) -> Inbound {
         let pieces = offer.chunk.size.div_ceil(offer.piece_bytes.into());
-        let layout = Layout::new(offer.chunk.size, offer.piece_bytes);
         Inbound {
-            layout,
-            parity: BTreeMap::new(),
             chunk: offer.chunk.clone(),
-            state: State::Receiving { assembly, gaps: Gaps::new(layout, offer.stamp) },
+            state: State::Receiving { assembly, gaps: Gaps::new(pieces, offer.stamp) },
             serial: 0,
             keep: false,
             talkative: false,
@@ -132,13 +124,6 @@ impl Inbound {
     /// Takes a piece if it fits the offer. Returns how many pieces it skipped.
     pub fn on_piece(&mut self, now: Time, data: Data<'_>, rng: &mut SmallRng) -> u32 {
         let State::Receiving { assembly, gaps } = &mut self.state else { return 0 };
-        if data.index >= self.pieces
-            && self.layout.block_of(data.index).is_some()
-            && data.payload.len() == self.piece_bytes
-            && self.parity.insert(data.index, data.payload.to_vec()).is_none()
-        {
-            gaps.on_piece(now, data.index, data.stamp, rng);
-        }
         let offset = data.index as usize * self.piece_bytes;
         if data.index >= self.pieces
             || data.payload.len() != self.piece_bytes.min(self.chunk.size as usize - offset)
@@ -150,19 +135,6 @@ impl Inbound {
             assembly.put(offset, data.payload);
         }
         skipped
-    }
-
-    /// Works out the pieces that parity stands in for. A spare never pays for this.
-    pub fn restore(&mut self, coder: &mut Coder) {
-        let State::Receiving { assembly, gaps } = &mut self.state else { return };
-        let (layout, parity) = (&self.layout, std::mem::take(&mut self.parity));
-        let mut blocks = Vec::from_iter(parity.keys().filter_map(|&it| layout.block_of(it)));
-        blocks.dedup();
-        let erased = |piece| gaps.is_erased(piece);
-        for block in blocks.into_iter().filter(|&block| layout.originals(block).any(erased)) {
-            let parity = parity.range(layout.parity(block));
-            _ = coder.decode((layout, block), erased, parity, assembly.as_mut());
-        }
     }
 
     pub fn expects_data(&self) -> bool {

@@ -71,7 +71,6 @@ pub struct Receiver {
 struct Host {
     config: ReceiverConfig,
     refusal: Option<Refusal>,
-    coder: crate::parity::Coder,
     port: Port,
     arrivals: Arrivals,
     backlog: Backlog,
@@ -94,7 +93,6 @@ impl Receiver {
         let host = Host {
             config,
             refusal: None,
-            coder: Default::default(),
             port: Port::new(config.link_bits),
             arrivals: Arrivals::default(),
             backlog: Backlog::default(),
@@ -387,7 +385,6 @@ impl Host {
     }
 
     fn hand_over(&mut self, now: Time, key: Key, inbound: &mut Inbound) {
-        inbound.restore(&mut self.coder);
         self.tickets_issued += 1;
         let (ticket, chunk) = (Ticket(self.tickets_issued), inbound.chunk.clone());
         let handed = State::Handed { ticket, stage: None };

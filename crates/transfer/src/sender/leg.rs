@@ -13,7 +13,6 @@ use super::Shared;
 use super::member::{Member, Question, Step};
 use super::peers::Peers;
 use super::repairs::Repairs;
-use crate::parity::Layout;
 
 /// Members drop a transfer whose writer is silent for six times this.
 const KEEPALIVE: Duration = Duration::from_millis(500);
@@ -26,9 +25,6 @@ const MOST_BURST_BYTES: f64 = 60_000.0;
 const MOST_BURST_PIECES: u32 = 64;
 /// A member is asked this often before it is taken for silent.
 const LEAST_TRIES: u32 = 3;
-
-/// Parity pieces sent unasked after a chunk. They save time only on a lossy network.
-const TAIL_PARITY: usize = 0;
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +89,7 @@ impl Leg {
             sent: 0,
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
-            repairs: Repairs::new(Layout::new(chunk.size, shared.piece_bytes)),
+            repairs: Repairs::default(),
             small,
             serial: 0,
             offered_at: now,
@@ -177,16 +173,12 @@ impl Leg {
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
         let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
         let offset = |piece| bytes.len().min(piece as usize * usize::from(piece_bytes));
-        let payload = self.repairs.parity_of(&run, bytes, &mut shared.coder);
-        let payload = payload.unwrap_or_else(|| bytes.slice(offset(run.start)..offset(run.end)));
+        let payload = bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.counters.repair_bytes += payload.len() as u64;
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
-            if self.sent == self.pieces {
-                self.repairs.add_tail_parity(TAIL_PARITY);
-            }
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
         let wire_bytes = shared.outlet.burst(now, self.to, burst, net);

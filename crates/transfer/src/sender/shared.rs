@@ -28,7 +28,6 @@ const MAX_MTU: usize = 65_535;
 pub struct Shared {
     pub transport: Transport,
     pub piece_bytes: u16,
-    pub coder: crate::parity::Coder,
     pub outlet: Outlet,
     pub egress: Egress,
     /// The pace set of the last burst.
@@ -55,8 +54,7 @@ impl Shared {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         Shared {
             transport: config.transport,
-            piece_bytes: (mtu - DATA_OVERHEAD_BYTES) as u16 & !1,
-            coder: Default::default(),
+            piece_bytes: (mtu - DATA_OVERHEAD_BYTES) as u16,
             outlet: Outlet::new(config.rate_limit_bits, mtu),
             egress: Egress::default(),
             last_sent_to: Vec::new(),

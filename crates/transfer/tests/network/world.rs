@@ -88,10 +88,6 @@ impl Assembly for Checked {
         self.1 += piece.len();
     }
 
-    fn get(&self, bytes: std::ops::Range<usize>) -> &[u8] {
-        &self.0[bytes]
-    }
-
     fn finish(self: Box<Self>) -> Bytes {
         assert_eq!(self.0.len(), self.1, "every byte arrives exactly once");
         self.0
