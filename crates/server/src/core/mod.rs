@@ -372,6 +372,7 @@ impl Core for ServerCore {
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
         while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
+            self.rebuilder.on_ingest(now);
             self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);
         }
         while let Some(read) = self.reads.start_next(now) {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use chunkcast_wire::Time;
 
 /// What a chunk is charged at least: small ones cost seeks and claims, not bytes.
-const MIN_CHARGE_BYTES: u32 = 32 << 10;
+pub const MIN_CHARGE_BYTES: u32 = 32 << 10;
 /// How much unused time may be made up for, so that timers can be coarse.
 const SLACK: Duration = Duration::from_millis(10);
 
