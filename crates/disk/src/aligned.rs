@@ -1,6 +1,10 @@
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
+
+use memmap2::{Advice, MmapMut};
 
 use crate::BLOCK_BYTES;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Whether direct I/O accepts this memory.
 pub fn is_aligned(bytes: &[u8]) -> bool {
@@ -8,20 +12,35 @@ pub fn is_aligned(bytes: &[u8]) -> bool {
 }
 
 /// Whole blocks of memory that start on a block boundary, as direct I/O needs.
-#[derive(Default)]
-pub struct Aligned {
-    memory: Box<[u8]>,
-    start: usize,
-    len: usize,
+pub struct Aligned(Memory);
+
+enum Memory {
+    Heap(Box<[u8]>, Range<usize>),
+    /// In huge pages where the kernel has them. Copies then miss the TLB less, and a direct write
+    /// pins two pages for a 4 MiB chunk instead of a thousand, and is one request to the device.
+    Mapped(MmapMut),
+}
+
+impl Default for Aligned {
+    fn default() -> Aligned {
+        Aligned(Memory::Heap(Box::default(), 0..0))
+    }
 }
 
 impl Aligned {
     /// At least `len` zeros.
     pub fn zeroed(len: usize) -> Aligned {
         let len = len.next_multiple_of(BLOCK_BYTES);
+        if len >= HUGE_PAGE_BYTES
+            && let Ok(map) = MmapMut::map_anon(len)
+        {
+            // A kernel without huge pages refuses, and the memory serves all the same.
+            let _ = map.advise(Advice::HugePage);
+            return Aligned(Memory::Mapped(map));
+        }
         let memory = vec![0; len + BLOCK_BYTES - 1].into_boxed_slice();
         let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        Aligned { memory, start, len }
+        Aligned(Memory::Heap(memory, start..start + len))
     }
 
     /// `bytes`, and zeros up to the end of their last block.
@@ -36,13 +55,19 @@ impl Deref for Aligned {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.memory[self.start..self.start + self.len]
+        match &self.0 {
+            Memory::Heap(memory, blocks) => &memory[blocks.clone()],
+            Memory::Mapped(map) => map,
+        }
     }
 }
 
 impl DerefMut for Aligned {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.memory[self.start..self.start + self.len]
+        match &mut self.0 {
+            Memory::Heap(memory, blocks) => &mut memory[blocks.clone()],
+            Memory::Mapped(map) => map,
+        }
     }
 }
 
