@@ -2,6 +2,7 @@
 
 mod connection;
 mod framing;
+mod spares;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io;
@@ -15,6 +16,7 @@ use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use self::connection::{Break, Connection, SLICE_BYTES};
+use self::spares::Spares;
 use crate::datagram::{CONTROL_TOS, SOCKETS_MAX};
 use crate::{Credential, clock, sys};
 
@@ -49,6 +51,7 @@ pub struct Streams {
     /// Those that have something to read, or to write. Each is in a line at most once.
     lines: [VecDeque<StreamId>; 2],
     scratch: Vec<u8>,
+    spares: Spares,
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
     events: VecDeque<(StreamId, StreamEvent)>,
@@ -108,6 +111,7 @@ impl Streams {
             handshakes: Default::default(),
             lines: Default::default(),
             scratch: vec![0; SLICE_BYTES],
+            spares: Spares::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
             denied: 0,
@@ -235,7 +239,7 @@ impl Streams {
         let was_up = connection.is_up();
         let mut emit = |event| self.events.push_back((id, event));
         let result = match direction {
-            Direction::Read => connection.read(&mut self.scratch, &mut emit),
+            Direction::Read => connection.read(&mut self.scratch, &self.spares, &mut emit),
             Direction::Write => connection.write(&mut emit),
         };
         if !was_up && connection.is_up() {

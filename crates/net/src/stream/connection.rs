@@ -10,6 +10,7 @@ use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::framing::{Allowance, Deframer, FrameError, SendQueue};
+use super::spares::Spares;
 use crate::keys::{self, Credential};
 
 /// The most that one stream reads, or encrypts, before the next has its turn.
@@ -113,6 +114,7 @@ impl Connection {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
+        spares: &Spares,
         emit: &mut impl FnMut(StreamEvent),
     ) -> Result<usize, Break> {
         // Left to itself, rustls would make a system call for every 4 KiB.
@@ -134,7 +136,7 @@ impl Connection {
             if !self.is_up() && !self.tls.is_handshaking() {
                 let role = self.peer_role().ok_or(Break::NoRole)?;
                 let accepted = matches!(self.tls, rustls::Connection::Client(_));
-                self.deframer = Some(Deframer::new(Allowance { role, accepted }));
+                self.deframer = Some(Deframer::new(Allowance { role, accepted }, spares.clone()));
                 emit(StreamEvent::Up { peer: role });
             }
             let Some(deframer) = &mut self.deframer else { continue };

@@ -9,6 +9,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role};
 
+use super::spares::Spares;
+
 const HEAD_BYTES: usize = 5;
 /// The body is an encoded [`Message`].
 const ENCODED: u8 = 0;
@@ -57,11 +59,12 @@ pub struct Deframer {
     peer: Allowance,
     /// The unfinished frame, head and all.
     frame: Vec<u8>,
+    spares: Spares,
 }
 
 impl Deframer {
-    pub fn new(peer: Allowance) -> Deframer {
-        Deframer { peer, frame: Vec::new() }
+    pub fn new(peer: Allowance, spares: Spares) -> Deframer {
+        Deframer { peer, frame: Vec::new(), spares }
     }
 
     /// Consumes `input` up to the end of the next message, or all of it.
@@ -72,6 +75,13 @@ impl Deframer {
         };
         let len = u32::from_be_bytes(*len) as usize;
         self.peer.check(form, len)?;
+        if form == BULK
+            && self.frame.capacity() < HEAD_BYTES + len
+            && let Some(mut spare) = self.spares.take(HEAD_BYTES + len)
+        {
+            spare.extend_from_slice(&self.frame);
+            self.frame = spare;
+        }
         self.fill(HEAD_BYTES + len, input);
         if self.frame.len() < HEAD_BYTES + len {
             return Ok(None);
@@ -80,7 +90,7 @@ impl Deframer {
         if form == ENCODED {
             return Ok(Some(codec::decode(&frame[HEAD_BYTES..])?));
         }
-        let mut body = Bytes::from(frame).split_off(HEAD_BYTES);
+        let mut body = self.spares.lend(frame).split_off(HEAD_BYTES);
         Ok(Some(Message::Reply { number: body.get_u64(), reply: Reply::Bytes(body) }))
     }
 
@@ -197,7 +207,8 @@ mod tests {
     #[test]
     fn messages_survive_being_cut_anywhere() {
         let messages = [Message::Ping, bulk(b"frame"), bulk(b""), Message::Council("x".into())];
-        let (mut queue, mut deframer) = (SendQueue::new(SERVER), Deframer::new(SERVER));
+        let (mut queue, mut deframer) =
+            (SendQueue::new(SERVER), Deframer::new(SERVER, Spares::default()));
         messages.iter().for_each(|message| queue.push(message.clone()).unwrap());
         let (mut received, mut sizes) = (Vec::new(), Vec::new());
         while let Some(front) = queue.front() {
@@ -222,7 +233,7 @@ mod tests {
             (SERVER, BULK, 8 + (1 << 26), true),
             (SERVER, BULK, 9 + (1 << 26), false),
         ] {
-            let mut deframer = Deframer::new(peer);
+            let mut deframer = Deframer::new(peer, Spares::default());
             assert_eq!(deframer.next(&mut &head(form, len)[..]).is_ok(), allowed);
             assert!(deframer.frame.capacity() <= 20);
         }
@@ -241,7 +252,8 @@ mod tests {
         bolero::check!().for_each(|bytes: &[u8]| {
             let head = |form| [&[form][..], &(bytes.len() as u32).to_be_bytes(), bytes].concat();
             for stream in [bytes.to_vec(), head(ENCODED), head(BULK)] {
-                let (mut deframer, mut input) = (Deframer::new(SERVER), &stream[..]);
+                let (mut deframer, mut input) =
+                    (Deframer::new(SERVER, Spares::default()), &stream[..]);
                 while let Ok(Some(_)) = deframer.next(&mut input) {}
                 assert!(deframer.frame.capacity() <= 2 * stream.len());
             }
