@@ -14,6 +14,8 @@ use super::checked;
 const BATCH: usize = 32;
 /// The most that the kernel delivers as one message.
 const SLOT_BYTES: usize = 1 << 16;
+/// So many full messages are still in the core's own cache when their seals are checked.
+const CACHED_SLOTS: usize = 4;
 
 /// Aligned room for two control messages of four bytes each, and a time.
 type ControlSpace = [libc::cmsghdr; 6];
@@ -153,15 +155,17 @@ impl RecvBatch {
 
     /// Replaces the batch with what `socket` has. Returns whether it may have more.
     pub fn receive(&mut self, socket: &impl AsRawFd) -> io::Result<bool> {
+        let bulky = self.runs.iter().any(|run| run.len > SLOT_BYTES / 2);
+        let slots = if bulky { CACHED_SLOTS } else { BATCH };
         self.runs.clear();
         self.drops = None;
         let mut headers = Headers::zeroed();
-        for (n, slot) in self.buffer.chunks_exact_mut(SLOT_BYTES).enumerate() {
+        for (n, slot) in self.buffer.chunks_exact_mut(SLOT_BYTES).take(slots).enumerate() {
             headers.link(n, slot.as_mut_ptr(), slot.len());
         }
         let (fd, messages) = (socket.as_raw_fd(), headers.messages.as_mut_ptr());
         // SAFETY: every message points into `headers` and to its own slot of `buffer`.
-        let result = unsafe { libc::recvmmsg(fd, messages, BATCH as _, 0, ptr::null_mut()) };
+        let result = unsafe { libc::recvmmsg(fd, messages, slots as _, 0, ptr::null_mut()) };
         let count = match checked(result) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             result => result?,
@@ -180,7 +184,7 @@ impl RecvBatch {
             let segment = segment.map_or(len, |n| n as usize);
             self.runs.push(Incoming { from, len, segment, arrived });
         }
-        Ok(count == BATCH)
+        Ok(count == slots)
     }
 
     /// Each datagram, with the socket that it came from and how long it had waited in ours by `now`.

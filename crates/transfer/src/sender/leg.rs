@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Addr, Burst, Chunk, Control, Duty, Nack, NetOut, Offer, REPLICAS, ServerId, Stamp, Time,
-    TransferId,
+    Addr, Burst, Chunk, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS,
+    ServerId, Stamp, Time, TransferId,
 };
 
 use super::Shared;
@@ -21,7 +21,7 @@ const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
 const PREFIX_SECONDS: f64 = 0.001;
 /// A burst is this long at its pace, and fits one segmented send.
 const BURST_SECONDS: f64 = 0.0005;
-const MOST_BURST_BYTES: f64 = 60_000.0;
+const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
 /// A member is asked this often before it is taken for silent.
 const LEAST_TRIES: u32 = 3;
@@ -154,7 +154,9 @@ impl Leg {
     pub fn burst_pieces(&self, shared: &Shared) -> u32 {
         let shares = self.paced().map(|member| shared.peers[member.server].share);
         let bytes = shares.fold(shared.outlet.rate(), f64::min) * BURST_SECONDS;
-        let pieces = bytes.min(MOST_BURST_BYTES) as u32 / u32::from(shared.piece_bytes);
+        let piece_bytes = u32::from(shared.piece_bytes);
+        let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
+        let pieces = (bytes as u32 / piece_bytes).min(fitting);
         pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
     }
 
