@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
 use chunkcast_wire::relay::{Notice, Place};
-use chunkcast_wire::{Addr, Body, Core, Data, NetOut, Source, Stamp, Time, Transmit, codec};
+use chunkcast_wire::{Addr, Body, Core, Data, Held, NetOut, Source, Stamp, Time, Transmit, codec};
 use mio::Registry;
 use socket2::InterfaceIndexOrAddress;
 
@@ -144,8 +144,9 @@ impl Datagrams {
                     if header.kind.is_bulk() {
                         let Header { transfer, index, kind, sent, late_us, .. } = header;
                         let repair = kind == Kind::Repair;
-                        let held_us = (waited.as_micros() as u32).saturating_add(late_us.into());
-                        let data = Data { transfer, index, repair, stamp: sent, held_us, payload };
+                        let in_socket_us = waited.as_micros() as u32;
+                        let held = Held { by_writer_us: late_us.into(), in_socket_us };
+                        let data = Data { transfer, index, repair, stamp: sent, held, payload };
                         self.bulk_bytes += payload.len() as u64;
                         core.on_data(now, from, data, net);
                     } else if let Ok(control) = codec::decode(payload) {

@@ -43,7 +43,7 @@ fn piece(index: u32) -> Data<'static> {
         index,
         repair: false,
         stamp: Stamp(0),
-        held_us: 0,
+        held: Default::default(),
         payload: &PIECE,
     }
 }

@@ -22,10 +22,16 @@ pub struct Data<'a> {
     pub repair: bool,
     /// When it left the writer, from which a receiver tells how long it has queued.
     pub stamp: Stamp,
-    /// How much of the time since `stamp` it spent in the two hosts, waiting for their processes to
-    /// run. That says nothing of the network.
-    pub held_us: u32,
+    pub held: Held,
     pub payload: &'a [u8],
+}
+
+/// How much of its time since the stamp a packet spent waiting for the processes at either end to
+/// run. That says nothing of the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Held {
+    pub by_writer_us: u32,
+    pub in_socket_us: u32,
 }
 
 /// Consecutive pieces of a chunk, as they leave. Each becomes one [`Data`] packet.
@@ -44,7 +50,14 @@ impl Burst {
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
         (self.first_index..).zip(self.payload.chunks(self.piece_bytes.into())).map(
-            move |(index, payload)| Data { transfer, index, repair, stamp, held_us: 0, payload },
+            move |(index, payload)| Data {
+                transfer,
+                index,
+                repair,
+                stamp,
+                held: Held::default(),
+                payload,
+            },
         )
     }
 }

@@ -100,7 +100,7 @@ pub struct Report {
     pub share_kb_s: u32,
     /// What the port carries for all writers together. `u32::MAX` if no limit has shown.
     pub capacity_kb_s: u32,
-    /// How much of that has been in use lately.
+    /// How much of that has been in use lately, or of the process that reads it, if that is more.
     pub load_percent: u8,
     /// How long a chunk takes from complete to fsynced.
     pub disk_us: u32,

@@ -109,7 +109,8 @@ impl Inbound {
     /// Time in the hosts is left out: credit already keeps a slow process's socket from overflowing.
     pub fn heard_data(&mut self, now: Time, data: Data<'_>) -> Option<u32> {
         let delay_us = self.heard(now, data.stamp, MOST_STAMP_LEAD.as_micros() as i32);
-        let delay_us = delay_us.saturating_sub(data.held_us);
+        let held_us = data.held.by_writer_us.saturating_add(data.held.in_socket_us);
+        let delay_us = delay_us.saturating_sub(held_us);
         (2 * data.payload.len() > self.piece_bytes || self.pieces == 1).then_some(delay_us)
     }
 

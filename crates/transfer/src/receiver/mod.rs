@@ -4,6 +4,7 @@ mod backlog;
 mod gaps;
 mod inbound;
 mod port;
+mod strain;
 mod strays;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Addr, Assembler, Chunk, Control, DATA_OVERHEAD_BYTES, Data, KeyId, MAX_CHUNK_BYTES, Nack,
+    Addr, Assembler, Chunk, Control, DATA_OVERHEAD_BYTES, Data, Held, KeyId, MAX_CHUNK_BYTES, Nack,
     NetOut, Offer, Progress, Refusal, Report, ServerId, Source, Stage, Stamp, Status, Time,
     TransferId,
 };
@@ -22,6 +23,7 @@ use self::backlog::Backlog;
 
 use self::inbound::{Allowance, Inbound, State};
 use self::port::Port;
+use self::strain::Strain;
 use self::strays::{Arrivals, Early, Ended};
 use crate::timers::Timers;
 use crate::{MIN_PIECE_BYTES, to_kb_s};
@@ -72,6 +74,7 @@ struct Host {
     config: ReceiverConfig,
     refusal: Option<Refusal>,
     port: Port,
+    strain: Strain,
     arrivals: Arrivals,
     backlog: Backlog,
     assembling_bytes: usize,
@@ -94,6 +97,7 @@ impl Receiver {
             config,
             refusal: None,
             port: Port::new(config.link_bits),
+            strain: Strain::default(),
             arrivals: Arrivals::default(),
             backlog: Backlog::default(),
             assembling_bytes: 0,
@@ -150,6 +154,7 @@ impl Receiver {
     pub fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
         let (key, host) = ((data.transfer, from), &mut self.host);
         let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
+        host.strain.on_packet(now, Duration::from_micros(data.held.in_socket_us.into()));
         host.arrivals.note(from, data.stamp);
         if let Some(inbound) = self.transfers.get_mut(&key) {
             let delay_us = inbound.heard_data(now, data);
@@ -249,7 +254,7 @@ impl Receiver {
                     index,
                     repair: false,
                     stamp,
-                    held_us: 0,
+                    held: Held::default(),
                     payload,
                 };
                 inbound.on_piece(now, data, &mut host.rng);
@@ -343,7 +348,7 @@ impl Host {
             refusal: self.refusal_for(now, writer),
             share_kb_s: to_kb_s(self.port.share()),
             capacity_kb_s: to_kb_s(self.port.capacity()),
-            load_percent: (self.port.load() * 100.0) as u8,
+            load_percent: (self.port.load().max(self.strain.level(now)) * 100.0) as u8,
             disk_us: self.backlog.expected_wait(now).as_micros().try_into().unwrap_or(u32::MAX),
         }
     }
