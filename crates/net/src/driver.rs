@@ -29,7 +29,7 @@ const EVENTS_PER_TURN: usize = 1024;
 /// any timer runs, for up to `CATCH_UP_ROUNDS` budgets, so that it is not taken for silence.
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_ROUNDS: usize = 32;
-/// How long dense data is left to gather.
+/// How long dense data is left to gather. A shorter nap would cost more than it saves.
 const NAP: Duration = Duration::from_micros(100);
 const TIMER_SLACK: Duration = Duration::from_micros(5);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
@@ -93,7 +93,7 @@ impl<I> Driver<I> {
             if self.stopping && !self.inputs_wait {
                 return Ok(core);
             }
-            self.rest(deadline)?;
+            self.rest(deadline, core.gather_for())?;
         }
     }
 
@@ -211,17 +211,18 @@ impl<I> Driver<I> {
     }
 
     /// Waits until there is something to do.
-    fn rest(&mut self, deadline: Time) -> io::Result<()> {
+    fn rest(&mut self, deadline: Time, gathering: Duration) -> io::Result<()> {
         let start = now();
-        let dense = self.endpoint.datagrams.as_ref().is_some_and(|datagrams| {
-            datagrams.socket_bytes >= AMPLE_SOCKET_BYTES
-                && self.inflow.is_dense(start, datagrams.bulk_bytes)
-        });
+        let nap = match &self.endpoint.datagrams {
+            Some(datagrams) if datagrams.socket_bytes < AMPLE_SOCKET_BYTES => Duration::ZERO,
+            Some(datagrams) if self.inflow.is_dense(start, datagrams.bulk_bytes) => NAP,
+            _ => gathering,
+        };
         let span = SLEEP_MAX.min(deadline.min(self.endpoint.streams.deadline()) - start);
         if span.is_zero() || self.has_input() {
             Ok(())
-        } else if dense {
-            thread::sleep(span.min(NAP));
+        } else if nap >= NAP {
+            thread::sleep(span.min(nap));
             Ok(())
         } else {
             sys::wait(&self.endpoint.poll, libc::POLLIN, span)

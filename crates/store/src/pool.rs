@@ -8,6 +8,9 @@ use crate::lock;
 
 /// A push waits at this length. The server admits far less, so this is only a backstop.
 const MAX_QUEUED: usize = 1 << 16;
+/// A batch is light below this part of the most that it may weigh. Its cost is then mostly its
+/// sync, so light batches go one at a time, and what comes meanwhile shares the next.
+const LIGHT_SHARE: usize = 8;
 const POISONED: &str = "another of the store's threads panicked";
 
 pub(crate) struct Pool<T> {
@@ -27,6 +30,8 @@ struct Queue<T> {
     threads: Vec<JoinHandle<()>>,
     /// Threads that will look at the queue before they do anything else.
     idle: usize,
+    /// Whether a thread is at work on a light batch.
+    light_out: bool,
     closed: bool,
 }
 
@@ -38,7 +43,7 @@ impl<T: Send + 'static> Pool<T> {
         work: impl Fn(Vec<T>) + Send + Sync + 'static,
     ) -> Arc<Pool<T>> {
         let (items, threads, has_work, has_room) = Default::default();
-        let queue = Mutex::new(Queue { items, weight: 0, threads, idle: 0, closed: false });
+        let queue = Mutex::new(Queue { items, weight: 0, threads, idle: 0, light_out: false, closed: false });
         let (max_threads, work) = (max_threads.max(1), Box::new(work));
         Arc::new(Pool { name, max_threads, batch_weight, work, queue, has_work, has_room })
     }
@@ -47,9 +52,14 @@ impl<T: Send + 'static> Pool<T> {
     pub fn push(self: &Arc<Self>, items: impl IntoIterator<Item = (usize, T)>) {
         let full = |queue: &mut Queue<T>| queue.items.len() >= MAX_QUEUED;
         let mut queue = self.has_room.wait_while(lock(&self.queue), full).expect(POISONED);
+        let was_light = !queue.items.is_empty() && self.is_light(queue.weight);
         for (weight, item) in items {
             queue.weight += weight;
             queue.items.push_back((weight, item));
+        }
+        // The thread that is out, or one that was woken already, will take these too.
+        if self.is_light(queue.weight) && (queue.light_out || was_light && queue.idle > 0) {
+            return;
         }
         if queue.weight > queue.idle * self.batch_weight && queue.threads.len() < self.max_threads {
             let pool = self.clone();
@@ -67,6 +77,10 @@ impl<T: Send + 'static> Pool<T> {
         if wake {
             self.has_work.notify_one();
         }
+    }
+
+    fn is_light(&self, weight: usize) -> bool {
+        weight < self.batch_weight / LIGHT_SHARE
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,20 +103,26 @@ impl<T: Send + 'static> Pool<T> {
     fn serve(&self) {
         let mut queue = lock(&self.queue);
         loop {
-            let nothing = |queue: &mut Queue<T>| queue.items.is_empty() && !queue.closed;
+            let nothing = |queue: &mut Queue<T>| {
+                let left_to_gather = queue.light_out && self.is_light(queue.weight);
+                (queue.items.is_empty() || left_to_gather) && !queue.closed
+            };
             queue = self.has_work.wait_while(queue, nothing).expect(POISONED);
             if queue.items.len() >= MAX_QUEUED {
                 self.has_room.notify_all();
             }
+            let light = self.is_light(queue.weight);
             let batch = queue.take(self.batch_weight);
             if batch.is_empty() {
                 return;
             }
             queue.idle -= 1;
+            queue.light_out |= light;
             drop(queue);
             (self.work)(batch);
             queue = lock(&self.queue);
             queue.idle += 1;
+            queue.light_out &= !light;
         }
     }
 }

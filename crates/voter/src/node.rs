@@ -3,6 +3,7 @@
 mod messages;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
 use chunkcast_placement::Notice;
 use chunkcast_wire::{
-    Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time,
+    Bustle, Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time,
 };
 
 use crate::council::Council;
@@ -33,6 +34,8 @@ const TICK: Duration = Duration::from_millis(200);
 const MAX_APPLIED_BYTES_PER_TURN: usize = 512 << 10;
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
 const HOLD_COMMANDS_FOR: Duration = Duration::from_secs(1);
+/// Decisions a second, over which the voter goes from answering at once to working in batches.
+const BUSTLING: Range<f64> = 1000.0..8000.0;
 
 pub struct VoterCore {
     config: VoterConfig,
@@ -45,6 +48,7 @@ pub struct VoterCore {
     intake: Intake,
     queries: Queries,
     gauge: Gauge,
+    bustle: Bustle,
     outbound: Outbound,
     inbound: Inbound,
     office: Option<Office>,
@@ -90,6 +94,7 @@ impl VoterCore {
             intake: Intake::default(),
             queries: Queries::default(),
             gauge: Gauge::default(),
+            bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
             inbound: Inbound::new(slot.other()),
             office: None,
@@ -188,7 +193,9 @@ impl VoterCore {
         self.pass_on_commands(now, &mut out.net);
         let mut wake = self.replica.poll(now).min(self.next_tick);
         self.follow_leadership(now, &mut out.net);
+        let decided = self.machine.ledger.counters().chunks;
         let mut unfinished = self.apply_committed(now, &mut out.net)?;
+        self.bustle.count(now, self.machine.ledger.counters().chunks - decided);
         self.carry_out_outputs(now, out);
         unfinished |= self.queries.answer(now, &self.machine, &mut self.intake, &mut out.net)?;
         // A commit may just have made room for the next batch.
@@ -392,5 +399,9 @@ impl Core for VoterCore {
             self.fail(error, out);
             Time::NEVER
         })
+    }
+
+    fn gather_for(&self) -> Duration {
+        self.bustle.gathering()
     }
 }

@@ -3,6 +3,7 @@
 //! Nothing here does I/O. [`Core`] is the contract between protocol logic and whatever drives
 //! it, be that real sockets or the simulator.
 
+mod bustle;
 mod chunk;
 pub mod codec;
 pub mod frame;
@@ -17,6 +18,7 @@ pub mod relay;
 mod time;
 mod transfer;
 
+pub use bustle::*;
 pub use chunk::*;
 pub use map::*;
 pub use message::*;

@@ -1,5 +1,7 @@
 //! The contract between a protocol core and whatever drives it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::{Addr, Burst, Control, Data, Message, Role, Time};
@@ -31,6 +33,12 @@ pub trait Core {
 
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
+
+    /// How long events may wait after a poll, so that the next one has more of them to share its
+    /// cost. The time that `poll` returned comes first.
+    fn gather_for(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Names the client key that seals an exchange of datagrams. Servers can derive every such key; a

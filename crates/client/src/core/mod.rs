@@ -272,7 +272,15 @@ impl Core for ClientCore {
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
         if now >= self.review_at || standing != self.reviewed {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
-            self.agenda.extend(self.calls.keys().map(|&token| (Time::ZERO, token)));
+            // Thousands of writes may be queued, just when there is no time to advance them all.
+            let in_touch = self.attachment.leaderless_for(now) < MAJORITY_LOST_AFTER;
+            let waits = |open: &Open| {
+                in_touch
+                    && now < open.deadline
+                    && matches!(&open.task, Task::Put(put) if put.is_sending())
+            };
+            let stirred = self.calls.iter().filter(|(_, open)| !waits(open));
+            self.agenda.extend(stirred.map(|(&token, _)| (Time::ZERO, token)));
         }
         self.take_news(now);
         while let Some(&(at, token)) = self.agenda.first()

@@ -35,6 +35,11 @@ impl Put {
         Put { chunk, bytes, state: State::New, refusal: None, may_start_at: Time::ZERO }
     }
 
+    /// Whether only the sender's news, the deadline or a lost majority can move it on.
+    pub fn is_sending(&self) -> bool {
+        matches!(self.state, State::Sending)
+    }
+
     pub fn on_refused(&mut self, refusal: Refusal) {
         self.refusal = Some(refusal);
     }

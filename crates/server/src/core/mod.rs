@@ -17,13 +17,14 @@ mod serving;
 mod shelves;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location, Message,
+    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location, Message,
     NetOut, Outbox, Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
 };
 
@@ -40,6 +41,8 @@ use self::shelves::Shelves;
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
 /// Writes go on through an election. Only a longer time with no leader refuses them.
 const RIDE_OUT_ELECTION_FOR: Duration = Duration::from_millis(900);
+/// Chunks kept a second, over which the server goes from answering at once to working in batches.
+const BUSTLING: Range<f64> = 400.0..1400.0;
 const TICK: Duration = Duration::from_millis(250);
 /// While ingest is busy, healing runs at this fraction of its rate.
 const YIELD_TO_INGEST: u64 = 4;
@@ -117,6 +120,7 @@ pub struct ServerCore {
     saved_map_version: u64,
     saving_map: bool,
     tick_at: Time,
+    bustle: Bustle,
 }
 
 impl ServerCore {
@@ -164,6 +168,7 @@ impl ServerCore {
             disks,
             saving_map: false,
             tick_at: now,
+            bustle: Bustle::new(BUSTLING),
         }
     }
 
@@ -371,10 +376,13 @@ impl Core for ServerCore {
             let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
+        let mut kept = 0;
         while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
             self.rebuilder.on_ingest(now);
+            kept += 1;
             self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);
         }
+        self.bustle.count(now, kept);
         while let Some(read) = self.reads.start_next(now) {
             self.jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
         }
@@ -397,6 +405,10 @@ impl Core for ServerCore {
         let to_run = self.disks.to_run.drain(..);
         out.effects.extend(to_run.map(|(tag, disk, job)| ServerEffect::Job { tag, disk, job }));
         wake.min(receiving)
+    }
+
+    fn gather_for(&self) -> Duration {
+        self.bustle.gathering()
     }
 }
 

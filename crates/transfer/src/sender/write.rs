@@ -326,7 +326,11 @@ impl Write {
     ) {
         for leg in self.legs.extract_if(.., |leg| which(leg)) {
             shared.transfers.remove(&leg.id);
-            shared.outlet.control(now, leg.to, Control::Release(leg.id), net);
+            // One piece is cheaper to hold than six servers are to wake. The next offer that a
+            // member gets from this writer releases it, or else the timeout does.
+            if !(self.settled && leg.pieces <= 1) {
+                shared.outlet.control(now, leg.to, Control::Release(leg.id), net);
+            }
         }
     }
 }
