@@ -85,6 +85,10 @@ pub struct Bench {
     keep: bool,
     #[command(flatten)]
     search: SearchArguments,
+    /// Give each voter this many records first, at about 50 bytes each. They have no chunks behind
+    /// them and name the last three servers, so no fault may fence or wipe those
+    #[arg(long, default_value_t = 0)]
+    records: u64,
 }
 
 impl Bench {
@@ -100,15 +104,24 @@ impl Bench {
             let dir = (!matches!(self.fabric, Fabric::Sim)).then_some(&*dir);
             return self.search.run(&workload, &self.arguments_for_probes(), dir, json);
         }
-        let Bench { fabric, transport, history, keep, dir, .. } = self;
+        let Bench { fabric, transport, history, keep, dir, records, .. } = self;
         if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
             bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
+        }
+        if matches!(fabric, Fabric::Sim) && records > 0 {
+            bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))
         }
         // A bad path should show now, and not after the run.
         let (html, svg) = (create(self.html)?, create(self.svg)?);
         let parent = dir.unwrap_or_else(std::env::temp_dir);
-        let settings =
-            |fabric| Settings { fabric, transport, parent, keep, history: history.clone() };
+        let settings = |fabric| Settings {
+            fabric,
+            transport,
+            parent,
+            keep,
+            history: history.clone(),
+            records,
+        };
         let outcome = match fabric {
             Fabric::Relay => run(&workload, &settings(FabricKind::Relay))?,
             Fabric::Multicast => run(&workload, &settings(FabricKind::Multicast))?,
@@ -168,6 +181,7 @@ impl Demo {
             parent: self.dir.unwrap_or_else(std::env::temp_dir),
             keep: false,
             history: None,
+            records: 0,
         };
         let outcome = run(&Workload::parse(include_str!("demo.toml"), &[])?, &settings)?;
         conclude(&outcome, json, &story(&outcome))

@@ -1,6 +1,7 @@
 //! The `chunkcast` command.
 
 mod bench;
+mod bench_log;
 mod chunks;
 mod connection;
 mod dev;
@@ -86,6 +87,8 @@ enum Command {
     Dev(dev::Dev),
     /// Start a cluster, run a workload, check every answer, report, and clean up
     Bench(bench::Bench),
+    /// Measure the placement log alone: five real voters, fed claims
+    BenchLog(bench_log::BenchLog),
     /// Simulate many small clusters under faults drawn from seeds, and check every promise
     Sim(sim::Sim),
     /// Check recorded histories against the promises
@@ -132,6 +135,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Demo(it) => it.run(json),
         Command::Dev(it) => it.run(json),
         Command::Bench(it) => it.run(json),
+        Command::BenchLog(it) => it.run(json),
         Command::Sim(it) => it.run(json),
         Command::Check(it) => it.run(json),
         Command::Load(it) => it.run(&connection),

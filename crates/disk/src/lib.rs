@@ -79,6 +79,10 @@ pub trait View: Send + Sync {
 pub trait Table: View {
     /// Applies all of `changes` or none, even across a power cut. Durable when it returns.
     fn commit(&self, changes: Changes) -> io::Result<()>;
+    /// The same, but quicker for hundreds of thousands of new keys in rising order.
+    fn load(&self, changes: Changes) -> io::Result<()> {
+        self.commit(changes)
+    }
     /// The table as it is now, untouched by later commits.
     fn freeze(&self) -> Arc<dyn View>;
 }

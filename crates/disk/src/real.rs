@@ -269,6 +269,27 @@ mod tests {
     }
 
     #[test]
+    fn loaded_rows_last_and_yield_to_later_commits() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(&folder).unwrap();
+        let table = || disk.table("t", 1 << 20).unwrap();
+        let rows =
+            |keys: &[u8], value| keys.iter().map(|&n| (vec![n], Some(vec![value]))).collect();
+        table().load(rows(&[1, 2, 3], 0)).unwrap();
+        table().load(rows(&[5, 4], 1)).unwrap();
+        table().load(rows(&[5, 6], 2)).unwrap();
+        table().commit(rows(&[2], 3)).unwrap();
+        let (table, mut values) = (table(), Vec::new());
+        let mut visit = |_: &[u8], value: &[u8]| {
+            values.push(value[0]);
+            ControlFlow::Continue(())
+        };
+        table.scan(&[], &mut visit).unwrap();
+        assert_eq!(values, [0, 3, 0, 1, 2, 2]);
+        assert_eq!([2, 5].map(|key| table.get(&[key]).unwrap().unwrap()[0]), [3, 2]);
+    }
+
+    #[test]
     fn tables_freeze_reopen_and_go_away() {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(&folder).unwrap();

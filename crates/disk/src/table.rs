@@ -56,6 +56,11 @@ impl LsmTable {
             this: this.clone(),
         }))
     }
+
+    fn check_room(&self, bytes: u64) -> io::Result<()> {
+        let room = crate::real::free_bytes(&self.path)? >= MIN_FREE_BYTES + 4 * bytes;
+        if room { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
 }
 
 fn visit_all(rows: fjall::Iter, visit: &mut Visitor<'_>) -> io::Result<()> {
@@ -91,11 +96,28 @@ impl Table for LsmTable {
                 None => batch.remove(&self.rows, key),
             }
         }
-        if crate::real::free_bytes(&self.path)? < MIN_FREE_BYTES + 4 * bytes {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        self.check_room(bytes)?;
         let _committing = self.committing.lock().unwrap_or_else(PoisonError::into_inner);
         batch.commit().map_err(to_io)
+    }
+
+    /// Writes a finished file, with no journal and no sorting.
+    fn load(&self, changes: Changes) -> io::Result<()> {
+        if !changes.is_sorted_by(|(a, _), (b, _)| a < b) {
+            return self.commit(changes);
+        }
+        let sizes =
+            changes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+        self.check_room(sizes.sum::<usize>() as u64)?;
+        let _committing = self.committing.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut file = self.rows.start_ingestion().map_err(to_io)?;
+        for (key, value) in changes {
+            match value {
+                Some(value) => file.write(key, value).map_err(to_io)?,
+                None => file.write_tombstone(key).map_err(to_io)?,
+            }
+        }
+        file.finish().map_err(to_io)
     }
 
     fn freeze(&self) -> Arc<dyn View> {

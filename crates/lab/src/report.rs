@@ -181,7 +181,7 @@ impl Report {
 }
 
 impl Percentiles {
-    fn of(waits: impl Iterator<Item = Nanos>) -> Option<Percentiles> {
+    pub fn of(waits: impl Iterator<Item = Nanos>) -> Option<Percentiles> {
         let mut waits: Vec<Nanos> = waits.collect();
         waits.sort_unstable();
         let max = milliseconds(*waits.last()?);

@@ -216,7 +216,8 @@ impl<I> Driver<I> {
         let nap = match &self.endpoint.datagrams {
             Some(datagrams) if datagrams.socket_bytes < AMPLE_SOCKET_BYTES => Duration::ZERO,
             Some(datagrams) if self.inflow.is_dense(start, datagrams.bulk_bytes) => NAP,
-            _ => gathering,
+            // The turn itself has let events gather.
+            _ => gathering.saturating_sub(start - self.attentive),
         };
         let span = SLEEP_MAX.min(deadline.min(self.endpoint.streams.deadline()) - start);
         if span.is_zero() || self.has_input() {

@@ -155,6 +155,11 @@ impl Ledger {
         Ok(())
     }
 
+    pub(crate) fn count_chunk(&mut self, size: u32) {
+        self.counters.chunks += 1;
+        self.counters.bytes += u64::from(size);
+    }
+
     fn set_member(&mut self, member: Member) {
         let standing = |member: &Member| (member.incarnations, member.fenced, member.draining);
         let old = self.map().members.get(&member.location.server);
@@ -266,8 +271,7 @@ impl Ledger {
             notices.push(Notice::Changed { id: id.clone(), condition });
         }
         records.put(id, entry);
-        self.counters.chunks += 1;
-        self.counters.bytes += u64::from(size);
+        self.count_chunk(size);
         self.counters.batches += u64::from(self.last_placing_index != self.index);
         self.last_placing_index = self.index;
     }

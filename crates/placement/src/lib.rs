@@ -11,6 +11,7 @@ mod account;
 mod atlas;
 mod command;
 mod entry;
+mod fingerprint;
 mod groups;
 mod ledger;
 mod pending;

@@ -1,10 +1,12 @@
 //! Claims on IDs that are not committed yet.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, ServerId, Session};
 use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::fingerprint;
 
 /// The most IDs with pending claims. A claim on one more expires at once. Voters report overload
 /// long before, so only servers that ignore them get this far.
@@ -22,7 +24,23 @@ pub(crate) struct PendingClaim {
 
 /// Each ID's claims are in the log's order, and from open sessions only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Pending(BTreeMap<ChunkId, Vec<PendingClaim>>);
+pub(crate) struct Pending(BTreeMap<Key, Vec<PendingClaim>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "ChunkId", into = "ChunkId")]
+struct Key(u64, ChunkId);
+
+impl From<ChunkId> for Key {
+    fn from(id: ChunkId) -> Key {
+        Key(fingerprint(&id), id)
+    }
+}
+
+impl From<Key> for ChunkId {
+    fn from(key: Key) -> ChunkId {
+        key.1
+    }
+}
 
 impl Pending {
     pub fn chunks(&self) -> usize {
@@ -34,25 +52,29 @@ impl Pending {
     }
 
     pub fn has(&self, id: &ChunkId) -> bool {
-        self.0.contains_key(id)
+        self.0.contains_key(&id.clone().into())
     }
 
     /// Counts a claim. If it is the third for its content, returns all the ID's claims.
     pub fn add(&mut self, id: &ChunkId, claim: PendingClaim) -> Option<Vec<PendingClaim>> {
-        let claims = self.0.entry(id.clone()).or_insert_with(|| Vec::with_capacity(REPLICAS));
+        let mut place = match self.0.entry(id.clone().into()) {
+            Entry::Occupied(place) => place,
+            Entry::Vacant(place) => place.insert_entry(Vec::with_capacity(REPLICAS)),
+        };
+        let claims = place.get_mut();
         if !planted(Flaw::DuplicateClaimCounts) {
             claims.retain(|old| !old.is(claim.holder.server, claim.content));
         }
         claims.push(claim);
         let agreeing = claims.iter().filter(|other| other.content == claim.content).count();
-        if agreeing < REPLICAS { None } else { self.0.remove(id) }
+        (agreeing >= REPLICAS).then(|| place.remove())
     }
 
     pub fn withdraw(&mut self, id: &ChunkId, server: ServerId, content: (Digest, u32)) {
-        if let Some(claims) = self.0.get_mut(id) {
-            claims.retain(|claim| !claim.is(server, content));
-            if claims.is_empty() {
-                self.0.remove(id);
+        if let Entry::Occupied(mut place) = self.0.entry(id.clone().into()) {
+            place.get_mut().retain(|claim| !claim.is(server, content));
+            if place.get().is_empty() {
+                place.remove();
             }
         }
     }

@@ -3,14 +3,15 @@
 //! A record's key is its ID. The ledger's key is one zero byte, which sorts before every ID. So the
 //! table alone is a whole snapshot, and one atomic write moves it from one log index to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, View};
-use chunkcast_wire::{ChunkId, Record, codec};
+use chunkcast_wire::{Chunk, ChunkId, Record, codec};
 
+use crate::fingerprint::fingerprint;
 use crate::vacancies::Vacancies;
 use crate::{Entry, Ledger, Records};
 
@@ -26,6 +27,8 @@ pub struct RecordStore {
     fresh: Layer,
     /// On its way into the table.
     saving: Option<Arc<Layer>>,
+    /// Of the IDs in `fresh` and in `saving`, so that a new ID is looked for in neither.
+    fingerprints: [HashSet<u64>; 2],
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
 }
@@ -39,7 +42,8 @@ pub struct Checkpoint {
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
-        RecordStore { table, fresh: Layer::new(), saving: None, vacancies: Vacancies::default() }
+        let (fresh, saving, fingerprints, vacancies) = Default::default();
+        RecordStore { table, fresh, saving, fingerprints, vacancies }
     }
 
     /// The ledger of the last checkpoint, if there was one.
@@ -59,7 +63,10 @@ impl RecordStore {
 
     /// The entry, if it changed so lately that the table may lack it.
     pub fn recent(&self, id: &ChunkId) -> Option<Entry> {
-        self.layers().find_map(|layer| layer.get(id)).copied()
+        let print = fingerprint(id);
+        let layers = self.layers().zip(&self.fingerprints);
+        let mut likely = layers.filter(|(_, prints)| prints.contains(&print));
+        likely.find_map(|(layer, _)| layer.get(id)).copied()
     }
 
     /// For readers. The rule uses [`Records::get`], which is quicker for IDs that are new.
@@ -71,11 +78,29 @@ impl RecordStore {
         self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
     }
 
+    /// Adds records that no log decided to the founding checkpoint, so many at a time.
+    pub fn inherit(mut self, records: impl Iterator<Item = Record>, lot: usize) -> io::Result<()> {
+        let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
+        let mut ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
+        let mut rows = records.map(|Record { chunk: Chunk { id, digest, size }, placement }| {
+            ledger.count_chunk(size);
+            row(&id, &Entry { digest, size, placement, damaged: 0 })
+        });
+        while let some = Vec::from_iter(rows.by_ref().take(lot))
+            && !some.is_empty()
+        {
+            self.table.load(some)?;
+        }
+        self.begin_checkpoint(&ledger).map_or(Ok(()), |checkpoint| checkpoint.write(Vec::new()))
+    }
+
     /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
     pub fn begin_checkpoint(&mut self, ledger: &Ledger) -> Option<Checkpoint> {
         if self.saving.is_some() {
             return None;
         }
+        self.fingerprints.swap(0, 1);
+        self.fingerprints[0].clear();
         let records = self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone();
         Some(Checkpoint { table: self.table.clone(), ledger: ledger.clone(), records })
     }
@@ -143,6 +168,7 @@ impl Records for RecordStore {
     }
 
     fn put(&mut self, id: ChunkId, entry: Entry) {
+        self.fingerprints[0].insert(fingerprint(&id));
         self.fresh.insert(id, entry);
     }
 }
@@ -159,11 +185,7 @@ impl Checkpoint {
         codec::encode_into(&self.ledger, &mut ledger);
         let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
         changes.extend(extra);
-        changes.extend(self.records.iter().map(|(id, entry)| {
-            let mut value = Vec::with_capacity(64);
-            codec::encode_into(entry, &mut value);
-            (id.as_str().as_bytes().to_vec(), Some(value))
-        }));
+        changes.extend(self.records.iter().map(|(id, entry)| row(id, entry)));
         self.table.commit(changes)
     }
 }
@@ -191,6 +213,12 @@ pub fn scan_table(
         }
     })?;
     failure.map_or(Ok(()), Err)
+}
+
+fn row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
+    let mut value = Vec::with_capacity(64);
+    codec::encode_into(entry, &mut value);
+    (id.as_str().as_bytes().to_vec(), Some(value))
 }
 
 fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {

@@ -43,7 +43,14 @@ impl<T: Send + 'static> Pool<T> {
         work: impl Fn(Vec<T>) + Send + Sync + 'static,
     ) -> Arc<Pool<T>> {
         let (items, threads, has_work, has_room) = Default::default();
-        let queue = Mutex::new(Queue { items, weight: 0, threads, idle: 0, light_out: false, closed: false });
+        let queue = Mutex::new(Queue {
+            items,
+            weight: 0,
+            threads,
+            idle: 0,
+            light_out: false,
+            closed: false,
+        });
         let (max_threads, work) = (max_threads.max(1), Box::new(work));
         Arc::new(Pool { name, max_threads, batch_weight, work, queue, has_work, has_room })
     }

@@ -11,7 +11,7 @@ use chunkcast_lab::{self as lab, Host};
 use chunkcast_wire::{ChunkId, ClusterStatus, ServerId};
 use tokio::task::JoinSet;
 
-use crate::{Clock, block_on, interrupt, load, status};
+use crate::{Clock, block_on, filler, interrupt, load, status};
 
 /// Healing may take any time while it gets somewhere. This outlasts an abandoned claim's life.
 const STANDSTILL_PATIENCE: Duration = Duration::from_secs(45);
@@ -129,9 +129,9 @@ async fn read(client: Client, id: ChunkId, clock: Clock) -> Op {
     Op { host, id, call, due_ns: invoke_ns, invoke_ns, return_ns: clock.now(), outcome }
 }
 
-/// Every committed placement.
+/// Every committed placement, from the load's IDs on.
 pub fn records(client: &Client) -> Result<Vec<Record>> {
-    let (mut records, mut after) = (Vec::new(), None);
+    let (mut records, mut after) = (Vec::new(), Some(filler::end()));
     loop {
         let page = block_on(client.list("", after)).context("cannot list the chunks")?;
         records.extend(page.records.iter().map(lab::record));

@@ -20,7 +20,7 @@ use self::conductor::Conductor;
 use self::meter::Meter;
 use crate::scratch::Scratch;
 use crate::{
-    Clock, Cluster, FabricKind, Plan, Slot, TransportKind, aftermath, interrupt, parallel,
+    Clock, Cluster, FabricKind, Plan, Slot, TransportKind, aftermath, filler, interrupt, parallel,
 };
 
 const READ_BACK_CLIENTS: usize = 4;
@@ -33,6 +33,8 @@ pub struct Settings {
     /// Leaves that folder, with its logs and data.
     pub keep: bool,
     pub history: Option<PathBuf>,
+    /// How many records the log holds before the load.
+    pub records: u64,
 }
 
 /// What a run is doing.
@@ -108,6 +110,10 @@ pub fn run(
 
     journal.phase(&format!("Starting {} servers in {}", plan.servers, scratch.dir.display()));
     let mut cluster = Cluster::create(&scratch.dir, plan)?;
+    parallel::map(&cluster.file.voters, |voter| {
+        let folder = cluster.data(voter.0).join(chunkcast_server::VOTER_FOLDER);
+        filler::fill(&folder, &cluster.file, settings.records)
+    })?;
     cluster.up()?;
     let admin = cluster.connect()?;
     let clients = Clients::start(&cluster, workload, settings.transport)?;

@@ -15,7 +15,7 @@ use chunkcast_server::ServerFile;
 use crate::cluster::Cluster;
 use crate::lab_disk::LabDisk;
 use crate::process::{self, Lifetime};
-use crate::{bench, bridge};
+use crate::{bench, bench_log, bridge};
 
 #[derive(Debug, clap::Args)]
 pub struct Invocation {
@@ -29,6 +29,7 @@ pub struct Invocation {
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Child {
     Server { number: u16 },
+    Voter { number: u16 },
     Relay,
     Bridge,
     Client { name: Host },
@@ -46,6 +47,7 @@ impl Child {
         }
         match self {
             Child::Server { number } => command.args(["server", &number.to_string()]),
+            Child::Voter { number } => command.args(["voter", &number.to_string()]),
             Child::Relay => command.arg("relay"),
             Child::Bridge => command.arg("bridge"),
             Child::Client { name } => command.args(["client", &name.to_string()]),
@@ -62,6 +64,7 @@ impl Invocation {
         let cluster = || Cluster::open(&self.dir);
         match self.child {
             Child::Server { number } => serve(&cluster()?, number, stop()?),
+            Child::Voter { number } => bench_log::run_voter(&self.dir, number, stop()?),
             Child::Relay => Ok(Relay::run(&RelayFile::load(&cluster()?.relay_file())?)?),
             Child::Bridge => {
                 let cluster = cluster()?;

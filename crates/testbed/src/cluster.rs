@@ -31,7 +31,7 @@ use crate::{BadInput, folder, interrupt, json_file, namespace, parallel};
 const RELAY_PORT: u16 = 22_290;
 const RELAY_CONTROL_PORT: u16 = 22_291;
 /// Each server takes two.
-const FIRST_SERVER_PORT: u16 = 22_300;
+pub(crate) const FIRST_SERVER_PORT: u16 = 22_300;
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// A server may be cut off on purpose, so not being counted as up is no failure.
 const REJOIN_PATIENCE: Duration = Duration::from_secs(3);
@@ -336,7 +336,7 @@ fn location(plan: &Plan, loopback: Ipv4Addr, number: u16) -> Location {
 
 /// One of the 16 million loopback addresses, so that clusters share port numbers and never clash,
 /// even one that is down for now.
-fn private_loopback() -> Ipv4Addr {
+pub(crate) fn private_loopback() -> Ipv4Addr {
     let octet = || rand::random_range(1..255);
     Ipv4Addr::new(127, octet(), octet(), octet())
 }

@@ -6,11 +6,13 @@
 
 pub mod aftermath;
 pub mod bench;
+pub mod bench_log;
 mod bridge;
 mod child;
 mod clock;
 mod cluster;
 mod faults;
+mod filler;
 mod folder;
 pub mod interrupt;
 mod json_file;

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 pub use chunkcast_consensus::{OpenError, seat_on};
 use chunkcast_wire::{ClusterId, ServerId};
-pub use folder::{Genesis, found, join};
+pub use folder::{Genesis, found, inherit, join};
 pub use node::VoterCore;
 pub use work::{LANES, VoterDisk, Work, Worked};
 

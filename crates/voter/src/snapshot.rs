@@ -17,6 +17,8 @@ pub(crate) use send::{Outbound, Page, PageRead};
 const PAGE_BYTES: usize = 512 << 10;
 /// Pages share a stream with heartbeats, which wait behind at most this many.
 const MAX_PAGES_IN_FLIGHT: u64 = 4;
+/// Rows go to the disk this many at a time, as one finished file.
+pub(crate) const ROWS_PER_LOAD: usize = 1 << 18;
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 fn append_row(page: &mut Vec<u8>, key: &[u8], value: &[u8]) {

@@ -51,6 +51,16 @@ fn processes_in(dir: &Path) -> Vec<(u32, String)> {
     fs::read_dir("/proc").unwrap().flatten().filter_map(read).collect()
 }
 
+#[test]
+fn the_log_alone_decides_every_chunk_on_top_of_its_old_records() {
+    let room = Room::take();
+    let command = "bench-log --json --seconds 2 --servers 6 --in-flight 64 --records 1000 --dir .";
+    let report = run(room.dir(), command).ok().json();
+    assert_eq!(report["violations"], 0);
+    assert!(report["decisions"].as_u64() >= Some(64) && report["decisions_per_s"].is_f64());
+    assert_eq!((cluster_folder(&room), processes_in(room.dir())), (None, Vec::new()));
+}
+
 #[track_caller]
 fn bench(room: &Room, options: &str) -> Value {
     let report = run(room.dir(), &format!("bench w.toml --json {options}")).ok().json();

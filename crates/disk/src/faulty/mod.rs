@@ -182,12 +182,22 @@ impl View for FaultyTable {
     }
 }
 
-impl Table for FaultyTable {
-    fn commit(&self, changes: Changes) -> io::Result<()> {
+impl FaultyTable {
+    fn write(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         if self.knobs.full.load(Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.knobs.slowly(|| self.inner.commit(changes))
+        self.knobs.slowly(write)
+    }
+}
+
+impl Table for FaultyTable {
+    fn commit(&self, changes: Changes) -> io::Result<()> {
+        self.write(|| self.inner.commit(changes))
+    }
+
+    fn load(&self, changes: Changes) -> io::Result<()> {
+        self.write(|| self.inner.load(changes))
     }
 
     fn freeze(&self) -> Arc<dyn View> {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_consensus::Position;
-use chunkcast_disk::{Disk, Table};
+use chunkcast_disk::{Changes, Disk, Table};
 use chunkcast_wire::{ServerId, Time};
 
-use super::{MAX_PAGES_IN_FLIGHT, STALLED_AFTER, read_rows};
+use super::{MAX_PAGES_IN_FLIGHT, ROWS_PER_LOAD, STALLED_AFTER, read_rows};
 use crate::Out;
 use crate::council::Council;
 use crate::folder::Slot;
@@ -22,6 +22,7 @@ pub(crate) enum Step {
     Store {
         slot: Slot,
         table: Option<Arc<dyn Table>>,
+        gathered: Changes,
         rows: Bytes,
         last: bool,
     },
@@ -31,7 +32,8 @@ pub(crate) enum Step {
 }
 
 pub(crate) enum Stepped {
-    Stored(Arc<dyn Table>),
+    /// With the rows that are not in the table yet.
+    Stored(Arc<dyn Table>, Changes),
     Whole(Box<Machine>, Position),
     Installed(Box<Machine>, Position),
     Discarded,
@@ -40,12 +42,15 @@ pub(crate) enum Stepped {
 impl Step {
     pub fn run(self, disk: &dyn Disk) -> io::Result<Stepped> {
         match self {
-            Step::Store { slot, table, rows, last } => {
+            Step::Store { slot, table, mut gathered, rows, last } => {
                 let Some(rows) = read_rows(&rows) else { return Ok(Stepped::Discarded) };
                 let table = table.map_or_else(|| slot.create(disk), Ok)?;
-                table.commit(rows)?;
+                gathered.extend(rows);
+                if last || gathered.len() >= ROWS_PER_LOAD {
+                    table.load(std::mem::take(&mut gathered))?;
+                }
                 if !last {
-                    return Ok(Stepped::Stored(table));
+                    return Ok(Stepped::Stored(table, gathered));
                 }
                 Ok(match Machine::load(table)? {
                     (machine, Some(position)) => Stepped::Whole(Box::new(machine), position),
@@ -71,6 +76,8 @@ struct Transfer {
     id: u64,
     /// The rows of each page, and whether it is the last.
     waiting: VecDeque<(Bytes, bool)>,
+    /// Rows of stored pages that wait for more.
+    gathered: Changes,
     received: u64,
     stored: u64,
     /// Whether the step that is out belongs to this transfer, rather than to one that it replaced.
@@ -118,6 +125,7 @@ impl Inbound {
                 from,
                 id,
                 waiting,
+                gathered: Changes::new(),
                 received: 0,
                 stored: 0,
                 stepping: false,
@@ -145,8 +153,8 @@ impl Inbound {
             && let Some((rows, last)) = transfer.waiting.pop_front()
         {
             transfer.stepping = true;
-            let table = self.table.take();
-            self.submit(Step::Store { slot: self.spare, table, rows, last }, out);
+            let (table, gathered) = (self.table.take(), std::mem::take(&mut transfer.gathered));
+            self.submit(Step::Store { slot: self.spare, table, gathered, rows, last }, out);
         }
     }
 
@@ -159,9 +167,14 @@ impl Inbound {
         self.step_out = false;
         let mut progress = Progress::default();
         let (stored, ended) =
-            (!matches!(stepped, Stepped::Discarded), !matches!(stepped, Stepped::Stored(_)));
+            (!matches!(stepped, Stepped::Discarded), !matches!(stepped, Stepped::Stored(..)));
         match stepped {
-            Stepped::Stored(table) => self.table = Some(table),
+            Stepped::Stored(table, gathered) => {
+                self.table = Some(table);
+                if let Some(transfer) = self.transfer.as_mut().filter(|it| it.stepping) {
+                    transfer.gathered = gathered;
+                }
+            }
             Stepped::Whole(new, position) if position.index > machine.ledger.index() => {
                 self.installing = true;
                 self.submit(Step::Install(self.spare, new, position), out);

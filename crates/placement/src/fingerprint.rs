@@ -1,0 +1,13 @@
+//! A number for an ID that is cheaper to compare than the ID.
+//!
+//! IDs of one run share a long prefix and lie behind a pointer, so comparing them took most of the
+//! rule's time. Equal fingerprints prove nothing, and nothing that is saved depends on them.
+
+use chunkcast_wire::ChunkId;
+
+pub(crate) fn fingerprint(id: &ChunkId) -> u64 {
+    id.as_str().as_bytes().chunks(8).fold(0, |sum: u64, bytes| {
+        let word = bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        (sum.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    })
+}

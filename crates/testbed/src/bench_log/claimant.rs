@@ -1,0 +1,144 @@
+//! A server as the log sees it: it registers, pings and claims.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_links::{Attachment, Heard};
+use chunkcast_wire::{
+    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, Location, Mark, Message, NetOut,
+    Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
+};
+
+/// A full queue drops commands without a word.
+const REPEAT_AFTER: Duration = Duration::from_secs(3);
+/// Keeps a message well under what a stream takes.
+const MAX_CLAIMS_PER_MESSAGE: usize = 4096;
+
+/// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
+pub type Hand = Vec<(u64, Chunk)>;
+
+pub struct News {
+    pub server: ServerId,
+    pub overloaded: bool,
+    /// Final outcomes, by the dealer's numbers.
+    pub outcomes: Vec<(u64, Outcome)>,
+}
+
+pub struct Claimant {
+    attachment: Attachment,
+    registration: Registration,
+    register_at: Time,
+    session: Option<Session>,
+    /// The route and the session by which the open claims were sent.
+    claimed_by: (u64, Option<Session>),
+    unsent: Hand,
+    /// By claim number, with when each was sent.
+    open: BTreeMap<u64, (Time, (u64, Chunk))>,
+    last_number: u64,
+    overloaded: bool,
+    outcomes: Vec<(u64, Outcome)>,
+}
+
+impl Claimant {
+    pub fn new(location: Location, map: ClusterMap, now: Time) -> Claimant {
+        let mark = Mark::default();
+        Claimant {
+            attachment: Attachment::new(map, Some(location.server), location.server.0.into(), now),
+            registration: Registration { location, nonce: 1, replaces: 0, incarnation: 0, mark },
+            register_at: now,
+            session: None,
+            claimed_by: (0, None),
+            unsent: Hand::new(),
+            open: BTreeMap::new(),
+            last_number: 0,
+            overloaded: false,
+            outcomes: Vec::new(),
+        }
+    }
+
+    fn on_voter(&mut self, message: Message) {
+        match message {
+            Message::Admitted {
+                nonce,
+                admission: Admission::Welcome { session, incarnation, .. },
+            } if nonce == self.registration.nonce => {
+                self.session = Some(session);
+                let (nonce, mark) = (nonce + 1, Mark { session, writes: 0 });
+                self.registration = Registration {
+                    nonce,
+                    replaces: session,
+                    incarnation,
+                    mark,
+                    ..self.registration
+                };
+            }
+            Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
+            Message::Outcomes { session, outcomes } if Some(session) == self.session => {
+                for (number, outcome) in outcomes {
+                    if outcome != Outcome::Pending
+                        && let Some((_, (dealt, _))) = self.open.remove(&number)
+                    {
+                        self.outcomes.push((dealt, outcome));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
+        let by = (self.attachment.route_changes(), self.session);
+        let rerouted = std::mem::replace(&mut self.claimed_by, by) != by;
+        while let Some(oldest) = self.open.first_entry()
+            && (rerouted || now - oldest.get().0 >= REPEAT_AFTER)
+        {
+            self.unsent.push(oldest.remove().1);
+        }
+        let Some(route) = self.attachment.route() else { return };
+        let Some(session) = self.session else {
+            if rerouted || now >= self.register_at {
+                self.register_at = now + REPEAT_AFTER;
+                net.send(route, Message::Register(self.registration.clone()));
+            }
+            return;
+        };
+        let Registration { location: Location { server, .. }, mark, .. } = self.registration;
+        for some in std::mem::take(&mut self.unsent).chunks(MAX_CLAIMS_PER_MESSAGE) {
+            let claims = some.iter().map(|dealt| {
+                self.last_number += 1;
+                self.open.insert(self.last_number, (now, dealt.clone()));
+                Claim { number: self.last_number, chunk: dealt.1.clone(), kind: ClaimKind::Holds }
+            });
+            let claims = claims.collect();
+            net.send(route, Message::Claims(Claims { server, session, mark, claims }));
+        }
+    }
+}
+
+impl Core for Claimant {
+    type Input = Hand;
+    type Effect = News;
+
+    fn on_input(&mut self, _: Time, hand: Hand, _: &mut Outbox<News>) {
+        self.unsent.extend(hand);
+    }
+
+    fn on_stream(&mut self, now: Time, id: StreamId, event: StreamEvent, out: &mut Outbox<News>) {
+        if let Heard::FromVoter(message) = self.attachment.on_stream(now, id, event, &mut out.net) {
+            self.on_voter(message);
+        }
+    }
+
+    /// Pings keep the turns coming, so repeats need no timer of their own.
+    fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
+        self.talk_to_log(now, &mut out.net);
+        let overloaded = self.attachment.pulse().overloaded;
+        let changed = std::mem::replace(&mut self.overloaded, overloaded) != overloaded;
+        if changed || !self.outcomes.is_empty() {
+            let outcomes = std::mem::take(&mut self.outcomes);
+            let server = self.registration.location.server;
+            out.effects.push(News { server, overloaded, outcomes });
+        }
+        self.attachment.poll(now, !self.open.is_empty(), &mut out.net)
+    }
+}
