@@ -51,7 +51,7 @@ pub struct LogReport {
     pub decisions_per_s: f64,
     /// From when a chunk was due until all three of its servers had heard the verdict.
     pub decision_ms: Option<Percentiles>,
-    /// Chunks that were due while a voter told one of their servers that the log is overloaded.
+    /// Chunks that were due while one of their servers would have said `busy`.
     pub refused_busy: u64,
     pub decisions_per_batch: f64,
     pub elections: u64,

@@ -8,10 +8,8 @@ use chunkcast_wire::Time;
 use crate::intake::unbatched;
 use crate::machine::{MAX_UNSAVED_RECORDS, Machine};
 
-/// About 35,000 claims: a tenth of a second at ten times the planned load.
+/// Queued, uncommitted and unapplied together. About 35,000 claims: a tenth of a second at ten times the planned load.
 const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
-/// Entries committed but not applied.
-const BUSY_UNAPPLIED_ENTRIES: u64 = 256;
 /// A voter this far behind sends its guests elsewhere.
 const MAX_LAG: Duration = Duration::from_secs(1);
 
@@ -27,10 +25,9 @@ pub(crate) struct Gauge {
 impl Gauge {
     /// Returns whether the verdict changed. It clears at half the level that sets it, so that it
     /// does not flap with every batch.
-    pub fn measure(&mut self, backlog_bytes: u64, unapplied: u64, machine: &Machine) -> bool {
+    pub fn measure(&mut self, backlog_bytes: u64, machine: &Machine) -> bool {
         let levels = [
             (backlog_bytes, BUSY_BACKLOG_BYTES),
-            (unapplied, BUSY_UNAPPLIED_ENTRIES),
             (machine.records.unsaved() as u64, MAX_UNSAVED_RECORDS as u64 / 2),
             (machine.ledger.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
         ];

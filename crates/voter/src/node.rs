@@ -355,9 +355,8 @@ impl VoterCore {
     fn pulse(&mut self, now: Time, net: &mut NetOut) -> Pulse {
         let (leading, applied) = (self.office.is_some(), self.machine.ledger.index());
         let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
-        let backlog = self.intake.bytes() as u64 + uncommitted;
-        let unapplied = self.replica.commit_index().saturating_sub(applied);
-        if self.gauge.measure(backlog, unapplied, &self.machine) && leading {
+        let backlog = self.intake.bytes() as u64 + uncommitted + self.replica.untaken_bytes();
+        if self.gauge.measure(backlog, &self.machine) && leading {
             self.send_beacons(now, net);
         }
         let useful = self.has_state && !self.gauge.lags(now, applied);

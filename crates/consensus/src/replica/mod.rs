@@ -297,6 +297,11 @@ impl Replica {
         self.log().bytes_after(self.commit_index())
     }
 
+    /// What is committed, and has yet to be taken with `next_committed`.
+    pub fn untaken_bytes(&self) -> u64 {
+        self.log().bytes_between(self.taken.index, self.commit_index())
+    }
+
     /// Whether this voter has yet to learn, or to reach, how new its log must be.
     pub fn is_recovering(&self) -> bool {
         !matches!(self.standing, Standing::Whole)

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chunkcast_links::Allowance;
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, Time};
 
 /// The most claims on their way at once, so that a slow log is not buried in repeats.
@@ -27,6 +29,7 @@ pub struct OpenClaims {
     by_number: BTreeMap<u64, Chunk>,
     unsent: VecDeque<Chunk>,
     unanswered: usize,
+    allowance: Allowance,
     last_number: u64,
     /// How long an answer is waited for, if that is more than usual. A repeat makes the server deaf
     /// to the earlier outcome, so with a fixed wait it would never hear a log that is slower.
@@ -67,6 +70,12 @@ impl OpenClaims {
         self.unanswered > 0 || !self.unsent.is_empty()
     }
 
+    /// Whether it owes more answers than it is likely to give soon.
+    pub fn is_backed_up(&self, now: Time) -> bool {
+        self.allowance.is_spent(now, self.unanswered + self.unsent.len())
+            && !planted(Flaw::NoBatching)
+    }
+
     /// The chunk that the outcome is about, unless a later claim has replaced this one.
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
         let chunk = self.by_number.get(&number)?.clone();
@@ -75,6 +84,7 @@ impl OpenClaims {
         let sent = open.sent.as_mut()?;
         if !std::mem::replace(&mut sent.counted, true) {
             self.unanswered -= 1;
+            self.allowance.on_answer(now);
             self.patience = (now - sent.at) * 2;
         }
         sent.repeat_at = now

@@ -183,6 +183,10 @@ impl ServerCore {
         !self.disks.is_broken() && self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
     }
 
+    fn log_is_behind(&self, now: Time) -> bool {
+        self.attachment.pulse().overloaded || self.copies.claims.is_backed_up(now)
+    }
+
     fn refusal(&self, now: Time) -> Option<Refusal> {
         if self.disks.is_broken() {
             Some(Refusal::NoSpace)
@@ -192,8 +196,7 @@ impl ServerCore {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
             Some(Refusal::Unavailable)
-        } else if self.attachment.pulse().overloaded || self.copies.len() >= MAX_COPIES_IN_PROGRESS
-        {
+        } else if self.log_is_behind(now) || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
             Some(Refusal::Busy)
         } else {
             None
@@ -296,8 +299,7 @@ impl ServerCore {
         let rates = Rates { routine_bytes_per_s, urgent_bytes_per_s: rate };
         let mut wake = self.patrol.poll(now, rates, &mut self.copies, &mut self.jobs);
         // Damaged copies can fill the table, and rebuilding may be the only way to mend them.
-        let only_crowded =
-            |refusal| refusal == Refusal::Busy && !self.attachment.pulse().overloaded;
+        let only_crowded = |refusal| refusal == Refusal::Busy && !self.log_is_behind(now);
         if self.refusal(now).is_none_or(only_crowded) {
             wake = wake.min(self.rebuilder.start_fetches(now, rate, &self.copies));
         }

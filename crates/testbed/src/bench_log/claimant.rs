@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_links::{Attachment, Heard};
+use chunkcast_links::{Allowance, Attachment, Heard};
 use chunkcast_wire::{
     Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, Location, Mark, Message, NetOut,
     Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
@@ -11,14 +11,15 @@ use chunkcast_wire::{
 
 /// A full queue drops commands without a word.
 const REPEAT_AFTER: Duration = Duration::from_secs(3);
-/// Keeps a message well under what a stream takes.
-const MAX_CLAIMS_PER_MESSAGE: usize = 4096;
+/// As for a real server.
+const MAX_UNANSWERED: usize = 1024;
 
 /// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
 pub type Hand = Vec<(u64, Chunk)>;
 
 pub struct News {
     pub server: ServerId,
+    /// Whether a real server would now refuse writes as busy.
     pub overloaded: bool,
     /// Final outcomes, by the dealer's numbers.
     pub outcomes: Vec<(u64, Outcome)>,
@@ -31,10 +32,12 @@ pub struct Claimant {
     session: Option<Session>,
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
-    unsent: Hand,
+    /// All claim in the dealer's order, so the oldest chunk always gets its three claims.
+    unsent: BTreeMap<u64, Chunk>,
     /// By claim number, with when each was sent.
     open: BTreeMap<u64, (Time, (u64, Chunk))>,
     last_number: u64,
+    allowance: Allowance,
     overloaded: bool,
     outcomes: Vec<(u64, Outcome)>,
 }
@@ -48,15 +51,16 @@ impl Claimant {
             register_at: now,
             session: None,
             claimed_by: (0, None),
-            unsent: Hand::new(),
+            unsent: BTreeMap::new(),
             open: BTreeMap::new(),
             last_number: 0,
+            allowance: Allowance::default(),
             overloaded: false,
             outcomes: Vec::new(),
         }
     }
 
-    fn on_voter(&mut self, message: Message) {
+    fn on_voter(&mut self, now: Time, message: Message) {
         match message {
             Message::Admitted {
                 nonce,
@@ -78,6 +82,7 @@ impl Claimant {
                     if outcome != Outcome::Pending
                         && let Some((_, (dealt, _))) = self.open.remove(&number)
                     {
+                        self.allowance.on_answer(now);
                         self.outcomes.push((dealt, outcome));
                     }
                 }
@@ -92,7 +97,7 @@ impl Claimant {
         while let Some(oldest) = self.open.first_entry()
             && (rerouted || now - oldest.get().0 >= REPEAT_AFTER)
         {
-            self.unsent.push(oldest.remove().1);
+            self.unsent.extend([oldest.remove().1]);
         }
         let Some(route) = self.attachment.route() else { return };
         let Some(session) = self.session else {
@@ -103,13 +108,15 @@ impl Claimant {
             return;
         };
         let Registration { location: Location { server, .. }, mark, .. } = self.registration;
-        for some in std::mem::take(&mut self.unsent).chunks(MAX_CLAIMS_PER_MESSAGE) {
-            let claims = some.iter().map(|dealt| {
-                self.last_number += 1;
-                self.open.insert(self.last_number, (now, dealt.clone()));
-                Claim { number: self.last_number, chunk: dealt.1.clone(), kind: ClaimKind::Holds }
-            });
-            let claims = claims.collect();
+        let mut claims = Vec::new();
+        while self.open.len() < MAX_UNANSWERED
+            && let Some((dealt, chunk)) = self.unsent.pop_first()
+        {
+            self.last_number += 1;
+            self.open.insert(self.last_number, (now, (dealt, chunk.clone())));
+            claims.push(Claim { number: self.last_number, chunk, kind: ClaimKind::Holds });
+        }
+        if !claims.is_empty() {
             net.send(route, Message::Claims(Claims { server, session, mark, claims }));
         }
     }
@@ -125,14 +132,15 @@ impl Core for Claimant {
 
     fn on_stream(&mut self, now: Time, id: StreamId, event: StreamEvent, out: &mut Outbox<News>) {
         if let Heard::FromVoter(message) = self.attachment.on_stream(now, id, event, &mut out.net) {
-            self.on_voter(message);
+            self.on_voter(now, message);
         }
     }
 
     /// Pings keep the turns coming, so repeats need no timer of their own.
     fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
         self.talk_to_log(now, &mut out.net);
-        let overloaded = self.attachment.pulse().overloaded;
+        let overloaded = self.attachment.pulse().overloaded
+            || self.allowance.is_spent(now, self.open.len() + self.unsent.len());
         let changed = std::mem::replace(&mut self.overloaded, overloaded) != overloaded;
         if changed || !self.outcomes.is_empty() {
             let outcomes = std::mem::take(&mut self.outcomes);

@@ -114,7 +114,7 @@ impl<'a> Dealer<'a> {
     fn deal(&mut self, now: Duration) {
         let mut hands = vec![Hand::new(); self.claimants.len()];
         while let Some(due) = self.next_due(now) {
-            let servers = self.servers(self.dealt + self.tally.refused);
+            let servers = self.servers(self.dealt);
             let full = self.open.len() * REPLICAS >= MAX_OPEN_PER_SERVER * self.claimants.len();
             let busy = full || servers.iter().any(|server| self.overloaded.contains(server));
             match self.offering.rate {

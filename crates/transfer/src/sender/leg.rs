@@ -302,8 +302,7 @@ impl Leg {
                 } else if live().any(|member| member.keep && member.step == Step::Receiving) {
                     retry(self.polls / 3 + 1)
                 } else {
-                    // Asking sooner than verdicts usually take would add load just when it hurts.
-                    ((self.offered_at - at) / 2).max(shared.timing.patience()).max(settling)
+                    ((self.offered_at - at) / 2).max(shared.timing.patience())
                 };
                 (self.offered_at.max(at), wait)
             }
