@@ -108,6 +108,11 @@ impl Leg {
         self.to.ip().is_multicast()
     }
 
+    /// Whether one offer and at most one piece were all that it took.
+    pub fn was_one_shot(&self) -> bool {
+        self.pieces <= 1 && self.serial == 1
+    }
+
     /// Makes a spare a keeper.
     pub fn promote(&mut self, now: Time, at: usize) {
         let member = &mut self.members[at];

@@ -327,8 +327,9 @@ impl Write {
         for leg in self.legs.extract_if(.., |leg| which(leg)) {
             shared.transfers.remove(&leg.id);
             // One piece is cheaper to hold than six servers are to wake. The next offer that a
-            // member gets from this writer releases it, or else the timeout does.
-            if !(self.settled && leg.pieces <= 1) {
+            // member gets from this writer releases it, or else the timeout does. But after
+            // any trouble some member may lack the piece, and would keep a share of its port for it.
+            if !(self.settled && leg.was_one_shot()) {
                 shared.outlet.control(now, leg.to, Control::Release(leg.id), net);
             }
         }
