@@ -24,8 +24,8 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location, Message,
-    NetOut, Outbox, Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
+    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location,
+    Message, NetOut, Outbox, Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
 };
 
 use self::copies::{Copies, Want};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkcast_links::{Allowance, Attachment, Heard};
 use chunkcast_wire::{
-    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, Location, Mark, Message, NetOut,
-    Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
+    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, Mark,
+    Message, NetOut, Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
 };
 
 /// A full queue drops commands without a word.
@@ -44,10 +44,10 @@ pub struct Claimant {
 
 impl Claimant {
     pub fn new(location: Location, map: ClusterMap, now: Time) -> Claimant {
-        let mark = Mark::default();
+        let disks = vec![Some(DiskState::default())];
         Claimant {
             attachment: Attachment::new(map, Some(location.server), location.server.0.into(), now),
-            registration: Registration { location, nonce: 1, replaces: 0, incarnation: 0, mark },
+            registration: Registration { location, nonce: 1, replaces: 0, disks },
             register_at: now,
             session: None,
             claimed_by: (0, None),
@@ -64,17 +64,13 @@ impl Claimant {
         match message {
             Message::Admitted {
                 nonce,
-                admission: Admission::Welcome { session, incarnation, .. },
+                admission: Admission::Welcome { session, incarnations, .. },
             } if nonce == self.registration.nonce => {
                 self.session = Some(session);
-                let (nonce, mark) = (nonce + 1, Mark { session, writes: 0 });
-                self.registration = Registration {
-                    nonce,
-                    replaces: session,
-                    incarnation,
-                    mark,
-                    ..self.registration
-                };
+                let (incarnation, mark) = (incarnations.first(), Mark { session, writes: 0 });
+                let (nonce, disks) = (nonce + 1, vec![Some(DiskState { incarnation, mark })]);
+                self.registration =
+                    Registration { nonce, replaces: session, disks, ..self.registration };
             }
             Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
@@ -107,7 +103,7 @@ impl Claimant {
             }
             return;
         };
-        let Registration { location: Location { server, .. }, mark, .. } = self.registration;
+        let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();
         while self.open.len() < MAX_UNANSWERED
             && let Some((dealt, chunk)) = self.unsent.pop_first()
@@ -117,7 +113,7 @@ impl Claimant {
             claims.push(Claim { number: self.last_number, chunk, kind: ClaimKind::Holds });
         }
         if !claims.is_empty() {
-            net.send(route, Message::Claims(Claims { server, session, mark, claims }));
+            net.send(route, Message::Claims(Claims { server, session, disk: 0, mark, claims }));
         }
     }
 }
