@@ -18,6 +18,7 @@ const UNAVAILABLE: u8 = 4;
 const NO_MAJORITY: u8 = 5;
 const BUSY: u8 = 6;
 const CONFLICT: u8 = 7;
+const RETIRED: u8 = 8;
 const DENIED: u8 = 9;
 
 pub fn bad_input(problem: impl std::fmt::Display) -> anyhow::Error {
@@ -70,7 +71,8 @@ fn of_call(error: &Error) -> u8 {
         Error::Busy | Error::NoSpace => BUSY,
         Error::Conflict => CONFLICT,
         Error::Denied => DENIED,
-        Error::Stopped => OTHER,
+        Error::Retired => RETIRED,
+        Error::CursorTooOld { .. } | Error::Stopped => OTHER,
     }
 }
 

@@ -6,6 +6,7 @@ mod chunks;
 mod connection;
 mod dev;
 mod exit;
+mod follow;
 mod nodes;
 mod output;
 mod runs;
@@ -34,7 +35,8 @@ To try it on this machine:
   chunkcast dev down /tmp/lab
 
 Exit codes: 0 ok, 1 other, 2 usage or bad input, 3 not-found, 4 unavailable, 5 no-majority, 6 busy,
-7 conflict, 9 denied. After 4, 5 or 6 a write may still take effect; repeating it settles that.
+7 conflict, 8 retired, 9 denied. After 4, 5 or 6 a write may still take effect; repeating it
+settles that.
 
 CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
 
@@ -61,6 +63,10 @@ enum Command {
     Locate(chunks::Locate),
     /// List the chunks whose IDs start with a prefix
     Ls(chunks::Ls),
+    /// Print IDs as they commit, each once and in order
+    Follow(follow::Follow),
+    /// Delete a run and free its space, for ever
+    Retire(follow::Retire),
     /// Show the cluster's health
     Status(status::Status),
     /// Move a server's copies to the others, so that it can be taken away
@@ -124,6 +130,8 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Get(it) => it.run(&connection),
         Command::Locate(it) => it.run(&connection, json),
         Command::Ls(it) => it.run(&connection, json),
+        Command::Follow(it) => it.run(&connection, json),
+        Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),

@@ -12,7 +12,7 @@ use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, H
 use chunkcast_transfer::{SenderConfig, SenderCounters, Transport};
 use chunkcast_wire::{
     BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record, Reply, Request,
-    Role, ServerId,
+    Role, Run, ServerId,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -212,6 +212,12 @@ impl Client {
         self.call(Instant::now(), call).await.map(drop)
     }
 
+    /// Deletes every chunk of a run. Its IDs answer [`Error::Retired`] from then on, for ever, and
+    /// the servers free its space in the background. Needs an admin's key.
+    pub async fn retire(&self, run: Run) -> Result<(), Error> {
+        self.reply_to(Call::AskVoter(Request::Retire(run))).await.map(drop)
+    }
+
     /// Has a server verify all its copies now, and returns when the log knows of every damaged one.
     /// That takes as long as reading its disk, so set a timeout to suit. Needs an admin's key.
     pub async fn scrub(&self, server: ServerId) -> Result<(), Error> {
@@ -221,6 +227,13 @@ impl Client {
     /// What the transport had done when the last call ended.
     pub fn counters(&self) -> SenderCounters {
         *lock(&self.inner.shared.counters)
+    }
+
+    pub(crate) async fn reply_to(&self, call: Call) -> Result<Reply, Error> {
+        match self.call(Instant::now(), call).await? {
+            Answer::Reply(reply) => Ok(reply),
+            _ => Err(Error::Unavailable),
+        }
     }
 
     async fn call(&self, began: Instant, call: Call) -> Result<Answer, Error> {

@@ -23,6 +23,13 @@ pub enum Error {
     NoSpace,
     #[error("conflict: this ID already holds other bytes; choose another ID")]
     Conflict,
+    #[error("retired: this run was retired, and its IDs are never used again; choose another run")]
+    Retired,
+    #[error(
+        "the cursor is too old: the cluster remembers the order of commits from {oldest} on; \
+         list the run to catch up, and follow from there"
+    )]
+    CursorTooOld { oldest: u64 },
     #[error("denied: the key is of another cluster, or its role does not allow this")]
     Denied,
     #[error("the cluster has no such server; `status` lists those that it has")]

@@ -25,12 +25,16 @@
 mod client;
 pub mod core;
 mod error;
+mod follower;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{SenderCounters, Transport};
-pub use chunkcast_wire::{ChunkId, ClusterStatus, Placement, Record, ServerId};
+pub use chunkcast_wire::{
+    ChunkId, ClusterStatus, Commit, Cursor, Placement, Record, Run, ServerId,
+};
 
 pub use self::client::{Client, ConnectError, Options, Page};
 pub use self::core::Located;
 pub use self::error::{Error, PutError};
+pub use self::follower::Follower;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chunkcast_wire::{ClusterMap, Group, GroupId, MapUpdate, Member, Seat, SeatId, ServerId};
+use chunkcast_wire::{ClusterMap, Group, GroupId, MapUpdate, Member, Run, Seat, SeatId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::groups;
@@ -10,10 +10,11 @@ use crate::groups;
 /// A peer that has missed more changes than this gets the whole map.
 const MAX_REMEMBERED_CHANGES: usize = 2048;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Change {
     Member(ServerId),
     Group(GroupId),
+    Retired(Run),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,10 +56,11 @@ impl Atlas {
             return Some(self.map.whole());
         }
         let recent = self.changes.iter().rev().take_while(|(version, _)| *version > since);
-        let (mut members, mut groups) = (Vec::new(), Vec::new());
-        for change in recent.map(|(_, change)| *change).collect::<BTreeSet<_>>() {
+        let (mut members, mut groups, mut retired) = (Vec::new(), Vec::new(), Vec::new());
+        for change in recent.map(|(_, change)| change.clone()).collect::<BTreeSet<_>>() {
             match change {
                 Change::Member(server) => members.extend(self.map.members.get(&server)),
+                Change::Retired(run) => retired.push(run),
                 Change::Group(id) => {
                     let gone = Group { members: Vec::new() };
                     groups.push((id, self.map.groups.get(&id).cloned().unwrap_or(gone)));
@@ -66,7 +68,7 @@ impl Atlas {
             }
         }
         let seats = self.map.seats.clone();
-        Some(MapUpdate { since, version: self.map.version, members, groups, seats })
+        Some(MapUpdate { since, version: self.map.version, members, groups, seats, retired })
     }
 
     pub(crate) fn set_member(&mut self, member: Member) {
@@ -82,6 +84,12 @@ impl Atlas {
         if old.map(place) != Some(place(member)) {
             self.regroup();
         }
+    }
+
+    pub(crate) fn retire(&mut self, run: Run) {
+        self.map.retired.0.insert(run.clone());
+        self.map.version += 1;
+        self.remember(Change::Retired(run));
     }
 
     pub(crate) fn set_seats(&mut self, seats: Vec<Seat>) {

@@ -1,7 +1,7 @@
 //! What goes into the rule, and what comes out.
 
 use chunkcast_wire::codec::{self, DecodeError};
-use chunkcast_wire::{Admission, ChunkId, Claims, Outcome, Registration, ServerId, Session};
+use chunkcast_wire::{Admission, ChunkId, Claims, Outcome, Registration, Run, ServerId, Session};
 use serde::{Deserialize, Serialize};
 
 use crate::Condition;
@@ -24,6 +24,9 @@ pub enum Command {
         server: ServerId,
         draining: bool,
     },
+    Retire(Run),
+    /// Remove some more of the records of retired runs.
+    Purge,
 }
 
 impl Command {

@@ -83,6 +83,17 @@ impl Entry {
 pub trait Records {
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
     fn put(&mut self, id: ChunkId, entry: Entry);
+    /// For an ID that the rule will never ask about again, so it may linger.
+    fn remove(&mut self, id: ChunkId);
+    /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
+    fn list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)>;
+    /// The ID is the log's commit of this number. Numbers come in order, from 0.
+    fn announce(&mut self, _number: u64, _id: ChunkId) {}
 }
 
 impl Records for BTreeMap<ChunkId, Entry> {
@@ -92,5 +103,21 @@ impl Records for BTreeMap<ChunkId, Entry> {
 
     fn put(&mut self, id: ChunkId, entry: Entry) {
         self.insert(id, entry);
+    }
+
+    fn remove(&mut self, id: ChunkId) {
+        BTreeMap::remove(self, &id);
+    }
+
+    fn list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)> {
+        let mut found =
+            self.iter().filter(|(id, _)| Some(*id) > after && id.as_str().starts_with(prefix));
+        let page = found.by_ref().take(limit).map(|(id, entry)| entry.record(id.clone())).collect();
+        Ok((page, found.next().is_some()))
     }
 }

@@ -1,11 +1,14 @@
 //! The rule itself.
 
 use std::collections::BTreeMap;
+mod retiring;
+
+use std::collections::VecDeque;
 use std::io;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, Registration, Seat, ServerId, Session,
+    Outcome, Placement, Registration, Run, Seat, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +18,8 @@ use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
+    /// Every chunk ever committed. `chunks` and `bytes` lose those that are retired.
+    pub commits: u64,
     pub chunks: u64,
     pub bytes: u64,
     /// Log entries that placed at least one chunk.
@@ -33,6 +38,8 @@ pub struct Ledger {
     atlas: Atlas,
     accounts: BTreeMap<ServerId, Account>,
     pending: Pending,
+    /// Retired runs that still have records, each with the last ID that was removed.
+    to_purge: VecDeque<(Run, Option<ChunkId>)>,
     counters: Counters,
     last_placing_index: u64,
     upheavals: u64,
@@ -49,6 +56,7 @@ impl Ledger {
             atlas: Atlas::found(seed),
             accounts: Default::default(),
             pending: Pending::default(),
+            to_purge: VecDeque::new(),
             counters: Counters::default(),
             last_placing_index: 0,
             upheavals: 0,
@@ -142,6 +150,8 @@ impl Ledger {
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
+            Command::Retire(run) => self.retire(run, notices),
+            Command::Purge => self.purge(records)?,
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {
                     self.set_member(Member { draining, ..member });
@@ -222,6 +232,10 @@ impl Ledger {
         for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
+            if self.map().retired.covers(id.as_str()) {
+                notices.push(tell(&claim, Outcome::Retired));
+                continue;
+            }
             // An ID with pending claims is not committed, which spares two lookups in three.
             let contested = self.pending.has(&id);
             let committed = if contested { None } else { records.get(&id)? };
@@ -270,7 +284,9 @@ impl Ledger {
             self.ever_flagged = true;
             notices.push(Notice::Changed { id: id.clone(), condition });
         }
+        records.announce(self.counters.commits, id.clone());
         records.put(id, entry);
+        self.counters.commits += 1;
         self.count_chunk(size);
         self.counters.batches += u64::from(self.last_placing_index != self.index);
         self.last_placing_index = self.index;

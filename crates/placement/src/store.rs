@@ -11,13 +11,14 @@ use std::sync::Arc;
 use chunkcast_disk::{Changes, Table, View};
 use chunkcast_wire::{Chunk, ChunkId, Record, codec};
 
+use crate::feed::{self, Stretch};
 use crate::fingerprint::fingerprint;
 use crate::vacancies::Vacancies;
 use crate::{Entry, Ledger, Records};
 
 const LEDGER_KEY: &[u8] = &[0];
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 type Layer = BTreeMap<ChunkId, Entry>;
 
@@ -25,10 +26,13 @@ pub struct RecordStore {
     table: Arc<dyn Table>,
     /// Changed since the last checkpoint began.
     fresh: Layer,
+    removed: Vec<ChunkId>,
+    news: Stretch,
     /// On its way into the table.
     saving: Option<Arc<Layer>>,
     /// Of the IDs in `fresh` and in `saving`, so that a new ID is looked for in neither.
     fingerprints: [HashSet<u64>; 2],
+    saving_news: Arc<Stretch>,
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
 }
@@ -38,12 +42,15 @@ pub struct Checkpoint {
     table: Arc<dyn Table>,
     ledger: Ledger,
     records: Arc<Layer>,
+    removed: Vec<ChunkId>,
+    news: Arc<Stretch>,
 }
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
-        let (fresh, saving, fingerprints, vacancies) = Default::default();
-        RecordStore { table, fresh, saving, fingerprints, vacancies }
+        let (fresh, removed, news, saving, saving_news, fingerprints, vacancies) =
+            Default::default();
+        RecordStore { table, fresh, removed, news, saving, saving_news, fingerprints, vacancies }
     }
 
     /// The ledger of the last checkpoint, if there was one.
@@ -58,7 +65,7 @@ impl RecordStore {
 
     /// How many records no checkpoint has taken yet.
     pub fn unsaved(&self) -> usize {
-        self.fresh.len()
+        self.fresh.len() + self.removed.len()
     }
 
     /// The entry, if it changed so lately that the table may lack it.
@@ -102,7 +109,15 @@ impl RecordStore {
         self.fingerprints.swap(0, 1);
         self.fingerprints[0].clear();
         let records = self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone();
-        Some(Checkpoint { table: self.table.clone(), ledger: ledger.clone(), records })
+        self.saving_news = Arc::new(std::mem::take(&mut self.news));
+        let (removed, news) = (std::mem::take(&mut self.removed), self.saving_news.clone());
+        Some(Checkpoint {
+            table: self.table.clone(),
+            ledger: ledger.clone(),
+            records,
+            removed,
+            news,
+        })
     }
 
     pub fn end_checkpoint(&mut self) {
@@ -111,8 +126,46 @@ impl RecordStore {
         }
     }
 
-    /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
-    pub fn list(
+    /// Some of the IDs from the commit numbered `from` on, which must be in the feed.
+    pub fn feed(&self, from: u64) -> io::Result<Vec<ChunkId>> {
+        let recent = self.news.read(from).or_else(|| self.saving_news.read(from));
+        recent.map_or_else(|| feed::read_saved(&*self.table, from), Ok)
+    }
+
+    /// Newest first.
+    fn layers(&self) -> impl Iterator<Item = &Layer> {
+        std::iter::once(&self.fresh).chain(self.saving.as_deref())
+    }
+}
+
+impl Records for RecordStore {
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        let recent = self.recent(id);
+        if recent.is_some() || self.vacancies.covers(id) {
+            return Ok(recent);
+        }
+        let saved = self.saved(id)?;
+        if saved.is_none() {
+            self.vacancies.on_miss(id, &*self.table)?;
+        }
+        Ok(saved)
+    }
+
+    fn put(&mut self, id: ChunkId, entry: Entry) {
+        self.fingerprints[0].insert(fingerprint(&id));
+        self.fresh.insert(id, entry);
+    }
+
+    fn remove(&mut self, id: ChunkId) {
+        self.fresh.remove(&id);
+        self.removed.push(id);
+    }
+
+    fn announce(&mut self, number: u64, id: ChunkId) {
+        self.news.push(number, id);
+    }
+
+    fn list(
         &self,
         prefix: &str,
         after: Option<&ChunkId>,
@@ -147,30 +200,6 @@ impl RecordStore {
         let more = found.len() > limit;
         Ok((found.into_iter().take(limit).map(|(id, entry)| entry.record(id)).collect(), more))
     }
-
-    /// Newest first.
-    fn layers(&self) -> impl Iterator<Item = &Layer> {
-        std::iter::once(&self.fresh).chain(self.saving.as_deref())
-    }
-}
-
-impl Records for RecordStore {
-    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
-        let recent = self.recent(id);
-        if recent.is_some() || self.vacancies.covers(id) {
-            return Ok(recent);
-        }
-        let saved = self.saved(id)?;
-        if saved.is_none() {
-            self.vacancies.on_miss(id, &*self.table)?;
-        }
-        Ok(saved)
-    }
-
-    fn put(&mut self, id: ChunkId, entry: Entry) {
-        self.fingerprints[0].insert(fingerprint(&id));
-        self.fresh.insert(id, entry);
-    }
 }
 
 impl Checkpoint {
@@ -185,6 +214,8 @@ impl Checkpoint {
         codec::encode_into(&self.ledger, &mut ledger);
         let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
         changes.extend(extra);
+        changes.extend(self.news.pages(&*self.table)?);
+        changes.extend(self.removed.iter().map(|id| (id.as_str().as_bytes().to_vec(), None)));
         changes.extend(self.records.iter().map(|(id, entry)| row(id, entry)));
         self.table.commit(changes)
     }

@@ -131,7 +131,7 @@ impl Healer {
             if self.errands.has(&id) {
                 continue;
             }
-            let entry = machine.records.find(&id)?;
+            let entry = machine.records.find(&id)?.filter(|_| !map.retired.covers(id.as_str()));
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {
                 self.backlog.set(id, Condition::Settled);

@@ -15,7 +15,7 @@ use crate::work::Job;
 
 /// The first byte of each log entry. It covers the rule too: voters that would apply an entry
 /// differently must stop rather than disagree.
-const ENTRY_VERSION: u8 = 2;
+const ENTRY_VERSION: u8 = 3;
 const POSITION_KEY: &[u8] = b"\0position";
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use chunkcast_placement::Command;
+use chunkcast_placement::{Command, Ledger, oldest_in_feed};
 use chunkcast_wire::{
-    ClusterStatus, MAX_PAGE_RECORDS, Message, NetOut, Refusal, Reply, Request, ServerId, StreamId,
-    Time,
+    ClusterStatus, Commit, Cursor, MAX_PAGE_RECORDS, Message, NetOut, Refusal, Reply, Request,
+    StreamId, Time,
 };
 
 use crate::intake::Intake;
@@ -16,7 +16,9 @@ use crate::machine::Machine;
 const MAX_WAITING: usize = 32_768;
 /// Bounds the time that one turn gives to reads rather than commits.
 const MAX_RECORDS_PER_TURN: usize = 2048;
-const DRAIN_WITHIN: Duration = Duration::from_secs(2);
+/// One answer to a follower looks at about this many commits.
+const MAX_COMMITS_FOLLOWED: u64 = 16_384;
+const ORDER_WITHIN: Duration = Duration::from_secs(2);
 const STATUS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
@@ -37,7 +39,8 @@ pub(crate) struct Queries {
     fresh: Vec<(Asker, Request)>,
     confirming: BTreeMap<u64, Vec<(Asker, Request)>>,
     confirmed: VecDeque<(Asker, Request)>,
-    drains: Vec<(Asker, ServerId, bool, Time)>,
+    /// An admin's orders on their way through the log.
+    orders: Vec<(Asker, Command, Time)>,
     statuses: BTreeMap<u64, (Asker, Time)>,
     /// In `fresh`, `confirming` and `confirmed`.
     reads: usize,
@@ -46,7 +49,7 @@ pub(crate) struct Queries {
 
 impl Queries {
     pub fn is_full(&self) -> bool {
-        self.reads + self.drains.len() + self.statuses.len() >= MAX_WAITING
+        self.reads + self.orders.len() + self.statuses.len() >= MAX_WAITING
     }
 
     pub fn await_majority(&mut self, asker: Asker, request: Request) {
@@ -88,42 +91,35 @@ impl Queries {
         intake: &mut Intake,
         net: &mut NetOut,
     ) -> io::Result<bool> {
-        let members = &machine.ledger.map().members;
-        let mut cost = 0;
+        let (ledger, mut cost) = (&machine.ledger, 0);
         while cost < MAX_RECORDS_PER_TURN
             && let Some((asker, request)) = self.confirmed.pop_front()
         {
             self.reads -= 1;
             cost += 1;
-            let reply = match request {
-                Request::Locate(id) => {
-                    Reply::Located(machine.records.find(&id)?.map(|entry| entry.record(id)))
+            let order = match request {
+                Request::Drain { server, draining }
+                    if ledger.map().members.contains_key(&server) =>
+                {
+                    Command::Drain { server, draining }
                 }
-                Request::List { prefix, after, limit } => {
-                    let limit = limit.min(MAX_PAGE_RECORDS) as usize;
-                    let (records, more) = machine.records.list(&prefix, after.as_ref(), limit)?;
-                    cost += records.len();
-                    Reply::Listed { records, more }
-                }
-                Request::Drain { server, draining } if members.contains_key(&server) => {
-                    intake.push(&Command::Drain { server, draining });
-                    self.drains.push((asker, server, draining, now + DRAIN_WITHIN));
+                Request::Retire(run) if ledger.has_room_to_retire() => Command::Retire(run),
+                request => {
+                    asker.reply(look_up(machine, request, &mut cost)?, net);
                     continue;
                 }
-                Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),
-                _ => Reply::Refused(Refusal::Unavailable),
+            };
+            intake.push(&order);
+            self.orders.push((asker, order, now + ORDER_WITHIN));
+        }
+        self.orders.retain(|(asker, order, deadline)| {
+            let reply = match is_in_force(ledger, order) {
+                true => Reply::Done,
+                false if now >= *deadline => Reply::Refused(Refusal::NoMajority),
+                false => return true,
             };
             asker.reply(reply, net);
-        }
-        self.drains.retain(|&(asker, server, draining, deadline)| {
-            let done = members.get(&server).is_some_and(|member| member.draining == draining);
-            if done || now >= deadline {
-                asker.reply(
-                    if done { Reply::Done } else { Reply::Refused(Refusal::NoMajority) },
-                    net,
-                );
-            }
-            !done && now < deadline
+            false
         });
         Ok(!self.confirmed.is_empty())
     }
@@ -146,4 +142,59 @@ impl Queries {
         let overdue = self.statuses.extract_if(.., |_, (_, deadline)| now >= *deadline);
         overdue.map(|(_, (asker, _))| asker).collect()
     }
+}
+
+fn is_in_force(ledger: &Ledger, order: &Command) -> bool {
+    match order {
+        Command::Drain { server, draining } => {
+            ledger.map().members.get(server).is_some_and(|member| member.draining == *draining)
+        }
+        Command::Retire(run) => ledger.map().retired.covers(run.prefix()),
+        _ => false,
+    }
+}
+
+/// Adds to `cost` about as much as looking up that many records would take.
+fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<Reply> {
+    let Machine { ledger, records, .. } = machine;
+    Ok(match request {
+        Request::Locate(id) if ledger.map().retired.covers(id.as_str()) => Reply::Retired,
+        Request::Locate(id) => Reply::Located(records.find(&id)?.map(|entry| entry.record(id))),
+        Request::List { prefix, after, limit } => {
+            let limit = limit.min(MAX_PAGE_RECORDS) as usize;
+            let (records, more) = ledger.list(records, &prefix, after, limit)?;
+            *cost += records.len();
+            Reply::Listed { records, more }
+        }
+        Request::Follow { prefix, from } => follow(machine, &prefix, from, cost)?,
+        Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),
+        Request::Retire(_) => Reply::Refused(Refusal::NoSpace),
+        _ => Reply::Refused(Refusal::Unavailable),
+    })
+}
+
+fn follow(machine: &Machine, prefix: &str, from: Cursor, cost: &mut usize) -> io::Result<Reply> {
+    let (newest, retired) = (machine.ledger.counters().commits, &machine.ledger.map().retired);
+    let oldest = oldest_in_feed(newest);
+    let from = match from {
+        Cursor::Oldest => oldest,
+        Cursor::Newest => newest,
+        Cursor::At(number) if number < oldest => return Ok(Reply::CursorTooOld { oldest }),
+        Cursor::At(number) => number,
+    };
+    let (mut commits, mut next) = (Vec::new(), from);
+    while next < newest && next - from < MAX_COMMITS_FOLLOWED {
+        let ids = machine.records.feed(next)?;
+        if ids.is_empty() {
+            return Err(io::Error::other("the placement table lacks a page of its feed"));
+        }
+        *cost += ids.len() / 8;
+        for id in ids {
+            next += 1;
+            if id.as_str().starts_with(prefix) && !retired.covers(id.as_str()) {
+                commits.push(Commit { id, cursor: next });
+            }
+        }
+    }
+    Ok(Reply::Followed { from, commits, next, more: next < newest })
 }

@@ -15,6 +15,7 @@ mod packet;
 mod placement;
 pub mod plant;
 pub mod relay;
+mod run;
 mod time;
 mod transfer;
 
@@ -26,6 +27,7 @@ pub use names::*;
 pub use node::*;
 pub use packet::*;
 pub use placement::*;
+pub use run::*;
 pub use time::*;
 pub use transfer::*;
 

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Incarnation, Incarnations, ServerId};
+use crate::{Addr, Incarnation, Incarnations, Retired, Run, ServerId};
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,6 +81,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<ServerId, Member>,
     pub groups: BTreeMap<GroupId, Group>,
     pub seats: Vec<Seat>,
+    pub retired: Retired,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -92,6 +93,7 @@ pub struct MapUpdate {
     /// A group with no members is gone.
     pub groups: Vec<(GroupId, Group)>,
     pub seats: Vec<Seat>,
+    pub retired: Vec<Run>,
 }
 
 impl ClusterMap {
@@ -104,6 +106,7 @@ impl ClusterMap {
             multicast,
             members: servers.iter().map(|at| (at.server, member(*at))).collect(),
             groups: BTreeMap::new(),
+            retired: Retired::default(),
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -124,6 +127,7 @@ impl ClusterMap {
         self.groups.extend(update.groups);
         self.groups.retain(|_, group| !group.members.is_empty());
         self.seats = update.seats;
+        self.retired.0.extend(update.retired);
         self.version = update.version;
         true
     }
@@ -136,6 +140,7 @@ impl ClusterMap {
             members: self.members.values().copied().collect(),
             groups: self.groups.iter().map(|(id, group)| (*id, group.clone())).collect(),
             seats: self.seats.clone(),
+            retired: self.retired.0.iter().cloned().collect(),
         }
     }
 
@@ -169,7 +174,7 @@ mod tests {
     fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
-        MapUpdate { since, version, members: vec![], groups, seats: vec![] }
+        MapUpdate { since, version, members: vec![], groups, seats: vec![], retired: vec![] }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Chunk, ChunkId, Claims, MapUpdate, Member, Outcome, Record, Registration, Seat,
+    Admission, Chunk, ChunkId, Claims, MapUpdate, Member, Outcome, Record, Registration, Run, Seat,
     ServerId, Session,
 };
 
@@ -76,6 +76,10 @@ pub enum Request {
     Locate(ChunkId),
     /// To a voter, likewise: IDs that start with `prefix` and sort after `after`.
     List { prefix: String, after: Option<ChunkId>, limit: u32 },
+    /// To a voter, likewise: the IDs that start with `prefix` among the next commits.
+    Follow { prefix: String, from: Cursor },
+    /// To a voter, from an admin: delete a run, and refuse its IDs for ever.
+    Retire(Run),
     /// To a voter.
     Status,
     /// To a voter, from an admin: start or stop emptying a server.
@@ -97,11 +101,41 @@ pub enum Reply {
         records: Vec<Record>,
         more: bool,
     },
+    /// Covers the commits numbered from `from` to just below `next`.
+    Followed {
+        from: u64,
+        commits: Vec<Commit>,
+        next: u64,
+        more: bool,
+    },
+    CursorTooOld {
+        oldest: u64,
+    },
+    /// The ID's run is retired.
+    Retired,
     Status(Box<ClusterStatus>),
     Done,
     Bytes(Bytes),
     Map(MapUpdate),
     Refused(Refusal),
+}
+
+/// A place in the order of all commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cursor {
+    /// As far back as the cluster remembers the order, which is some eight million commits.
+    Oldest,
+    /// After all that is committed now.
+    Newest,
+    /// After this many commits.
+    At(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub id: ChunkId,
+    /// From [`Cursor::At`] this number, a follower goes on with the chunk after this one.
+    pub cursor: u64,
 }
 
 /// Why a node will not do something now.

@@ -159,4 +159,6 @@ pub enum Outcome {
     Conflict,
     /// Released: too few other claims came.
     Expired,
+    /// Released: the chunk's run is retired.
+    Retired,
 }

@@ -6,3 +6,4 @@ mod by_hand;
 mod faults;
 mod lab;
 mod real_machines;
+mod runs;

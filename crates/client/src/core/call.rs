@@ -18,6 +18,8 @@ pub enum Call {
     Locate(ChunkId),
     /// Ends in [`Answer::Reply`].
     AskVoter(Request),
+    /// The same after a pause, which the core times because the caller's runtime may have no timer.
+    AskVoterLater(Duration, Request),
     /// Ends in [`Answer::Reply`].
     AskServer(ServerId, Request),
 }

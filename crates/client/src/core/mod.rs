@@ -175,7 +175,10 @@ impl ClientCore {
         let turn = &Turn { now, token, deadline: open.deadline, majority_lost };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
         let means = &mut Means { attachment: &self.attachment, sender, fetcher, net };
+        let retired = &self.attachment.map().retired;
+        let is_retired = open.task.id().is_some_and(|id| retired.covers(id.as_str()));
         let ending = match &mut open.task {
+            _ if is_retired => Ending::Now(Err(Error::Retired)),
             _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
             Task::Put(put) => put.advance(turn, means),
@@ -221,6 +224,9 @@ impl Core for ClientCore {
             Call::Get(id) => Task::Read(Read::new(id, true)),
             Call::Locate(id) => Task::Read(Read::new(id, false)),
             Call::AskVoter(request) => Task::Errand(Errand::new(None, request)),
+            Call::AskVoterLater(pause, request) => {
+                Task::Errand(Errand::new(None, request).not_before(now + pause))
+            }
             Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));

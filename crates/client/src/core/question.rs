@@ -51,11 +51,22 @@ pub struct Errand {
     server: Option<ServerId>,
     pub own_stream: Option<StreamId>,
     reply: Option<Reply>,
+    not_before: Time,
 }
 
 impl Errand {
     pub fn new(server: Option<ServerId>, request: Request) -> Errand {
-        Errand { question: Question::new(request), server, own_stream: None, reply: None }
+        Errand {
+            question: Question::new(request),
+            server,
+            own_stream: None,
+            reply: None,
+            not_before: Time::ZERO,
+        }
+    }
+
+    pub fn not_before(self, not_before: Time) -> Errand {
+        Errand { not_before, ..self }
     }
 
     pub fn on_reply(&mut self, now: Time, reply: Reply) {
@@ -73,8 +84,10 @@ impl Errand {
         match self.reply.take() {
             Some(Reply::Refused(Refusal::Denied)) => Ending::Now(Err(Error::Denied)),
             Some(Reply::Refused(Refusal::UnknownServer)) => Ending::Now(Err(Error::UnknownServer)),
+            Some(Reply::Refused(Refusal::NoSpace)) => Ending::Now(Err(Error::NoSpace)),
             Some(Reply::Refused(_)) => Ending::Now(Err(Error::Unavailable)),
             Some(reply) => Ending::Now(Ok(Answer::Reply(reply))),
+            None if turn.now < self.not_before => Ending::NotBefore(self.not_before),
             None if turn.now >= turn.deadline => Ending::Now(Err(Error::Unavailable)),
             None => match self.server {
                 Some(server) => self.ask_server(server, turn, means),

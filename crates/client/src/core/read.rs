@@ -56,6 +56,7 @@ impl Read {
     pub fn on_reply(&mut self, now: Time, reply: Reply) {
         match (&self.state, reply) {
             (State::Locating, Reply::Located(record)) => self.state = State::Confirmed(record),
+            // With `Retired` comes a map that says so, which ends the read.
             _ => self.question.repeat_soon(now),
         }
     }

@@ -162,3 +162,37 @@ fn a_late_fence_spares_a_server_that_has_returned() {
     log.register(0, 1, Mark { session: 1, writes: 10 });
     assert_eq!(log.apply(Command::Fence { server: ServerId(0), session: 1 }), []);
 }
+
+fn retire(log: &mut Log, run: &str) -> Vec<(u16, Outcome)> {
+    outcomes(log.apply(Command::Retire(run.parse().unwrap())))
+}
+
+#[test]
+fn retiring_a_run_releases_its_pending_claims_and_every_later_one() {
+    let mut log = Log::new();
+    (0..2).for_each(|server| drop(log.claim(server, 1, Holds)));
+    assert_eq!(retire(&mut log, "run"), [(0, Outcome::Retired), (1, Outcome::Retired)]);
+    assert_eq!(log.claim(2, 1, Holds), [(2, Outcome::Retired)]);
+    assert!(log.records.is_empty());
+}
+
+#[test]
+fn purging_counts_each_record_once_though_runs_nest_and_removed_records_linger() {
+    let mut log = Log::with_chunk();
+    let entry = *log.records.values().next().unwrap();
+    let ids = (0..5000).flat_map(|n| [format!("a/b/{n}"), format!("a/{n}")]);
+    log.records.extend(ids.map(|id| (id.parse().unwrap(), entry)));
+    log.ledger.counters.chunks += 10_000;
+    log.ledger.counters.bytes += 10_000 * u64::from(entry.size);
+    let all = log.records.clone();
+
+    retire(&mut log, "a/b");
+    retire(&mut log, "a");
+    let (page, more) = log.ledger.list(&log.records, "", None, 10).unwrap();
+    assert_eq!((page.len(), page[0].chunk.id.as_str(), more), (1, "run/1", false));
+    while log.ledger.has_records_to_purge() {
+        log.apply(Command::Purge);
+        log.records.clone_from(&all);
+    }
+    assert_eq!((log.ledger.counters.chunks, log.ledger.counters.bytes), (1, entry.size.into()));
+}

@@ -27,6 +27,8 @@ pub enum Want {
     Reclaim,
     /// Verify the copy on the disk, and tell the log only if it is bad.
     Inspect,
+    /// The log has retired its run.
+    Discard,
 }
 
 /// The copies that are not at rest. A copy leaves the disk only when the log releases it.
@@ -131,6 +133,13 @@ impl Copies {
             | (Phase::Unfreed, want @ Want::Keep { .. }) => {
                 self.check(chunk, want, jobs);
             }
+            (
+                Phase::Claimed { .. } | Phase::Damaged { .. } | Phase::Unnoted { .. },
+                Want::Discard,
+            ) => {
+                self.claims.close(&chunk);
+                self.free(chunk, Stage::Failed(Refusal::Unavailable), jobs);
+            }
             (Phase::Claimed { .. } | Phase::Damaged { .. }, _) => {}
             (Phase::Unnoted { .. } | Phase::Unfreed, _) => {}
             // One inspection at a time is enough, however many readers trip over the copy.
@@ -140,15 +149,17 @@ impl Copies {
     }
 
     fn check(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
-        let (check, job, ticket) = match want {
+        let checking = |job| Phase::Checking { job };
+        let (phase, job, ticket) = match want {
             Want::Keep { bytes, ticket } => {
-                (Check::Keep, Job::Keep { chunk: chunk.clone(), bytes }, ticket)
+                (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes }, ticket)
             }
-            Want::Reclaim => (Check::Reclaim, Job::Verify(chunk.clone()), None),
-            Want::Inspect => (Check::Inspect, Job::Verify(chunk.clone()), None),
+            Want::Reclaim => (checking(Check::Reclaim), Job::Verify(chunk.clone()), None),
+            Want::Inspect => (checking(Check::Inspect), Job::Verify(chunk.clone()), None),
+            Want::Discard => (Phase::Freeing, Job::Free(chunk.clone()), None),
         };
         jobs.submit(job, Purpose::Copy(chunk.clone()));
-        let (phase, tickets) = (Phase::Checking { job: check }, Vec::from_iter(ticket));
+        let tickets = Vec::from_iter(ticket);
         self.writers_waiting += tickets.len();
         self.table.insert(chunk, Copy { phase, disk: 0, tickets, deferred: VecDeque::new() });
     }
@@ -228,7 +239,7 @@ impl Copies {
             }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Placed(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
-            Outcome::Expired => Stage::Failed(Refusal::Unavailable),
+            Outcome::Expired | Outcome::Retired => Stage::Failed(Refusal::Unavailable),
         };
         self.free(chunk, stage, jobs);
     }

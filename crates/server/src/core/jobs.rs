@@ -18,6 +18,7 @@ pub enum Purpose {
         otherwise: Holding,
     },
     Patrol,
+    Purge,
     Identity(DiskNumber),
     Map,
 }

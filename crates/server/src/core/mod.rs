@@ -10,6 +10,7 @@ mod health;
 mod jobs;
 mod pace;
 mod patrol;
+mod purge;
 mod reads;
 mod rebuilder;
 mod registrar;
@@ -31,6 +32,7 @@ use chunkcast_wire::{
 use self::copies::{Copies, Want};
 use self::jobs::{Jobs, Purpose};
 use self::patrol::{Errand, Patrol, Rates};
+use self::purge::Purge;
 use self::reads::ReadQueue;
 use self::rebuilder::Rebuilder;
 use self::registrar::Registrar;
@@ -108,6 +110,7 @@ pub struct ServerCore {
     copies: Copies,
     rebuilder: Rebuilder,
     patrol: Patrol,
+    purge: Purge,
     reads: ReadQueue,
     jobs: Jobs,
     admins: BTreeSet<StreamId>,
@@ -158,6 +161,7 @@ impl ServerCore {
             copies,
             rebuilder: Rebuilder::new(me, seed),
             patrol: Patrol::new(now),
+            purge: Purge::default(),
             reads: ReadQueue::new(read_bytes),
             jobs,
             admins: BTreeSet::new(),
@@ -274,6 +278,11 @@ impl ServerCore {
             (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
             (Purpose::Patrol, _) => self.patrol.on_listed(None),
             (Purpose::Identity(disk), result) => self.registrar.on_saved(now, disk, result.is_ok()),
+            (Purpose::Purge, result) => {
+                let listed =
+                    if let Ok(Done::Listed(copies)) = result { copies } else { Vec::new() };
+                self.purge.on_listed(listed, &mut self.copies, &mut self.jobs);
+            }
             (Purpose::Map, _) => self.saving_map = false,
         }
     }
@@ -291,6 +300,11 @@ impl ServerCore {
         let urgent = (damage != self.damage_seen).then_some(Errand::Urgent);
         if let Some(errand) = reclaim.or(urgent).filter(|&errand| Some(errand) > under_way) {
             self.patrol.request(errand);
+        }
+
+        // A free raises the disk's mark, which before registering could hide that it is old.
+        if self.registrar.session().is_some() {
+            self.purge.poll(&self.copies, &mut self.jobs);
         }
 
         let share = if self.receiver.is_busy() { YIELD_TO_INGEST } else { 1 };
@@ -374,6 +388,7 @@ impl Core for ServerCore {
         if let Some(map) = self.attachment.take_new_map() {
             let me = self.config.location.server;
             net.joins = Some(map.joins(me));
+            self.purge.on_map(&map.retired);
             let newest = map.seats.iter().map(|seat| seat.id).max();
             let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));

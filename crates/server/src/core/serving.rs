@@ -61,6 +61,9 @@ impl ServerCore {
     fn on_request(&mut self, stream: StreamId, number: u64, request: Request) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
         match request {
+            Request::Read(chunk) if self.attachment.map().retired.covers(chunk.id.as_str()) => {
+                Some(Reply::Retired)
+            }
             Request::Read(chunk) => {
                 (!self.reads.push(Read { stream, number, chunk })).then_some(busy)
             }

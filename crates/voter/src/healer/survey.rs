@@ -50,7 +50,7 @@ impl Slice {
                 return ControlFlow::Break(());
             }
             let condition = entry.condition(&self.map);
-            if condition != Condition::Settled {
+            if condition != Condition::Settled && !self.map.retired.covers(id) {
                 findings.unsettled.extend(ChunkId::new(id).map(|id| (id, condition)));
             }
             ControlFlow::Continue(())

@@ -111,12 +111,16 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         let refusal = match request {
-            Request::Drain { .. } if role != Role::Admin => Refusal::Denied,
+            Request::Drain { .. } | Request::Retire(_) if role != Role::Admin => Refusal::Denied,
             _ if self.queries.is_full() => Refusal::Busy,
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);
             }
-            Request::Locate(_) | Request::List { .. } | Request::Drain { .. } => {
+            Request::Locate(_)
+            | Request::List { .. }
+            | Request::Follow { .. }
+            | Request::Drain { .. }
+            | Request::Retire(_) => {
                 return self.queries.await_majority(asker, request);
             }
             Request::Status => {

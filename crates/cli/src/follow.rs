@@ -1,0 +1,106 @@
+//! `follow` and `retire`: the commands about a run as a whole.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::Result;
+use chunkcast_client::{Client, Commit, Cursor, Run};
+use chunkcast_testbed::block_on;
+use serde_json::json;
+
+use crate::connection::{Connection, Patience};
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Follow {
+    /// Such as run42/ [default: every chunk]
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Go on after the chunk that --json showed with this cursor [default: from the beginning]
+    #[arg(long, conflicts_with = "new")]
+    cursor: Option<u64>,
+    /// Show only what commits from now on
+    #[arg(long)]
+    new: bool,
+    /// Stop after this many chunks
+    #[arg(long)]
+    count: Option<usize>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Follow {
+    /// Rides out elections and cuts. Only a cluster that never answered at all is an error.
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let start = if self.new { Cursor::Newest } else { Cursor::Oldest };
+        let from = self.cursor.map_or(start, Cursor::At);
+        let mut follower = connection.connect(self.patience.timeout)?.follow(&self.prefix, from);
+        let (mut left, mut waiting) = (self.count.unwrap_or(usize::MAX), false);
+        while left > 0 {
+            let begun = follower.began_at().is_some();
+            let commits = match block_on(follower.next_batch()) {
+                Err(error) if error.is_transient() && begun => {
+                    if !std::mem::replace(&mut waiting, true) {
+                        output::note(format_args!("Waiting for the cluster ({error})"));
+                    }
+                    continue;
+                }
+                result => result?,
+            };
+            waiting = false;
+            if !begun && from == Cursor::Oldest && follower.began_at() != Some(0) {
+                output::note("The oldest commits are too old to follow. `ls` lists every chunk.");
+            }
+            let line = |Commit { id, cursor }: &Commit| match json {
+                true => format!("{}\n", json!({ "id": id.as_str(), "cursor": cursor })),
+                false => format!("{id}\n"),
+            };
+            output::write(commits.iter().take(left).map(line).collect::<String>())?;
+            left = left.saturating_sub(commits.len());
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Retire {
+    /// Such as run42, which is every ID that starts with run42/
+    run: Run,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Retire {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let client = connection.connect(self.patience.timeout)?;
+        if !self.yes {
+            self.confirm(&client)?;
+        }
+        block_on(client.retire(self.run.clone()))?;
+        if json {
+            return output::json(&json!({ "retired": self.run.to_string() }));
+        }
+        output::line(format_args!("{} is retired; the servers are freeing its space", self.run))
+    }
+
+    fn confirm(&self, client: &Client) -> Result<()> {
+        let run = &self.run;
+        if io::stdin().is_terminal() {
+            let page = block_on(client.list(run.prefix(), None))?;
+            let count = format!("{}{}", if page.more { "over " } else { "" }, page.records.len());
+            output::note(format_args!(
+                "This deletes {count} chunks under {}, and refuses those IDs for ever.\n\
+                 Type the run's name to go on:",
+                run.prefix()
+            ));
+        }
+        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+        if Run::new(answer.trim()).as_ref() != Ok(run) {
+            return Err(bad_input(format_args!("nothing was retired; type {run}, or pass --yes")));
+        }
+        Ok(())
+    }
+}

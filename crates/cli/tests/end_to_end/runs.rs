@@ -1,0 +1,87 @@
+//! Following a run, and retiring one.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::lab::{Lab, eventually, frame};
+
+fn commits(lines: impl Iterator<Item = String>) -> Vec<(String, u64)> {
+    let parse = |line: String| serde_json::from_str::<Value>(&line).unwrap();
+    lines
+        .map(parse)
+        .map(|it| (it["id"].as_str().unwrap().into(), it["cursor"].as_u64().unwrap()))
+        .collect()
+}
+
+#[test]
+fn a_follower_sees_each_chunk_once_and_in_order_while_the_leader_dies() {
+    let lab = Lab::up("--servers 9 --repair-after 600");
+    // Not in the order of their names, with another run and a retry in between.
+    let ids: Vec<_> = (0..12).map(|n| format!("run/{}", n * 5 % 12)).collect();
+    lab.put(&ids[0], b"frame");
+    let mut live = lab.command("follow run/ --json --count 12");
+    let mut live = live.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(live.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut seen = commits(lines.by_ref().take(1));
+    for (n, id) in ids.iter().enumerate() {
+        if n == 6 {
+            lab.run("dev fault . kill leader").ok();
+        }
+        lab.put(id, b"frame");
+        lab.put(&format!("run2/{n}"), b"other");
+    }
+    seen.extend(commits(lines));
+    assert!(live.wait().unwrap().success());
+    assert_eq!(Vec::from_iter(seen.iter().map(|(id, _)| id.clone())), ids);
+
+    lab.run("dev down .").ok();
+    lab.run("dev up .").ok();
+    let resumed = lab.run(&format!("follow run/ --json --count 8 --cursor {}", seen[3].1)).ok();
+    assert_eq!(commits(resumed.text().lines().map(String::from)), seen[4..]);
+}
+
+#[test]
+fn a_retired_run_frees_its_space_and_nothing_brings_it_back() {
+    const SIZE: u32 = 2_000_000;
+    let lab = Lab::up("--servers 6 --repair-after 1");
+    (0..10).for_each(|n| drop(lab.put(&format!("run1/{n}"), &frame(n, SIZE))));
+    lab.put("run10/0", b"a neighbour");
+    lab.run("retire run1").fails(2, "--yes");
+    lab.run("retire run1 --yes --key keys/writer.key").fails(9, "denied");
+
+    // One holder misses it, and its copies are being rebuilt meanwhile.
+    let absent = lab.holders("run1/0").remove(0);
+    lab.kill(&absent);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let put = |n| lab.feed(&format!("put run1/{n} -"), &frame(n, SIZE)).code;
+            assert!((10..1000).map(put).any(|code| code == 8), "the writer was never told");
+        });
+        lab.await_status("healing began", |status| status["healing"]["rebuilt"] != 0);
+        lab.feed("retire run1 --timeout 60", b"run1\n").ok();
+    });
+    lab.run(&format!("dev start . {absent}")).ok();
+
+    for line in ["get run1/0", "locate run1/0", "get run1/never", "put run1/0 -"] {
+        lab.run(line).fails(8, "retired");
+    }
+    assert_eq!(lab.run("ls").ok().text(), "run10/0\n");
+    assert_eq!(lab.run("follow --count 1").ok().text(), "run10/0\n");
+    lab.await_status("only the neighbour counts", |it| {
+        it["chunks"] == 1 && it["health"] == "healthy"
+    });
+    eventually("the servers have no copy left", || {
+        lab.run("dev down .").ok();
+        let audit = |n| {
+            let folder = lab.dir().join(format!("server-{n}/data/chunks"));
+            chunkcast_store::audit(&chunkcast_disk::RealDisk::open(folder).unwrap()).unwrap().copies
+        };
+        let left = (0..6).flat_map(audit).any(|copy| copy.chunk.size == SIZE);
+        lab.run("dev up .").ok();
+        !left
+    });
+    lab.run("get run1/0").fails(8, "retired");
+    lab.assert_holds("run10/0", b"a neighbour");
+}

@@ -1,0 +1,79 @@
+//! Freeing the copies of retired runs.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use chunkcast_store::{Copy, Job};
+use chunkcast_wire::{Chunk, Digest, Retired, Run};
+
+use super::copies::{Copies, Want};
+use super::jobs::{Jobs, Purpose};
+
+/// Most runs have no copy here, or none left, so the first page of each is a single copy.
+const PAGE_COPIES: usize = 512;
+
+/// A retired run in the map is the log's release of all its copies.
+///
+/// Each run is swept once after every start, since a crash or an old disk can bring freed copies
+/// back. A copy that is stored behind the sweep is claimed, and the log releases it singly.
+#[derive(Default)]
+pub struct Purge {
+    known: BTreeSet<Run>,
+    /// The first is being swept, and has come this far.
+    waiting: VecDeque<Run>,
+    after: Option<Chunk>,
+    listing: bool,
+    open: Vec<Chunk>,
+}
+
+impl Purge {
+    pub fn on_map(&mut self, retired: &Retired) {
+        if retired.0.len() != self.known.len() {
+            self.waiting.extend(retired.0.difference(&self.known).cloned());
+            self.known.clone_from(&retired.0);
+        }
+    }
+
+    pub fn poll(&mut self, copies: &Copies, jobs: &mut Jobs) {
+        self.open.retain(|chunk| copies.in_progress(chunk));
+        let Some(run) = self.waiting.front().filter(|_| !self.listing && self.open.is_empty())
+        else {
+            return;
+        };
+        // No bytes have this digest, so it sorts before every copy in the run.
+        let start = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
+        let (after, limit) = self.after.take().map_or((start, 1), |after| (after, PAGE_COPIES));
+        self.listing = true;
+        jobs.submit(Job::List { after: Some(after), limit }, Purpose::Purge);
+    }
+
+    pub fn on_listed(&mut self, listed: Vec<Copy>, copies: &mut Copies, jobs: &mut Jobs) {
+        self.listing = false;
+        let Some(run) = self.waiting.front() else { return };
+        let chunks = listed.into_iter().map(|copy| copy.chunk);
+        self.open = chunks.filter(|chunk| chunk.id.as_str().starts_with(run.prefix())).collect();
+        self.open.iter().for_each(|chunk| copies.want(chunk.clone(), Want::Discard, jobs));
+        self.after = self.open.last().cloned();
+        if self.after.is_none() {
+            self.waiting.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::core::tests::chunk;
+
+    #[test]
+    fn only_the_copies_of_the_retired_run_are_freed() {
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        let mut purge = Purge::default();
+        purge.on_map(&Retired([Run::new("run").unwrap()].into()));
+        purge.poll(copies, jobs);
+        let neighbour = Chunk::of("run2/0".parse().unwrap(), b"").unwrap();
+        let listed = [chunk(1), neighbour].map(|chunk| Copy { chunk, noted: None });
+        purge.on_listed(listed.into(), copies, jobs);
+        let asked: Vec<_> = jobs.drain_new().map(|(_, _, job)| job).collect();
+        assert_eq!(asked[1..], [Job::Free(chunk(1))]);
+    }
+}

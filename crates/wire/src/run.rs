@@ -1,0 +1,102 @@
+//! Runs: the chunks whose IDs share a folder-like prefix, and are retired together.
+
+use std::borrow::Borrow;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BadChunk, ChunkId, MAX_ID_BYTES};
+
+/// The run `a/b` is every ID that starts with `a/b/`. So `run1` does not include `run10/0`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Run(String);
+
+impl Run {
+    /// A closing slash may be given or left out.
+    pub fn new(name: &str) -> Result<Run, BadChunk> {
+        let name = ChunkId::new(name.strip_suffix('/').unwrap_or(name))?;
+        Ok(Run(ChunkId::new(&format!("{name}/"))?.to_string()))
+    }
+
+    /// With its closing slash.
+    pub fn prefix(&self) -> &str {
+        &self.0
+    }
+
+    /// Sorts before every other ID of the run.
+    pub fn first_id(&self) -> ChunkId {
+        ChunkId::new(&self.0).expect("checked when it was made")
+    }
+
+    /// An ID of the run that sorts after practically all others.
+    pub fn far_id(&self) -> ChunkId {
+        let room = (MAX_ID_BYTES - self.0.len()) / char::MAX.len_utf8();
+        let id: String = self.0.chars().chain(std::iter::repeat_n(char::MAX, room)).collect();
+        ChunkId::new(&id).expect("it fits, and adds no control character")
+    }
+}
+
+impl FromStr for Run {
+    type Err = BadChunk;
+
+    fn from_str(name: &str) -> Result<Run, BadChunk> {
+        Run::new(name)
+    }
+}
+
+impl TryFrom<String> for Run {
+    type Error = BadChunk;
+
+    fn try_from(name: String) -> Result<Run, BadChunk> {
+        Run::new(&name)
+    }
+}
+
+impl From<Run> for String {
+    fn from(run: Run) -> String {
+        run.0
+    }
+}
+
+impl Borrow<str> for Run {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[..self.0.len() - 1].fmt(f)
+    }
+}
+
+/// The runs that are retired. It only grows, so even an old copy of it is never wrong.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retired(pub BTreeSet<Run>);
+
+impl Retired {
+    /// The retired runs that `id` belongs to, outermost first.
+    pub fn runs_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a Run> {
+        id.match_indices('/').filter_map(|(slash, _)| self.0.get(&id[..=slash]))
+    }
+
+    pub fn covers(&self, id: &str) -> bool {
+        !self.0.is_empty() && self.runs_of(id).next().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_covers_whole_names_only() {
+        let retired = Retired(["run1", "beam/7/"].map(|name| Run::new(name).unwrap()).into());
+        assert!(retired.covers("run1/0") && retired.covers("beam/7/a/0"));
+        assert!(!["run10/0", "run1", "beam/70/0", "beam/0"].iter().any(|id| retired.covers(id)));
+        assert!(Run::new("").is_err() && Run::new("/").is_err());
+    }
+}
