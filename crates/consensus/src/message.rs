@@ -47,12 +47,15 @@ pub(crate) enum Body {
         round: u64,
         commit: u64,
         to_boot: Option<Boot>,
-        in_touch: bool,
+        /// By the receiver's clock, a time since which the leader has heard it and a majority.
+        in_touch_ns: Option<u64>,
     },
     HeartbeatReply {
         round: u64,
         commit: u64,
         whole: bool,
+        /// The sender's clock.
+        sent_ns: u64,
     },
     /// The leader has stepped down: there is no need to wait for a timeout.
     Resigned,

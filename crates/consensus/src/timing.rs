@@ -19,6 +19,8 @@ pub(crate) struct Timing {
     pub stagger: Duration,
     /// 300 ms after the last heartbeat, a follower is out of touch.
     pub touch: Duration,
+    /// 700 ms after the question that a majority last answered, any voter is, whatever was delayed.
+    pub proof: Duration,
     /// 400 ms without a majority's answers, and the leader steps down.
     pub quorum: Duration,
     /// 600 ms that a restarted voter waits for a leader, and for the voters that are slow.
@@ -41,6 +43,7 @@ impl Timing {
             max_election: heartbeat * 8,
             stagger: heartbeat / 2,
             touch: heartbeat * 6,
+            proof: heartbeat * 14,
             quorum: heartbeat * 8,
             grace: heartbeat * 12,
             long_grace: heartbeat * 40,
@@ -75,6 +78,10 @@ impl AwakeClock {
 
     pub fn now(&self) -> Time {
         self.awake
+    }
+
+    pub fn real(&self) -> Time {
+        self.real
     }
 
     /// Returns the real time at which `due` comes.

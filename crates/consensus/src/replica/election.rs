@@ -26,6 +26,8 @@ pub(super) struct Election {
     /// Until when, and in which term, a leader has said that it hears this voter.
     pub in_touch_until: Time,
     pub in_touch_term: u64,
+    /// The date of that leader's proof, in real time.
+    pub proven_at: Option<Time>,
     /// Votes cast since a leader was last heard.
     fruitless: u32,
     ballot: Ballot,
@@ -55,19 +57,22 @@ impl Replica {
         self.election.stand_at = self.election.stand_at.min(self.now() + wait);
     }
 
-    pub(super) fn on_leader_heard(&mut self, from: Sender, in_touch: Option<bool>) {
+    pub(super) fn on_leader_heard(&mut self, from: Sender) {
         if from.term != self.raft.term {
             return;
         }
         let now = self.now();
         self.election.fruitless = 0;
         self.election.lease_until = now + self.timing.lease;
-        if let Some(in_touch) = in_touch {
-            self.election.in_touch_until = if in_touch { now + self.timing.touch } else { now };
-            self.election.in_touch_term = from.term;
-        }
         self.restart_election_timer();
         self.postpone_second_survey();
+    }
+
+    pub(super) fn on_proof(&mut self, from: Sender, dated: Option<Time>) {
+        if from.term == self.raft.term {
+            self.election.in_touch_until = self.now() + self.timing.touch;
+            (self.election.in_touch_term, self.election.proven_at) = (from.term, dated);
+        }
     }
 
     pub(super) fn on_elected(&mut self) {

@@ -165,10 +165,11 @@ impl Replica {
                 round: self.leading.as_ref()?.rounds.current(),
                 commit,
                 to_boot: contact.map(|contact| contact.boot),
-                in_touch: self.hears(SeatId(sent.to)),
+                in_touch_ns: self.proof_for(SeatId(sent.to)).map(|at| at.0),
             },
             MessageType::MsgHeartbeatResponse => {
-                Body::HeartbeatReply { round, commit, whole: !self.is_recovering() }
+                let (whole, sent_ns) = (!self.is_recovering(), self.clock.real().0);
+                Body::HeartbeatReply { round, commit, whole, sent_ns }
             }
             MessageType::MsgRequestPreVote => ask(VoteKind::Pre),
             MessageType::MsgRequestVote if sent.context.is_empty() => ask(VoteKind::Real),

@@ -76,15 +76,17 @@ impl Replica {
                     append.entries = entries.map(|(entry, index)| entry.to_raft(index)).collect();
                 }
                 self.step(append, Echo { epoch, round: 0 });
-                self.on_leader_heard(from, None);
+                self.on_leader_heard(from);
             }
-            Body::Heartbeat { round, commit, to_boot, in_touch } => {
+            Body::Heartbeat { round, commit, to_boot, in_touch_ns } => {
                 let mut beat = raft_message(MessageType::MsgHeartbeat, from.seat, from.term);
                 if to_boot == Some(self.boot) && commit <= self.last_index() {
                     beat.commit = commit;
                 }
                 self.step(beat, Echo { epoch: 0, round });
-                self.on_leader_heard(from, Some(in_touch));
+                self.on_leader_heard(from);
+                // Another boot had another clock.
+                self.on_proof(from, in_touch_ns.filter(|_| to_boot == Some(self.boot)).map(Time));
             }
             Body::Appended { .. } | Body::AppendRefused { .. } | Body::HeartbeatReply { .. } => {
                 self.on_follower_reply(from, body);

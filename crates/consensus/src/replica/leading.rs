@@ -12,6 +12,7 @@ use super::engine::{Echo, MAX_APPEND_BYTES, MAX_APPENDS_IN_FLIGHT, raft_message}
 use super::inbox::Sender;
 use crate::log::Entry;
 use crate::message::Body;
+use crate::proof::{Answered, MajorityProof};
 use crate::reads::Rounds;
 use crate::{MAX_COMMAND_BYTES, Output, PeerStatus, Refused, SeatChange, Seats};
 
@@ -23,6 +24,7 @@ const CATCH_UP_BYTES: u64 = CATCH_UP_APPENDS as u64 * MAX_APPEND_BYTES;
 pub(super) struct Leading {
     term: u64,
     pub rounds: Rounds,
+    pub proof: MajorityProof,
     followers: BTreeMap<SeatId, Follower>,
     beat_at: Time,
     /// Entries were proposed since the last poll.
@@ -34,7 +36,9 @@ pub(super) struct Leading {
 struct Follower {
     /// At first, when this leader began to wait for it.
     heard: Time,
-    answered: bool,
+    answered: Option<Answered>,
+    /// Its matched index when it last had all that was committed or had gained, and when that was.
+    kept_up: (u64, Time),
     round: u64,
     whole: bool,
     /// When its next heartbeat reply may make raft-rs probe it. Reads cause many more replies.
@@ -49,7 +53,11 @@ impl Leading {
     pub fn track(&mut self, seats: &Seats, me: SeatId, now: Time) {
         self.followers.retain(|seat, _| seats.server(*seat).is_some());
         for (seat, _) in seats.all().filter(|(seat, _)| *seat != me) {
-            self.followers.entry(seat).or_insert(Follower { heard: now, ..Follower::default() });
+            self.followers.entry(seat).or_insert(Follower {
+                heard: now,
+                kept_up: (0, now),
+                ..Follower::default()
+            });
         }
     }
 
@@ -159,6 +167,7 @@ impl Replica {
         self.leading = term.map(|term| Leading {
             term,
             rounds: Rounds::default(),
+            proof: MajorityProof::default(),
             followers: BTreeMap::new(),
             beat_at: now,
             unsent: false,
@@ -193,8 +202,11 @@ impl Replica {
         let confirmed = |leading: &Leading| {
             leading.reached_by_majority(&self.seats, leading.rounds.current(), |f| f.round)
         };
-        if now >= leading.beat_at || leading.rounds.is_wanted(confirmed(leading)) {
+        // Followers vouch for this leader only once it has proof, so they are told at once.
+        let proven = leading.proof.on_confirmed(confirmed(leading));
+        if proven || now >= leading.beat_at || leading.rounds.is_wanted(confirmed(leading)) {
             leading.rounds.begin();
+            leading.proof.on_round(self.clock.real(), leading.rounds.current());
             leading.beat_at = now + self.timing.heartbeat;
             self.raft.ping();
         }
@@ -247,7 +259,8 @@ impl Replica {
         }
         let expected = self.contacts.get(&from.seat).map(|contact| contact.epoch);
         match body {
-            Body::HeartbeatReply { round, commit, whole } => {
+            Body::HeartbeatReply { round, commit, whole, sent_ns } => {
+                self.note_answer(from.seat, Time(sent_ns));
                 return self.on_heartbeat_reply(from, round, commit, whole);
             }
             Body::Appended { epoch, index, commit } if Some(epoch) == expected => {
@@ -267,14 +280,20 @@ impl Replica {
         }
     }
 
-    fn on_heartbeat_reply(&mut self, from: Sender, round: u64, commit: u64, whole: bool) {
-        if let Some(leading) = &mut self.leading
-            && let Some(follower) = leading.followers.get_mut(&from.seat)
-            && !std::mem::replace(&mut follower.answered, true)
-        {
+    fn note_answer(&mut self, seat: SeatId, sent: Time) {
+        let (now, matched, commit) = (self.now(), self.matched(seat), self.commit_index());
+        let Some(leading) = &mut self.leading else { return };
+        let Some(follower) = leading.followers.get_mut(&seat) else { return };
+        if matched >= commit || matched > follower.kept_up.0 {
+            follower.kept_up = (matched, now);
+        }
+        if follower.answered.replace(Answered { sent, came: self.clock.real() }).is_none() {
             // It vouches for this leader only once it knows that it is heard, so tell it at once.
             leading.beat_at = Time::ZERO;
         }
+    }
+
+    fn on_heartbeat_reply(&mut self, from: Sender, round: u64, commit: u64, whole: bool) {
         let (now, base, last) = (self.now(), self.log().base().index, self.last_index());
         let follower = self.leading.as_mut().and_then(|l| l.followers.get_mut(&from.seat));
         let progress = self.raft.mut_prs().get_mut(from.seat.0);
@@ -303,7 +322,7 @@ impl Replica {
     pub(super) fn forget_progress(&mut self, seat: SeatId) {
         let next = self.last_index() + 1;
         let Some(follower) = self.follower(seat) else { return };
-        follower.whole = false;
+        (follower.whole, follower.answered) = (false, None);
         if let Some(progress) = self.raft.mut_prs().get_mut(seat.0) {
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
         }
@@ -327,15 +346,22 @@ impl Replica {
             .unwrap_or(u64::MAX)
     }
 
-    pub(super) fn hears(&self, seat: SeatId) -> bool {
+    pub(super) fn proof_for(&self, seat: SeatId) -> Option<Time> {
+        let leading = self.leading.as_ref().filter(|_| self.hears(seat))?;
+        leading.proof.dated_for(leading.followers.get(&seat)?.answered?)
+    }
+
+    fn hears(&self, seat: SeatId) -> bool {
         let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&seat));
-        follower.is_some_and(|it| it.answered && self.now() - it.heard < self.timing.quorum)
+        follower
+            .is_some_and(|it| it.answered.is_some() && self.now() - it.heard < self.timing.quorum)
     }
 
     fn is_caught_up(&self, seat: SeatId) -> bool {
         let follower = self.leading.as_ref().and_then(|leading| leading.followers.get(&seat));
         let matched = self.matched(seat);
-        follower.is_some_and(|follower| follower.whole)
+        // One whose disk hangs still answers, and a quiet log takes long to leave it far behind.
+        follower.is_some_and(|it| it.whole && self.now() - it.kept_up.1 < self.timing.absence)
             && self.hears(seat)
             && matched >= self.log().base().index
             && self.log().bytes_between(matched, self.commit_index()) <= CATCH_UP_BYTES

@@ -279,9 +279,13 @@ impl Replica {
 
     /// The term of a leader that is in touch with a majority and, both ways, with this voter.
     pub fn leader_in_touch(&self) -> Option<u64> {
-        let Election { in_touch_until, in_touch_term, .. } = self.election;
+        let Election { in_touch_until, in_touch_term, proven_at, .. } = self.election;
         let heard = self.now() < in_touch_until && in_touch_term == self.raft.term;
-        let touch = self.leading.is_some() || heard;
+        let proven_at = match &self.leading {
+            Some(leading) => leading.proof.dated(),
+            None => proven_at.filter(|_| heard),
+        };
+        let touch = proven_at.is_some_and(|at| self.clock.real() - at < self.timing.proof);
         (touch && self.leader_seat().is_some()).then_some(self.raft.term)
     }
 

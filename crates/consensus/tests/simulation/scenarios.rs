@@ -131,6 +131,29 @@ fn a_minority_knows_it_within_700_ms_and_fails_its_reads() {
 }
 
 #[test]
+fn a_voter_that_wakes_in_a_minority_vouches_for_no_leader() {
+    for leads in [true, false] {
+        let (mut world, [leader, follower, ..]) = settled(2);
+        let sleeper = if leads { leader } else { follower };
+        world.nodes[sleeper].paused_until = world.now + ms(900);
+        world.run(ms(120));
+        world.isolate(&[sleeper]);
+        world.run(ms(790));
+        assert_eq!(world.replica(sleeper).unwrap().leader_in_touch(), None);
+    }
+}
+
+#[test]
+fn a_follower_whose_disk_hangs_is_not_caught_up_however_quiet_the_log() {
+    let (mut world, [leader, hung, ..]) = settled(2);
+    world.nodes[hung].fsync_micros = 60_000_000;
+    world.propose(leader).unwrap();
+    world.run(ms(11_000));
+    let peers = world.replica(leader).unwrap().peers();
+    assert_eq!(peers.iter().filter(|peer| !peer.caught_up).count(), 1);
+}
+
+#[test]
 fn a_follower_that_is_not_heard_is_out_of_touch() {
     let (mut world, [leader, mute, ..]) = settled(2);
     world.cuts.insert((mute, leader));
