@@ -28,7 +28,9 @@ struct Marker {
 /// A NACK that waits out its random delay. It covers only the gaps known when the wait began, so
 /// that a piece that is merely overtaken has time to arrive.
 struct Round {
-    due: Time,
+    began: Time,
+    /// The wait is not fixed as a time, since the round trip may be one that a freeze has stretched.
+    round_trips: f64,
     below: u32,
 }
 
@@ -93,8 +95,11 @@ impl Gaps {
         let crossed = self.unechoed.is_some_and(|at| now - at < 2 * self.round_trip);
         let (sent, repaired) = (offer.sent.min(self.pieces), offer.repaired && !crossed);
         let repeat = self.marker.as_ref().is_some_and(|m| (m.sent, m.repaired) == (sent, repaired));
-        if sent > 0 && !repeat {
-            let quiet = 2 * (self.round_trip + queueing);
+        let quiet = 2 * (self.round_trip + queueing);
+        if let Some(marker) = self.marker.as_mut().filter(|_| repeat) {
+            marker.quiet = quiet;
+            marker.believed_at = marker.believed_at.min(now + quiet);
+        } else if sent > 0 {
             let (stamp, believed_at) = (offer.data_stamp, now + quiet);
             self.marker = Some(Marker { sent, stamp, repaired, quiet, believed_at });
         }
@@ -128,7 +133,20 @@ impl Gaps {
 
     pub fn wake_at(&self) -> Time {
         let marker = self.marker.as_ref().map_or(Time::NEVER, |marker| marker.believed_at);
-        marker.min(self.round.as_ref().map_or(Time::NEVER, |round| round.due))
+        marker.min(self.round_due())
+    }
+
+    /// Data with this stamp, of any transfer of the writer's, came only lately. If the marker is
+    /// newer, its data is in the same queue, and repairs would only lengthen that.
+    pub fn await_data_behind(&mut self, stamp: Stamp, until: Time) {
+        if let Some(marker) = self.marker.as_mut().filter(|it| it.stamp.since(stamp) > 0) {
+            marker.believed_at = marker.believed_at.max(until);
+        }
+    }
+
+    fn round_due(&self) -> Time {
+        let due = |round: &Round| round.began + self.round_trip.mul_f64(round.round_trips);
+        self.round.as_ref().map_or(Time::NEVER, due)
     }
 
     /// What to ask for now: `most` pieces at most, as repairs need no further credit.
@@ -136,7 +154,8 @@ impl Gaps {
         if self.marker.as_ref().is_some_and(|marker| marker.believed_at <= now) {
             self.believe_marker(now, rng);
         }
-        let below = self.round.take_if(|round| round.due <= now)?.below;
+        let due = self.round_due() <= now;
+        let below = self.round.take_if(|_| due)?.below;
         let unasked = |below| self.have.absent_from_both(&self.asked, below);
         let pieces = PieceSet::of(unasked(below).take(most as usize));
         if unasked(self.frontier).any(|piece| piece >= below) {
@@ -180,20 +199,67 @@ impl Gaps {
 
     fn begin_round(&mut self, now: Time, rng: &mut SmallRng) {
         if self.round.is_none() && self.askers > 0 {
-            let round_trips = if self.expects_more() { MIDWAY_BACKOFF } else { FINAL_BACKOFF };
-            let longest = self.round_trip * round_trips;
-            let delay = self.round_trip / 2 + backoff(longest, self.askers, rng.random());
-            let due = if planted(Flaw::NoNackSuppression) { now } else { now + delay };
-            self.round = Some(Round { due, below: self.frontier });
+            let longest = if self.expects_more() { MIDWAY_BACKOFF } else { FINAL_BACKOFF };
+            let wait = 0.5 + f64::from(longest) * backoff(self.askers, rng.random());
+            let round_trips = if planted(Flaw::NoNackSuppression) { 0.0 } else { wait };
+            self.round = Some(Round { began: now, round_trips, below: self.frontier });
         }
     }
 }
 
-/// The truncated exponential wait of RFC 5401: the more members may ask, the fewer draw a short one.
-fn backoff(longest: Duration, askers: usize, uniform: f64) -> Duration {
+/// The truncated exponential wait of RFC 5401, as a part of the longest: the more members may ask,
+/// the fewer draw a short one.
+fn backoff(askers: usize, uniform: f64) -> f64 {
     if askers == 1 {
-        return Duration::ZERO;
+        return 0.0;
     }
     let lambda = (askers as f64).ln() + 1.0;
-    longest.mul_f64((uniform * lambda.exp_m1()).ln_1p() / lambda)
+    (uniform * lambda.exp_m1()).ln_1p() / lambda
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, ChunkId, TransferId};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    fn marker(round_trip_us: u32) -> Offer {
+        Offer {
+            transfer: TransferId(1),
+            serial: 1,
+            chunk: Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap(),
+            piece_bytes: 1000,
+            duties: Vec::new(),
+            sent: 4,
+            repaired: true,
+            stamp: Stamp(100),
+            data_stamp: Stamp(100),
+            round_trip_us,
+            oldest_open: 0,
+        }
+    }
+
+    #[test]
+    fn a_wait_that_began_under_a_stretched_round_trip_shrinks_with_it() {
+        let (mut gaps, rng) = (Gaps::new(4, Stamp(0)), &mut SmallRng::seed_from_u64(1));
+        gaps.on_offer(at(0), &marker(500_000), 3, Duration::ZERO);
+        gaps.on_piece(at(0), 2, Stamp(1), rng);
+        assert_eq!(gaps.poll(at(100), 8, rng), None);
+        gaps.on_offer(at(100), &marker(1000), 3, Duration::ZERO);
+        assert!(gaps.poll(at(102), 8, rng).is_some());
+    }
+
+    #[test]
+    fn nothing_is_asked_for_while_older_data_still_drains_from_a_queue() {
+        let mut gaps = Gaps::new(4, Stamp(0));
+        gaps.on_offer(at(0), &marker(1000), 1, Duration::ZERO);
+        gaps.await_data_behind(Stamp(99), at(300));
+        gaps.await_data_behind(Stamp(100), at(900));
+        assert_eq!(gaps.wake_at(), at(300));
+    }
 }

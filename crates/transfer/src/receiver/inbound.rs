@@ -13,6 +13,8 @@ use crate::MOST_STAMP_LEAD;
 
 /// A writer repeats an open offer twice a second at least.
 const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A queue that gives up none of a writer's data for this long is taken to hold no more of it.
+const LONGEST_GAP_IN_QUEUE: Duration = Duration::from_millis(500);
 /// Credit lasts this long at the granted pace, so that neither a lost status nor a process that
 /// is slow to wake stalls the writer.
 const CREDIT_SECONDS: f64 = 0.02;
@@ -120,6 +122,14 @@ impl Inbound {
         self.base_delay_us =
             self.base_delay_us.wrapping_add(delay_us.saturating_add(lead_us).min(0));
         delay_us.max(0) as u32
+    }
+
+    /// The writer's latest data had `stamp` and came `at`. The later it was, the longer the next is
+    /// waited for.
+    pub fn allow_for_queue(&mut self, stamp: Stamp, at: Time) {
+        let late_us = Stamp::of(at).since(stamp).wrapping_sub(self.base_delay_us).max(0);
+        let wait = Duration::from_micros(late_us as u64).min(LONGEST_GAP_IN_QUEUE);
+        self.gaps_mut().into_iter().for_each(|gaps| gaps.await_data_behind(stamp, at + wait));
     }
 
     /// Takes a piece if it fits the offer. Returns how many pieces it skipped.

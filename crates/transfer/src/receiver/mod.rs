@@ -155,7 +155,7 @@ impl Receiver {
         let (key, host) = ((data.transfer, from), &mut self.host);
         let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
         host.strain.on_packet(now, Duration::from_micros(data.held.in_socket_us.into()));
-        host.arrivals.note(from, data.stamp);
+        host.arrivals.note(now, from, data.stamp);
         if let Some(inbound) = self.transfers.get_mut(&key) {
             let delay_us = inbound.heard_data(now, data);
             let skipped = inbound.on_piece(now, data, &mut host.rng);
@@ -180,6 +180,9 @@ impl Receiver {
                 // Not marked as ended: a writer that was only paused may take it up again.
                 self.forget(key);
                 continue;
+            }
+            if let Some((stamp, at)) = host.arrivals.of(writer) {
+                inbound.allow_for_queue(stamp, at);
             }
             let most = inbound.room_in_pieces(host.allowance());
             let nack = inbound.gaps_mut().and_then(|gaps| gaps.poll(now, most, &mut host.rng));
@@ -344,7 +347,7 @@ impl Host {
         Report {
             server: self.config.me,
             echo,
-            arrived: self.arrivals.of(writer),
+            arrived: self.arrivals.of(writer).map(|(stamp, _)| stamp),
             refusal: self.refusal_for(now, writer),
             share_kb_s: to_kb_s(self.port.share()),
             capacity_kb_s: to_kb_s(self.port.capacity()),

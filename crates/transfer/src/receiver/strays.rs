@@ -84,28 +84,28 @@ impl Ended {
     }
 }
 
-/// The stamp of each writer's latest data, whichever transfer it was for.
+/// The stamp of each writer's latest data, whichever transfer it was for, and when that came.
 #[derive(Default)]
 pub struct Arrivals {
     /// Packets come in bursts, so most of them touch only this.
-    latest: Option<(Source, Stamp)>,
-    others: BTreeMap<Source, Stamp>,
+    latest: Option<(Source, (Stamp, Time))>,
+    others: BTreeMap<Source, (Stamp, Time)>,
 }
 
 impl Arrivals {
-    pub fn note(&mut self, from: Source, stamp: Stamp) {
-        if let Some((other, stamp)) = self.latest.replace((from, stamp))
+    pub fn note(&mut self, now: Time, from: Source, stamp: Stamp) {
+        if let Some((other, arrival)) = self.latest.replace((from, (stamp, now)))
             && other != from
         {
             if self.others.len() >= MAX_WRITERS {
                 self.others.clear();
             }
-            self.others.insert(other, stamp);
+            self.others.insert(other, arrival);
         }
     }
 
-    pub fn of(&self, writer: Source) -> Option<Stamp> {
-        let latest = self.latest.filter(|(from, _)| *from == writer).map(|(_, stamp)| stamp);
+    pub fn of(&self, writer: Source) -> Option<(Stamp, Time)> {
+        let latest = self.latest.filter(|(from, _)| *from == writer).map(|(_, it)| it);
         latest.or_else(|| self.others.get(&writer).copied())
     }
 }

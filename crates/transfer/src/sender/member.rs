@@ -52,6 +52,8 @@ pub struct Member {
     /// How long it took over each step that it has finished.
     pub took: [Duration; Step::Ended as usize],
     pub have: u32,
+    /// When `have` last rose.
+    pub gained_at: Time,
     pub limit: u32,
     pub verdict: Option<Verdict>,
     serial: u32,
@@ -72,6 +74,7 @@ impl Member {
             step_since: now,
             took: Default::default(),
             have: 0,
+            gained_at: now,
             limit: prefix,
             verdict: None,
             serial: 0,
@@ -113,6 +116,7 @@ impl Member {
         }
         match status.progress {
             Progress::Receiving { have, limit } => {
+                self.gained_at = if have > self.have { now } else { self.gained_at };
                 (self.have, self.limit) = (self.have.max(have), self.limit.max(limit));
             }
             progress => {

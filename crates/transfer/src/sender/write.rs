@@ -15,6 +15,9 @@ use super::{SenderEvent, Shared, Transport};
 /// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
 /// times as long, as more copies would only lengthen a queue that all servers may share.
 const STALL: Duration = Duration::from_secs(5);
+/// A keeper that gains no piece for this long, while another has more, is late whatever the
+/// usual times say: a fault that has just ended may have stretched those to seconds.
+const STARVED: Duration = Duration::from_millis(1500);
 /// Spares of a chunk that three keepers have stored give their memory back after this long.
 const SPARE_LIFE: Duration = Duration::from_millis(100);
 /// After members have fallen silent this often, multicast itself may be what fails.
@@ -170,6 +173,7 @@ impl Write {
                 return Time::NEVER;
             }
             self.note_short();
+            self.mark_starved(now);
             wake = self.mark_late(now, shared);
             if !self.name_keepers(now, shared, net) {
                 let gap = ((now - self.progress_at) / 4).max(shared.timing.patience());
@@ -233,6 +237,22 @@ impl Write {
             }
         }
         wake
+    }
+
+    /// Even a keeper that was the best to be had must not hold the others back for ever.
+    fn mark_starved(&mut self, now: Time) {
+        let Some(best) = self.members().map(|member| (member.step, member.have)).max() else {
+            return;
+        };
+        for member in self.legs.iter_mut().flat_map(|leg| &mut leg.members) {
+            if member.counts()
+                && member.step == Step::Receiving
+                && (member.step, member.have) < best
+                && now - member.step_since.max(member.gained_at) >= STARVED
+            {
+                (member.late, member.lagging, member.needed) = (true, true, false);
+            }
+        }
     }
 
     /// The leg and the place in it of every member that `wanted` picks.

@@ -78,7 +78,8 @@ fn offering_four_times_the_capacity_keeps_the_goodput() {
     let mut world =
         World::new(Setup { chunks_per_s: 1600.0, warmup: ms(2000), ..Setup::collapse() });
     world.run(ms(5000));
-    let overloaded = world.finish();
+    // 4,000 MB take 25 s at 160 MB/s, 5 of them under load, and a transfer's timers 3 s more.
+    let overloaded = world.finish_within(ms(23_000));
     assert!(overloaded.goodput_mb_s() >= 0.9 * peak.goodput_mb_s());
     assert_no_collapse(&overloaded);
 }

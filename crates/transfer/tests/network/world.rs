@@ -252,10 +252,14 @@ impl World {
     }
 
     /// Ends the load, and checks that every write ends and that all then falls quiet.
-    pub fn finish(mut self) -> Outcome {
+    pub fn finish(self) -> Outcome {
+        self.finish_within(ms(20_000))
+    }
+
+    pub fn finish_within(mut self, span: Duration) -> Outcome {
         self.loading = false;
         self.outcome.load_ended = self.now;
-        self.run(ms(60_000));
+        self.run(span);
         assert_eq!(self.pending.len(), 0, "writes never ended");
         assert!(self.events.is_empty(), "timers still run");
         for server in self.servers.iter().filter(|server| !server.dead) {
