@@ -307,6 +307,12 @@ impl Ledger {
         if kind == ClaimKind::Damaged {
             entry.damaged |= own.map_or(0, |place| 1 << place);
             self.ever_flagged = true;
+            // Only the server's memory knows that this copy may be replaced. If it was an error
+            // that passed, no scrub would free it after a restart, so that must claim all again.
+            if let Some(account) = self.accounts.get_mut(&claimant.server).filter(|_| entry != old)
+            {
+                account.lapses = account.lapses.wrapping_add(1);
+            }
         } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server)) {
             entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
             entry.placement.holders[place] = claimant;

@@ -94,6 +94,14 @@ fn outcomes(notices: Vec<Notice>) -> Vec<(u16, Outcome)> {
 }
 
 #[test]
+fn a_server_that_restarts_after_it_reported_damage_claims_everything_again() {
+    let mut log = Log::with_chunk();
+    [0, 5].into_iter().for_each(|server| drop(log.claim(server, 1, ClaimKind::Damaged)));
+    let mark = Mark { session: 1, writes: 10 };
+    assert_eq!([0, 5].map(|server| log.register(server, 1, mark)), [(1, 1), (1, 0)]);
+}
+
+#[test]
 fn the_first_three_that_agree_are_the_placement() {
     let mut log = Log::new();
     for (server, content) in [(5, 2), (0, 1), (0, 1), (4, 2), (1, 1)] {
