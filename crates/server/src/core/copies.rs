@@ -19,6 +19,10 @@ use chunkcast_wire::{
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
 
+/// Beyond this a damaged copy is forgotten once the log has flagged it, so that a ruined disk takes
+/// bounded memory. The log has it rebuilt all the same, and a later walk frees it.
+const MAX_DAMAGED_REMEMBERED: usize = 2048;
+
 /// Why a copy is wanted.
 pub enum Want {
     /// A writer sent these bytes, or with no ticket, the server fetched them to heal.
@@ -221,8 +225,14 @@ impl Copies {
 
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome, jobs: &mut Jobs) {
         let Some(chunk) = self.claims.on_outcome(now, number, outcome) else { return };
+        let crowded = self.table.len() > MAX_DAMAGED_REMEMBERED;
         let Some(copy) = self.table.get_mut(&chunk) else { return };
         let stage = match outcome {
+            Outcome::Pending if crowded && matches!(copy.phase, Phase::Damaged { .. }) => {
+                self.claims.close(&chunk);
+                self.table.remove(&chunk);
+                return;
+            }
             Outcome::Pending => {
                 if let Phase::Claimed { counted } | Phase::Damaged { counted } = &mut copy.phase {
                     *counted = true;
@@ -376,6 +386,18 @@ mod tests {
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
         bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
         assert_eq!(bench.jobs.drain_new().count(), 0);
+    }
+
+    #[test]
+    fn a_wholly_rotten_disk_is_reported_in_bounded_memory() {
+        let mut bench = Bench::default();
+        for index in 0..3 * MAX_DAMAGED_REMEMBERED {
+            bench.copies.want(chunk(index), Want::Inspect, &mut bench.jobs);
+            bench.copies.on_done(chunk(index), 0, Err(Failure::Damaged), &mut bench.jobs);
+            let (number, _) = bench.claim().unwrap();
+            bench.outcome(number, Outcome::Pending);
+        }
+        assert_eq!(bench.copies.len(), MAX_DAMAGED_REMEMBERED);
     }
 
     #[test]

@@ -29,8 +29,12 @@ pub struct ReadQueue {
     streams: BTreeMap<StreamId, Account>,
 }
 
+#[derive(Default)]
 struct Account {
     charged: usize,
+    /// The part of that which the disk has yet to return. It outlasts the stream.
+    reading: usize,
+    closed: bool,
     moved_at: Time,
 }
 
@@ -62,9 +66,21 @@ impl ReadQueue {
         }
         let read = self.waiting.remove(index)?;
         self.charged += cost;
-        self.streams.entry(read.stream).or_insert(Account { charged: 0, moved_at: now }).charged +=
-            cost;
+        let new = Account { moved_at: now, ..Account::default() };
+        let account = self.streams.entry(read.stream).or_insert(new);
+        (account.charged, account.reading) = (account.charged + cost, account.reading + cost);
         Some(read)
+    }
+
+    /// The disk has finished a read of `size` bytes. Returns whether its stream is still open.
+    pub fn on_read(&mut self, now: Time, stream: StreamId, size: usize) -> bool {
+        let Some(account) = self.streams.get_mut(&stream) else { return false };
+        account.reading -= charge(size);
+        let open = !account.closed;
+        if !open {
+            self.release(now, stream, size);
+        }
+        open
     }
 
     /// A read of `size` bytes was sent or refused.
@@ -72,7 +88,7 @@ impl ReadQueue {
         let Some(account) = self.streams.get_mut(&stream) else { return };
         let cost = charge(size).min(account.charged);
         self.charged -= cost;
-        *account = Account { charged: account.charged - cost, moved_at: now };
+        (account.charged, account.moved_at) = (account.charged - cost, now);
         if account.charged == 0 {
             self.streams.remove(&stream);
         }
@@ -80,11 +96,17 @@ impl ReadQueue {
 
     pub fn on_closed(&mut self, stream: StreamId) {
         self.waiting.retain(|read| read.stream != stream);
-        self.charged -= self.streams.remove(&stream).map_or(0, |account| account.charged);
+        let Some(account) = self.streams.remove(&stream) else { return };
+        self.charged -= account.charged - account.reading;
+        if account.reading > 0 {
+            self.streams
+                .insert(stream, Account { charged: account.reading, closed: true, ..account });
+        }
     }
 
     pub fn stuck_stream(&self, now: Time) -> Option<StreamId> {
-        let stuck = self.streams.iter().find(|(_, account)| now - account.moved_at >= STUCK_AFTER);
+        let stuck =
+            self.streams.iter().find(|(_, it)| !it.closed && now - it.moved_at >= STUCK_AFTER);
         stuck.map(|(&stream, _)| stream)
     }
 }
@@ -93,6 +115,18 @@ impl ReadQueue {
 mod tests {
     use super::*;
     use crate::core::tests::chunk;
+
+    #[test]
+    fn closing_a_stream_frees_no_memory_that_the_disk_is_still_filling() {
+        let read = |stream| Read { stream: StreamId::Accepted(stream), number: 0, chunk: chunk(1) };
+        let mut queue = ReadQueue::new(MIN_CHARGE_BYTES);
+        [1, 2].into_iter().for_each(|stream| assert!(queue.push(read(stream))));
+        assert_eq!(queue.start_next(Time::ZERO), Some(read(1)));
+        queue.on_closed(StreamId::Accepted(1));
+        assert_eq!(queue.start_next(Time::ZERO), None);
+        assert!(!queue.on_read(Time::ZERO, StreamId::Accepted(1), 0));
+        assert_eq!(queue.start_next(Time::ZERO), Some(read(2)));
+    }
 
     #[test]
     fn a_reader_that_takes_nothing_does_not_hold_up_another() {

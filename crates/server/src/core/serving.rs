@@ -91,6 +91,9 @@ impl ServerCore {
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
+        if !self.reads.on_read(now, stream, chunk.size as usize) {
+            return;
+        }
         let committed = self.copies.known_committed(&chunk) || planted(Flaw::ServeBeforeCommit);
         let reply = match result {
             Ok(Done::Read { bytes, noted }) if noted || committed => Reply::Bytes(bytes),
