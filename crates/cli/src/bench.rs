@@ -125,7 +125,7 @@ impl Bench {
         let outcome = match fabric {
             Fabric::Relay => run(&workload, &settings(FabricKind::Relay))?,
             Fabric::Multicast => run(&workload, &settings(FabricKind::Multicast))?,
-            Fabric::Sim => sim::simulate(&workload, transport.into(), history)?,
+            Fabric::Sim => sim::simulate(&workload, transport.into(), Default::default(), history)?,
         };
         let name = self.workload.workload.file_stem().unwrap_or_default().to_string_lossy();
         let (report, title) = (&outcome.report, self.title.as_deref().unwrap_or(&name));

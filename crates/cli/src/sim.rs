@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use chunkcast_lab::Workload;
-use chunkcast_sim::{Transport, draw, transport_of, try_seeds};
+use chunkcast_sim::{Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
 use chunkcast_testbed::bench::Outcome;
 use indicatif::ProgressBar;
 use serde::Serialize;
@@ -58,11 +58,19 @@ impl Sim {
     pub fn run(self, json: bool) -> Result<()> {
         let Some(seed) = self.seed.map(u64::from) else { return self.run_many(json) };
         let (workload, transport) = (draw(seed), transport_of(seed));
+        let hazards = draw_hazards(seed);
         if !self.print {
-            return bench::conclude(&simulate(&workload, transport, self.history)?, json, "");
+            return bench::conclude(
+                &simulate(&workload, transport, hazards, self.history)?,
+                json,
+                "",
+            );
         }
         let transport = format!("{transport:?}").to_lowercase();
-        output::write(format_args!("# Drawn with --transport {transport}.\n{}", workload.to_toml()))
+        output::write(format_args!(
+            "# Drawn with --transport {transport}.\n# Only `sim --seed` adds its {hazards:?}\n{}",
+            workload.to_toml()
+        ))
     }
 
     fn run_many(self, json: bool) -> Result<()> {
@@ -106,6 +114,7 @@ impl Sim {
 pub fn simulate(
     workload: &Workload,
     transport: Transport,
+    hazards: Hazards,
     history_file: Option<PathBuf>,
 ) -> Result<Outcome> {
     let create = |path: PathBuf| {
@@ -114,7 +123,7 @@ pub fn simulate(
     let history_file = history_file.map(create).transpose()?;
     let (servers, seconds) = (workload.cluster.servers, workload.duration_s);
     output::note(format_args!("Simulating {servers} servers under {seconds} s of load"));
-    let (report, history) = chunkcast_sim::run(workload, transport)?;
+    let (report, history) = chunkcast_sim::run_with(workload, transport, hazards)?;
     if let Some(file) = history_file {
         history.write(file).context("cannot write the history")?;
     }

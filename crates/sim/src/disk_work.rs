@@ -105,11 +105,17 @@ impl World {
         self.schedule(takes, pid, Due::Disk(lane));
     }
 
+    pub fn resume_disk_work(&mut self, pid: Pid, lane: usize) {
+        self.schedule(ACCESS_TIME, pid, Due::Disk(lane));
+    }
+
     pub fn finish_disk_work(&mut self, pid: Pid, lane: usize) {
         let Some(Host::Server(number)) = self.process(pid).map(|process| process.host) else {
             return;
         };
-        if self.machine(number).server == Some(pid) {
+        if let Some(hung) = &mut self.machine(number).ailments.hung {
+            hung.push((pid, lane));
+        } else if self.machine(number).server == Some(pid) {
             self.finish_jobs(number, pid, lane);
         } else {
             self.finish_work(number, pid, lane);
@@ -142,6 +148,7 @@ impl World {
         let queue = &mut machine.queues.work[lane];
         let (Some((_, disk)), Some(work)) = (&machine.voter, queue.pop_front()) else { return };
         let worked = disk.run(work);
+        machine.met_full_disk |= machine.full;
         if !queue.is_empty() {
             self.occupy(number, pid, lane, 0, 1);
         }

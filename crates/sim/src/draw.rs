@@ -15,6 +15,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::Hazards;
+
 /// Long enough for the last fault to end, and for the checker to insist that every write settles.
 const DRAIN_S: f64 = 25.0;
 const KINDS: [FaultKind; 12] = {
@@ -55,11 +57,57 @@ pub fn draw(seed: u64) -> Workload {
         ..Workload::default()
     };
     workload.faults = dice.faults(&workload);
+    Dice(SmallRng::seed_from_u64(mix(&[seed, 1]))).add_storylines(&mut workload);
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload
 }
 
+/// A quarter of the seeds have no hazards.
+pub fn draw_hazards(seed: u64) -> Hazards {
+    let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
+    if dice.0.random_bool(0.25) {
+        return Hazards::default();
+    }
+    Hazards {
+        disk_errors: dice.0.random_bool(0.7),
+        hung_disks: dice.0.random_bool(0.7),
+        drains: dice.0.random_bool(0.6),
+        stream_resets: dice.0.random_bool(0.4),
+        drift_ppm: dice.one_of(&[0, 100, 10_000]),
+        short_log: dice.0.random_bool(0.7),
+        routine_scrub: dice.0.random_bool(0.3),
+    }
+}
+
 impl Dice {
+    /// Sequences that independent faults would seldom make.
+    fn add_storylines(&mut self, workload: &mut Workload) {
+        if self.0.random_bool(0.15) {
+            let kind = self.one_of(&[FaultKind::Kill, FaultKind::Pause, FaultKind::PowerLoss]);
+            let writer = Targets(vec![Target::Host(Host::Writer(0))]);
+            let fault = self.fault(kind, writer, workload);
+            workload.faults.push(fault);
+        }
+        // Voters go one after another, each for long enough to lose its seat.
+        if workload.cluster.servers >= 6 && self.0.random_bool(0.08) {
+            let stretch = 24.0 / workload.duration_s;
+            (workload.duration_s, workload.cluster.repair_after_s) = (24.0, 1.0);
+            workload.writers.chunks_per_s /= stretch;
+            workload.readers.reads_per_s /= stretch;
+            let kind = self.one_of(&[
+                FaultKind::Kill,
+                FaultKind::Pause,
+                FaultKind::Partition,
+                FaultKind::DiskFull,
+            ]);
+            let target =
+                Targets(vec![self.one_of(&[Target::Leader, Target::Voters(1), Target::Voters(2)])]);
+            let (for_s, every_s) = self.one_of(&[(1.6, 1.7), (2.5, 3.0), (5.0, 2.5)]);
+            let fault = self.fault(kind, target, workload);
+            workload.faults.push(FaultSpec { at_s: 0.5, for_s: Some(for_s), every_s, ..fault });
+        }
+    }
+
     fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.0).expect("there are choices")
     }

@@ -14,6 +14,8 @@ use crate::process::Program;
 use crate::world::World;
 
 const HEAL_WITHIN: Duration = Duration::from_secs(120);
+/// A server rests for a minute between walks, and walks a simulated disk in a few seconds.
+const ROUTINE_SCRUB_WITHIN: Duration = Duration::from_secs(70);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const AWAIT_EVERY: Duration = Duration::from_micros(500);
@@ -25,10 +27,14 @@ impl World {
     pub fn conclude(&mut self) {
         self.history.healed_ns = Some(self.elapsed());
         self.await_healing();
-        // Rot lies still until something reads it, and the routine scrub takes days.
+        // Rot lies still until something reads it, and on a real disk the routine scrub takes days.
         let rot = self.history.faults.iter().filter(|fault| fault.kind == FaultKind::BitRot);
         let rotten: BTreeSet<Host> = rot.flat_map(|fault| fault.targets.clone()).collect();
-        for server in rotten.into_iter().filter_map(Host::server).map(ServerId) {
+        if self.hazards.routine_scrub && !rotten.is_empty() {
+            self.run_to(self.now + ROUTINE_SCRUB_WITHIN);
+        }
+        let ordered = rotten.into_iter().filter(|_| !self.hazards.routine_scrub);
+        for server in ordered.filter_map(Host::server).map(ServerId).collect::<Vec<_>>() {
             let scrub = Call::AskServer(server, Request::Scrub);
             if let Err(why) = self.call(Host::Conductor, scrub, HEAL_WITHIN) {
                 self.complain(&server.to_string(), format!("does not scrub: {why}"));
@@ -67,6 +73,9 @@ impl World {
         };
         if let Some(number) = (0..self.machines.len()).find(unsettled) {
             return Err(format!("server:{number} has not settled"));
+        }
+        if let Some((server, _)) = self.drains_amiss().first() {
+            return Err(format!("{server} is still draining"));
         }
         let ClusterStatus { leader, seats, servers, pending_claims, healing, .. } =
             self.status()?;

@@ -36,6 +36,11 @@ impl World {
 
     fn strike(&mut self, host: Host, step: &Step) {
         let Step { apply, kind, factor, .. } = *step;
+        match host.server().filter(|_| kind != FaultKind::AddServers) {
+            Some(number) if !apply => self.end_hazard(number, kind),
+            Some(number) if self.begin_hazard(number, step) => return,
+            _ => {}
+        }
         match (kind, host) {
             (FaultKind::AddServers, _) => self.add_machine(),
             (FaultKind::Pause, _) => self.set_paused(host, apply),
@@ -51,7 +56,6 @@ impl World {
             (FaultKind::DiskFull, Host::Server(number)) => {
                 let machine = self.machine(number);
                 machine.full = apply;
-                machine.was_full |= apply;
                 machine.chunks.set_full(apply);
                 machine.voter_folder.set_full(apply);
             }
@@ -96,7 +100,7 @@ impl World {
         }
     }
 
-    fn stop(&mut self, host: Host, kind: FaultKind) {
+    pub fn stop(&mut self, host: Host, kind: FaultKind) {
         if kind == FaultKind::PowerLoss {
             self.network.power_off(self.place(host));
         }
@@ -104,7 +108,7 @@ impl World {
         let operations = [(); 2].map(|()| self.rng.random_range(0..=MAX_OPERATIONS_BEFORE_CRASH));
         let machine = self.machine(number);
         machine.up = false;
-        let folders = [machine.chunks.folder.clone(), machine.voter_folder.clone()];
+        let folders = machine.folders();
         for (folder, operations) in folders.iter().zip(operations) {
             match kind {
                 FaultKind::PowerLoss => folder.lose_power_after(operations),

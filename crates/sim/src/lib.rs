@@ -13,6 +13,7 @@ mod disk_work;
 mod draw;
 mod ending;
 mod faults;
+mod hazards;
 mod hollow;
 mod machine;
 mod network;
@@ -22,6 +23,7 @@ mod trial;
 mod world;
 
 pub use chunkcast_transfer::Transport;
-pub use draw::draw;
+pub use draw::{draw, draw_hazards};
+pub use hazards::Hazards;
 pub use seeds::{Crash, transport_of, try_seed, try_seeds};
-pub use trial::{CannotRun, run};
+pub use trial::{CannotRun, run, run_with};

@@ -14,6 +14,7 @@ use rand::Rng;
 
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
 use crate::disk_work::Queues;
+use crate::hazards::Ailments;
 use crate::network::Socket;
 use crate::process::{Pid, Program, SOCKET_BYTES, running};
 use crate::world::World;
@@ -32,8 +33,9 @@ pub struct Machine {
     pub up: bool,
     pub paused: bool,
     pub full: bool,
-    /// Whether the disk has been full since the voter started, which excuses its failing.
-    pub was_full: bool,
+    /// Whether the voter has had work done on a full disk since its last turn, and so may fail.
+    pub met_full_disk: bool,
+    pub ailments: Ailments,
     /// A share of the disk's normal speed.
     pub disk_speed: f64,
     pub backups: VecDeque<(Time, ChunkSnapshot, Snapshot)>,
@@ -41,6 +43,10 @@ pub struct Machine {
 }
 
 impl Machine {
+    pub fn folders(&self) -> [SimDisk; 2] {
+        [self.chunks.folder.clone(), self.voter_folder.clone()]
+    }
+
     pub fn pids(&self) -> impl Iterator<Item = Pid> + use<> {
         self.server.into_iter().chain(self.voter.as_ref().map(|&(pid, _)| pid))
     }
@@ -85,7 +91,8 @@ impl World {
             up: true,
             paused: false,
             full: false,
-            was_full: false,
+            met_full_disk: false,
+            ailments: Ailments::default(),
             disk_speed: 1.0,
             backups: VecDeque::new(),
             queues: Queues::default(),
@@ -100,6 +107,7 @@ impl World {
     pub fn supervise(&mut self) {
         (0..self.machines.len() as u16).for_each(|number| self.start_processes(number));
         self.take_backups();
+        self.pursue_hazards();
     }
 
     /// Starts whatever should run on the machine and does not.
@@ -115,6 +123,7 @@ impl World {
         }
         if let Err(why) = started
             && !self.machine(number).full
+            && self.machine(number).ailments.failing.is_none()
         {
             self.complain(&ServerId(number).to_string(), format!("cannot start: {why}"));
         }
@@ -152,12 +161,15 @@ impl World {
             trust_disk: false,
         };
         let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());
-        let (core, disk) =
-            VoterCore::open(folder, config, clock.read(self.now)).map_err(|why| why.to_string())?;
+        let mut log = chunkcast_consensus::Config::new(CLUSTER, config.seed);
+        if self.hazards.short_log {
+            (log.retain_bytes, log.segment_bytes) = (512, 8 << 10);
+        }
+        let (core, disk) = VoterCore::open_with(folder, config, log, clock.read(self.now))
+            .map_err(|why| why.to_string())?;
         let socket = self.socket(number, location(&self.workload, number).voter_addr());
         let pid = self.spawn(Host::Server(number), Program::Voter(running(core)), clock, socket);
-        let machine = self.machine(number);
-        (machine.voter, machine.was_full) = (Some((pid, disk)), machine.full);
+        self.machine(number).voter = Some((pid, disk));
         Ok(())
     }
 
@@ -212,7 +224,8 @@ impl World {
             VoterEffect::Unseated => self.leave_seat(number),
             VoterEffect::Failed(why) => {
                 self.end_voter(number);
-                if !self.machine(number).was_full {
+                let machine = self.machine(number);
+                if !machine.met_full_disk && machine.ailments.failing.is_none() {
                     self.complain(&ServerId(number).to_string(), why);
                 }
             }

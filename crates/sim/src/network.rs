@@ -12,6 +12,8 @@ use chunkcast_wire::{
     Addr, Body, KeyId, Message, NetOut, Reply, Role, StreamEvent, StreamId, StreamOp, Time,
     Transmit, codec,
 };
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 
 use crate::process::Pid;
 
@@ -132,6 +134,17 @@ impl Network {
     pub fn power_on(&mut self, now: Time, place: Place) {
         for end in self.dark.remove(&place).unwrap_or_default() {
             self.reset(now, end);
+        }
+    }
+
+    /// Breaks one stream, as a middlebox might. What is under way on it is lost.
+    pub fn reset_a_stream(&mut self, rng: &mut SmallRng) {
+        let Some(&end) = self.owned.values().choose(rng) else { return };
+        let owners = [end, end.peer()].map(|end| self.ends.get(&end).and_then(|end| end.owner));
+        self.forget(end);
+        for (pid, stream) in owners.into_iter().flatten() {
+            let closed = StreamEvent::Closed { denied: false };
+            self.incoming.push_back((pid, Incoming::Stream(stream, closed)));
         }
     }
 

@@ -17,6 +17,8 @@ use crate::network::Incoming;
 /// The receive buffer of every datagram socket.
 pub const SOCKET_BYTES: usize = 4 << 20;
 
+const MILLION: u128 = 1_000_000;
+
 /// Never used twice, so whatever was meant for a dead process finds nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Pid(pub usize);
@@ -67,17 +69,29 @@ pub fn running<C: Core>(core: C) -> Box<Running<C>> {
     Box::new(Running { core, out: Outbox::default() })
 }
 
-/// How far a process's clock is ahead of the world's. No two agree, as no two real ones do.
+/// A process's clock, against the world's. No two agree, as no two real ones do.
 #[derive(Clone, Copy, Debug)]
-pub struct Clock(pub u64);
+pub struct Clock {
+    pub offset_ns: u64,
+    pub drift_ppm: i64,
+}
 
 impl Clock {
     pub fn read(self, now: Time) -> Time {
-        Time(now.0 + self.0)
+        Time((u128::from(now.0) * self.pace() / MILLION) as u64 + self.offset_ns)
     }
 
+    /// The first moment at which it reads `local`.
     fn world_time(self, local: Time) -> Time {
-        if local == Time::NEVER { local } else { Time(local.0.saturating_sub(self.0)) }
+        if local == Time::NEVER {
+            return local;
+        }
+        let run = u128::from(local.0.saturating_sub(self.offset_ns));
+        Time((run * MILLION).div_ceil(self.pace()).try_into().unwrap_or(u64::MAX))
+    }
+
+    fn pace(self) -> u128 {
+        MILLION.saturating_add_signed(self.drift_ppm.into())
     }
 }
 

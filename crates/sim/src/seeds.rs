@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use chunkcast_lab::Report;
 use chunkcast_transfer::Transport;
 
-use crate::{draw, run};
+use crate::{draw, draw_hazards, run_with};
 
 /// A run that breaks a promise still has a report. This is for one that never got so far.
 pub type Crash = String;
@@ -23,7 +23,7 @@ pub fn transport_of(seed: u64) -> Transport {
 
 /// Runs the workload that `seed` draws. A panic in the code under test is a result like any other.
 pub fn try_seed(seed: u64) -> Result<Report, Crash> {
-    match catch_unwind(|| run(&draw(seed), transport_of(seed))) {
+    match catch_unwind(|| run_with(&draw(seed), transport_of(seed), draw_hazards(seed))) {
         Ok(outcome) => outcome.map(|(report, _)| report).map_err(|why| why.to_string()),
         Err(panic) => {
             let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -8,6 +8,7 @@ use chunkcast_lab::{Host, Load, Measured, Rebuilds, Report, Sample, Schedule, TI
 use chunkcast_transfer::Transport;
 use chunkcast_wire::{REPLICAS, Time};
 
+use crate::Hazards;
 use crate::world::World;
 
 /// A load that may write more than this runs hollow. Real stores keep three copies in memory.
@@ -21,9 +22,17 @@ pub struct CannotRun(String);
 
 /// Runs a workload, checks its history and reports. The same arguments give the same results.
 pub fn run(workload: &Workload, transport: Transport) -> Result<(Report, History), CannotRun> {
+    run_with(workload, transport, Hazards::default())
+}
+
+pub fn run_with(
+    workload: &Workload,
+    transport: Transport,
+    hazards: Hazards,
+) -> Result<(Report, History), CannotRun> {
     workload.validate().map_err(|why| CannotRun(why.0))?;
     let hollow = most_bytes(workload) > MAX_REAL_BYTES;
-    let mut world = World::new(workload, fabric_config(workload)?, transport, hollow);
+    let mut world = World::new(workload, fabric_config(workload)?, transport, hazards, hollow);
     world.boot()?;
     let measured = world.run_load();
     world.conclude();

@@ -14,6 +14,7 @@ use chunkcast_wire::{ServerId, StreamEvent, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::Hazards;
 use crate::client::ClientHost;
 use crate::machine::Machine;
 use crate::network::{Incoming, Network, Socket};
@@ -28,6 +29,9 @@ const MAX_CLOCK_OFFSET_NS: u64 = 10_000_000_000_000;
 pub struct World {
     pub workload: Workload,
     pub transport: Transport,
+    pub hazards: Hazards,
+    /// Apart from `rng`, so that a run without hazards draws as if there were no such thing.
+    pub hazard_rng: SmallRng,
     /// Whether chunks' bytes, their hashing and the store are stood in for.
     pub hollow: bool,
     pub now: Time,
@@ -51,12 +55,15 @@ impl World {
         workload: &Workload,
         fabric: FabricConfig,
         transport: Transport,
+        hazards: Hazards,
         hollow: bool,
     ) -> World {
         let mut rng = SmallRng::seed_from_u64(workload.seed);
         World {
             workload: workload.clone(),
             transport,
+            hazards,
+            hazard_rng: SmallRng::seed_from_u64(!workload.seed),
             hollow,
             now: Time::ZERO,
             origin: Time::ZERO,
@@ -111,7 +118,9 @@ impl World {
     }
 
     pub fn new_clock(&mut self) -> Clock {
-        Clock(self.rng.random_range(0..MAX_CLOCK_OFFSET_NS))
+        let most = self.hazards.drift_ppm;
+        let drift_ppm = self.hazard_rng.random_range(-most..=most);
+        Clock { offset_ns: self.rng.random_range(0..MAX_CLOCK_OFFSET_NS), drift_ppm }
     }
 
     pub fn spawn(&mut self, host: Host, program: Program, clock: Clock, socket: Socket) -> Pid {
@@ -255,6 +264,7 @@ impl World {
                 for effect in std::mem::take(&mut voter.out.effects) {
                     self.on_voter_effect(number, pid, effect);
                 }
+                self.machine(number).met_full_disk = false;
             }
             (_, Program::Client(client)) => {
                 for finished in std::mem::take(&mut client.out.effects) {

@@ -5,7 +5,9 @@ use std::sync::Mutex;
 
 use chunkcast_check::Rule;
 use chunkcast_lab::Workload;
-use chunkcast_sim::{Transport, draw, run, transport_of, try_seed, try_seeds};
+use chunkcast_sim::{
+    Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
+};
 use chunkcast_wire::plant::{Flaw, plant};
 
 fn workload(name: &str, settings: &[&str]) -> Workload {
@@ -29,7 +31,7 @@ fn drawn_seeds_keep_every_promise() {
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
-        let once = || run(&draw(seed), transport_of(seed)).unwrap();
+        let once = || run_with(&draw(seed), transport_of(seed), draw_hazards(seed)).unwrap();
         // Another thread has other hash seeds, so any order taken from a hash map would show.
         let elsewhere = std::thread::scope(|scope| scope.spawn(once).join().unwrap());
         assert!(once() == elsewhere, "seed {seed} ran in two ways");

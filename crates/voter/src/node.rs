@@ -73,7 +73,8 @@ impl VoterCore {
         VoterCore::open_with(disk, config, log_config, now)
     }
 
-    pub(crate) fn open_with(
+    /// The same, with other bounds and timers for the log.
+    pub fn open_with(
         disk: Arc<dyn Disk>,
         config: VoterConfig,
         log_config: consensus::Config,

@@ -1,0 +1,117 @@
+//! Trouble that only the simulator can make, and that no workload file can name.
+//!
+//! A hazard that the cluster may take time over gives another form to one kind of the workload's
+//! faults, so the checker excuses exactly what it would for that fault.
+
+use std::time::Duration;
+
+use chunkcast_client::core::Call;
+use chunkcast_lab::{FaultKind, Host, Step};
+use chunkcast_wire::{Request, ServerId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::process::Pid;
+use crate::world::World;
+
+const ORDER_TIMEOUT: Duration = Duration::from_millis(450);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hazards {
+    /// A `kill` or `power_loss` may come only at the fault's end. Until then the server runs on a
+    /// disk whose reads, writes and fsyncs fail at random.
+    pub disk_errors: bool,
+    /// A `slow_disk` may finish nothing at all until it ends.
+    pub hung_disks: bool,
+    /// A `disk_full` may be an admin's drain instead, which is called off at its end.
+    pub drains: bool,
+    /// Streams are reset at random while the load lasts, a few a second. This excuses nothing.
+    pub stream_resets: bool,
+    /// Each process's clock runs fast or slow by up to so many parts in a million.
+    pub drift_ppm: i64,
+    /// Voters keep so little log, in such small files, that most absences need a snapshot.
+    pub short_log: bool,
+    /// Nobody asks for a scrub after `bit_rot`.
+    pub routine_scrub: bool,
+}
+
+/// What hazards have done to one machine.
+#[derive(Default)]
+pub struct Ailments {
+    /// The fault that will end its disk errors.
+    pub failing: Option<FaultKind>,
+    /// The work that a hung disk would have finished by now, by process and lane.
+    pub hung: Option<Vec<(Pid, usize)>>,
+    pub drain_wanted: bool,
+}
+
+impl World {
+    /// Begins a hazard in place of the fault, if there is one and chance picks it.
+    pub fn begin_hazard(&mut self, number: u16, step: &Step) -> bool {
+        let (hazards, picked) = (self.hazards, self.hazard_rng.random_bool(0.7));
+        let chance = *[0.002, 0.02, 0.2, 1.0].choose(&mut self.hazard_rng).expect("four to choose");
+        let machine = self.machine(number);
+        let name = match step.kind {
+            _ if !picked => return false,
+            FaultKind::Kill | FaultKind::PowerLoss if hazards.disk_errors && machine.up => {
+                machine.ailments.failing = Some(step.kind);
+                machine.folders().iter().for_each(|folder| folder.set_error_chance(chance));
+                "disk errors"
+            }
+            FaultKind::SlowDisk if hazards.hung_disks => {
+                machine.ailments.hung.get_or_insert_default();
+                "a hung disk"
+            }
+            FaultKind::DiskFull if hazards.drains => {
+                machine.ailments.drain_wanted = true;
+                "a drain"
+            }
+            _ => return false,
+        };
+        tracing::info!("{name} instead: [{}]", ServerId(number));
+        true
+    }
+
+    /// Ends whatever hazard stood in for a fault of this kind.
+    pub fn end_hazard(&mut self, number: u16, kind: FaultKind) {
+        let ailments = &mut self.machine(number).ailments;
+        match kind {
+            FaultKind::DiskFull => ailments.drain_wanted = false,
+            FaultKind::SlowDisk => {
+                for (pid, lane) in ailments.hung.take().unwrap_or_default() {
+                    self.resume_disk_work(pid, lane);
+                }
+            }
+            _ if kind.stops() => {
+                let Some(crash) = ailments.failing.take() else { return };
+                self.machine(number).folders().iter().for_each(|it| it.set_error_chance(0.0));
+                self.stop(Host::Server(number), crash);
+            }
+            _ => {}
+        }
+    }
+
+    /// Called twice a second.
+    pub fn pursue_hazards(&mut self) {
+        // An order can be lost or late, so the admin repeats it until the map agrees.
+        for (server, draining) in self.drains_amiss() {
+            let order = Call::AskVoter(Request::Drain { server, draining });
+            self.start_errand(Host::Conductor, order, ORDER_TIMEOUT);
+        }
+        let loading = self.clients.values().any(|client| client.load.is_some());
+        if self.hazards.stream_resets && loading && self.elapsed() < self.workload.load_end_ns() {
+            for _ in 0..self.hazard_rng.random_range(0..6) {
+                self.network.reset_a_stream(&mut self.hazard_rng);
+            }
+        }
+    }
+
+    /// The servers that should be draining and are not, or the reverse, and which they should be.
+    pub fn drains_amiss(&self) -> Vec<(ServerId, bool)> {
+        let newest = self.voters().map(|(_, core)| core.ledger()).max_by_key(|it| it.index());
+        let members = newest.into_iter().flat_map(|ledger| &ledger.map().members);
+        let wanted = |server: ServerId| self.machines[usize::from(server.0)].ailments.drain_wanted;
+        let amiss = members.filter(|(server, member)| member.draining != wanted(**server));
+        amiss.map(|(&server, member)| (server, !member.draining)).collect()
+    }
+}
