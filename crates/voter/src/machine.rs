@@ -133,3 +133,15 @@ impl Machine {
         self.saved = index;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_position_and_seating_entry() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let _ = (codec::decode::<Position>(bytes), codec::decode::<Option<Incarnation>>(bytes));
+        });
+    }
+}

@@ -29,3 +29,51 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::Debug;
+
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+    use crate::{ClusterMap, Control, MapUpdate, Message};
+
+    /// Random bytes seldom get past the first tag or length, so small ones are tried as well, and
+    /// whatever is left over is ignored.
+    fn decodings<T: Serialize + DeserializeOwned + PartialEq + Debug>(bytes: &[u8]) -> Vec<T> {
+        let inputs = [u8::MAX, 15, 3].map(|mask| {
+            let shrink = |(at, &byte)| if at == 0 { byte & mask.max(15) } else { byte & mask };
+            bytes.iter().enumerate().map(shrink).collect::<Vec<u8>>()
+        });
+        let values = inputs.iter().filter_map(|input| postcard::take_from_bytes(input).ok());
+        let values: Vec<T> = values.map(|(value, _)| value).collect();
+        for value in &values {
+            assert_eq!(decode::<T>(&encode(value)).as_ref(), Ok(value));
+        }
+        values
+    }
+
+    #[test]
+    fn fuzz_message() {
+        bolero::check!().for_each(|bytes: &[u8]| drop(decodings::<Message>(bytes)));
+    }
+
+    #[test]
+    fn fuzz_control() {
+        bolero::check!().for_each(|bytes: &[u8]| drop(decodings::<Control>(bytes)));
+    }
+
+    /// A server also reads one from its disk.
+    #[test]
+    fn fuzz_map_update() {
+        let multicast = "239.192.0.0:7399".parse().unwrap();
+        bolero::check!().for_each(|bytes: &[u8]| {
+            for update in decodings::<MapUpdate>(bytes) {
+                let mut map = ClusterMap::seed(multicast, &[], &[]);
+                map.apply(update);
+                map.members.keys().for_each(|&server| drop(map.joins(server)));
+            }
+        });
+    }
+}

@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::lab::{Room, command, eventually, has_namespaces, run, signal};
+use crate::lab::{Room, command, eventually, finish, has_namespaces, run, signal};
 
 const LIGHT: &str = "\
 duration_s = 3
@@ -123,6 +123,15 @@ fn faults_of_disks_break_no_promise() {
         fault(8, "bit_rot", "random:1"),
     ];
     bench(&room_with(&faults.concat()), "--set duration_s=10");
+}
+
+#[test]
+fn a_power_cut_catches_a_claim_before_fsync_and_nothing_else() {
+    let room = room_with(&fault(2, "power_loss", "all"));
+    bench(&room, "");
+    let mut flawed = command(room.dir(), "bench w.toml --json");
+    let report = finish(flawed.env("CHUNKCAST_PLANT", "claim-before-fsync"), &[]).exits(1).json();
+    assert!(report["first_violations"].to_string().contains("survives"), "{report:.2000}");
 }
 
 #[test]

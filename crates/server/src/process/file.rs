@@ -132,6 +132,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fuzz_server_file() {
+        bolero::check!().with_type::<String>().for_each(|more| {
+            let _ = ServerFile::parse(&format!("cluster='c'\nid=1\ndata='d'\n{more}"));
+        });
+    }
+
+    #[test]
     fn wrong_settings_are_refused_by_name() {
         let parse = |more| ServerFile::parse(&format!("cluster='c'\nid=1\ndata='d'\n{more}"));
         assert_eq!(parse(""), Ok(ServerFile::new("c".into(), ServerId(1), "d".into())));
