@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use chunkcast_check::Rule;
 use chunkcast_lab::Workload;
 use chunkcast_sim::{
-    Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
+    Hazards, Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
 };
 use chunkcast_wire::plant::{Flaw, plant};
 
@@ -81,6 +81,45 @@ fn a_writer_whose_own_link_crawls_does_not_bury_it_in_repairs() {
     let (report, _) = run(&workload, Transport::Multicast).unwrap();
     assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
     assert!(report.writer_bytes_per_byte.unwrap() < 2.0, "{report}");
+}
+
+/// The last fault does nothing but record who has a seat by then.
+const USELESS_VOTER: &str = r#"
+duration_s = 70
+cluster = { servers = 8, repair_after_s = 2 }
+writers = { count = 1, chunks_per_s = 100, sizes = [[100, 1]] }
+fault = [
+    { at_s = 0.6, kind = "KIND", target = "server:1" },
+    { at_s = 69, for_s = 0.001, kind = "burst_loss", target = "server:7" },
+]"#;
+
+#[test]
+fn a_voter_whose_disk_stays_full_or_hung_loses_its_seat() {
+    for kind in ["disk_full", "slow_disk"] {
+        let workload = Workload::parse(&USELESS_VOTER.replace("KIND", kind), &[]).unwrap();
+        let hazards = Hazards { hung_disks: true, ..Hazards::default() };
+        let (report, history) = run_with(&workload, Transport::Multicast, hazards).unwrap();
+        assert_eq!(report.first_violations, []);
+        let voters = &history.faults.last().unwrap().voters;
+        assert!(voters.len() == 5 && !voters.contains(&1), "{kind}: {voters:?}");
+    }
+}
+
+/// Draws leave this out: until the two are replaced, a restart would find too few to vouch for it.
+const TWO_WIPES_THEN_A_POWER_CUT: &str = r#"
+duration_s = 10
+cluster = { servers = 7, repair_after_s = 2 }
+writers = { count = 1, chunks_per_s = 50, sizes = [[1000, 1]] }
+fault = [
+    { at_s = 1, for_s = 0.5, kind = "wipe", target = "leader,voters:1" },
+    { at_s = 7, for_s = 0.5, kind = "power_loss", target = "all" },
+]"#;
+
+#[test]
+fn two_wiped_voters_are_replaced_in_time_for_a_power_cut() {
+    let workload = Workload::parse(TWO_WIPES_THEN_A_POWER_CUT, &[]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
 }
 
 /// Runs drawn seeds with the flaw in place until one breaks one of `rules`.

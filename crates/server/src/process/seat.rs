@@ -42,7 +42,8 @@ impl SeatHost<'_> {
             return Ok(());
         }
         let disk = self.open()?;
-        self.seat = chunkcast_voter::seat_on(&*disk);
+        // A seat that cannot be read just now is not gone, and must be tried again.
+        self.seat = chunkcast_voter::seat_on(&*disk).or(self.seat);
         if let Some(seat) = self.seat {
             self.voter = Some(self.start(disk, seat)?);
             self.trust_disk = false;
