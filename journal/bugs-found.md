@@ -119,3 +119,12 @@ Each with how it showed, its cause and its fix.
 - **Cause:** a holder whose disk was not audited counted as good, so a record could name a destroyed machine for
   ever. And a minority could answer `busy` where it must say `no-majority`.
 - **Fix:** both are violations. A `put` with a timeout under 1.1 s and no leader in reach now says `no-majority` too.
+
+## `status` said `healthy` with a voter's disk gone
+
+- **Showed:** `any_two_holders` and `three_servers_lose_their_disks` in `scripts/black-box`, once each, on a quiet machine. They
+  emptied a disk, waited for `healthy` as an operator would, and emptied the next. The majority was lost for good. No answer was wrong.
+- **Cause:** health looked at servers and copies. The emptied server was up and its few copies were rebuilt, but its seat was dead.
+- **Fix:** `status` names the seats that are silent or behind, and says `degraded` until they are back or replaced.
+- **Open:** in the second run the seat was still not replaced after 4.7 s. The disk was emptied within 130 ms of an election, so
+  by our reading the new leader never saw its old incarnation, and waited for `repair_after`.

@@ -53,6 +53,7 @@ fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
     match status.seats.iter().find(|seat| seat.server == server) {
         _ if status.leader == Some(server) => "leader",
         Some(seat) if seat.joining.is_some() => "joining the voters",
+        Some(_) if status.absent_voters.contains(&server) => "absent voter",
         Some(_) => "voter",
         None => "",
     }
@@ -65,6 +66,8 @@ fn health(status: &ClusterStatus) -> &'static str {
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         _ if status.servers.iter().any(|server| !server.up) => "degraded",
+        _ if !status.absent_voters.is_empty() => "degraded",
+        _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ => "healthy",
     }
 }
@@ -141,6 +144,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         "leader": status.leader.map(|leader| leader.to_string()),
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
+        "absent_voters": status.absent_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "servers": servers.collect::<Vec<_>>(),
         "groups": status.groups,
         "chunks": status.chunks,

@@ -161,6 +161,8 @@ pub struct ClusterStatus {
     pub leader: Option<ServerId>,
     pub term: u64,
     pub seats: Vec<Seat>,
+    /// Servers whose seats are silent or behind. Such a server may be up, with a new disk.
+    pub absent_voters: Vec<ServerId>,
     pub servers: Vec<ServerStatus>,
     pub groups: u32,
     pub chunks: u64,

@@ -1,5 +1,7 @@
 //! What arrives on streams, and who may say what.
 
+use std::time::Duration;
+
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
@@ -11,6 +13,9 @@ use super::VoterCore;
 use crate::council::Council;
 use crate::liveness::REPORT_COVERS;
 use crate::queries::Asker;
+
+/// Three heartbeats. Operators wait for `status` before they take the next disk, so it errs early.
+const ABSENT_AFTER: Duration = Duration::from_millis(150);
 
 impl VoterCore {
     /// On a stream that this voter opened. Only echoes come back on those.
@@ -189,10 +194,13 @@ impl VoterCore {
         });
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
         let office = self.office.as_ref().filter(|_| in_touch);
+        let peers = self.replica.peers().into_iter();
+        let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= ABSENT_AFTER);
         Box::new(ClusterStatus {
             leader: self.replica.leader().filter(|_| in_touch),
             term: self.replica.term(),
             seats: ledger.map().seats.clone(),
+            absent_voters: absent.map(|peer| peer.server).collect(),
             servers: servers.collect(),
             groups: ledger.map().groups.len() as u32,
             chunks: counters.chunks,

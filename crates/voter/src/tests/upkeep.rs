@@ -146,6 +146,7 @@ fn a_wiped_voter_gets_a_new_seat_even_with_no_server_to_spare() {
         cluster.write(0..50, &[0, 1, 2]);
         cluster.kill(1);
         cluster.add(1);
+        cluster.until_status("the seat is missed", |it| it.absent_voters == [ServerId(1)]);
         let reseated = |seat: &Seat| seat.server.0 == 1 && seat.id.0 > 2 && seat.joining.is_none();
         cluster.until_status("a new seat", |status| status.seats.iter().any(reseated));
         cluster.until_status("healing", healed);
