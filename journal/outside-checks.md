@@ -1,0 +1,41 @@
+# Checking the promises from outside
+
+**Problem.** The checker, the loads and the system were written together, and share blind spots. Loads keep one client for a whole
+run, and never act on what `status` or `drain` tells them. Users start a new client for each command, and do.
+
+**Choice.** More rules in the checker would not have changed who makes the calls. So `scripts/black-box` uses only the command
+line, and has a small judge of its own. Three of the four bugs that this round found in the system needed it; see
+[bugs-found.md](bugs-found.md). No run of the real system gave a wrong answer or lost a chunk.
+
+## Every run of `chaos.toml` on the relay
+
+Each offers 12,000 frames. Apart from the checker, a script with no excuses compared the records with the disks: for the runs on
+the shared machine, every acknowledged chunk was read back and had three good copies.
+
+| Code | Machine | Seeds | Violations | Writes unsettled | Frames over 2 s late |
+|---|---|---|---|---|---|
+| 4c15de6 | shared, three at once | 1 to 5 | 0, 0, 0, 0, **53** (`surplus-freed`; fixed) | 0 | 1,130 to 3,301 |
+| with the tuned rate control | shared, two at once | 1, 2 | 0 | 0 | 358, 337 |
+| 21028f8 | shared, load average over 300 on 32 cores | 1 to 5 | **2, 4, 0, 127, 75** | **961 to 3,073** | 4,899 to 7,644 |
+| 21028f8, the same binary | 8 cores for each seed | 1 to 5 | 0 | 0 | 254 to 328 |
+| 308859b | 8 cores for each seed | 1 to 5 | 0 | 0 | 244 to 344 |
+
+The third row's violations are all `majority-writes` and `unavailable-has-cause`: waits of 4 to 14 s. Changes to rate control had
+just landed, so it could have been a regression. The fourth row says that it was the host: there, a killed server took up to 3 s
+to start, and leaders changed every few seconds with no fault. We did not separate the processor's share from the disk's.
+
+## Every run of `scripts/black-box`
+
+| Code | Machine | Passed | Failed |
+|---|---|---|---|
+| 4c15de6 | shared | 10 | `voters_die_for_good`, `add_and_drain`: two bugs |
+| before the fix of the full disk | shared | | `full_disk_after_a_fence`, written to fail there |
+| with those three fixes | shared | 8 | |
+| 21028f8 | shared, beside the third row above | 15 | 3, each by one put that timed out, in three separate clusters within the same 13 s |
+| 308859b | 8 cores, two at once | 13, and 3 whose results were not kept | 2: `status` hid a dead seat |
+| with that fix | shared | 12: those two four times each, and four others | |
+
+`add_and_drain` was itself wrong once. It wanted a drained server's disk to be empty, which nothing promises. It now wipes one
+drained server and puts the other back, and makes the same demand after that.
+
+The runs on separate machines are in [docs/many-machines.md](../docs/many-machines.md).
