@@ -16,6 +16,8 @@ const LONGEST_REST: Duration = Duration::from_millis(512);
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
+/// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
+const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Health {
@@ -202,6 +204,15 @@ impl Peers {
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
         self.crowd += (self[report.server].crowd() - self.crowd) / 64.0;
         took
+    }
+
+    /// Those of `servers` whose disks take far longer than the third quickest.
+    pub fn slow_disks_among(&self, now: Time, servers: &[ServerId]) -> Vec<ServerId> {
+        let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
+        let mut disks: Vec<Duration> = known().map(|server| self[server].disk).collect();
+        disks.sort();
+        let Some(&third) = disks.get(REPLICAS - 1) else { return Vec::new() };
+        known().filter(|&server| self[server].disk > SLOW_DISK.0 * third + SLOW_DISK.1).collect()
     }
 
     /// Those of `servers` that would hold the best three back. `bound` is our own highest rate.

@@ -176,6 +176,9 @@ impl Outlook<'_> {
                 .members
                 .iter()
                 .any(|&id| !slow.contains(&id) && self.peers[id].share < 0.75 * self.bound);
+            // A half has no spare, so a disk that crawls there costs a late unicast.
+            let mut slow = slow;
+            slow.extend(self.peers.slow_disks_among(self.now, &group.members));
             [(group.lanes[1], first), (group.lanes[2], second)]
                 .into_iter()
                 .filter(move |(_, half)| held_back && !half.iter().any(|id| slow.contains(id)))
