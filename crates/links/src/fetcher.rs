@@ -26,6 +26,8 @@ const MAX_IDLE_STREAMS: usize = 256;
 const FIRST_NANOS_PER_BYTE: f64 = 8.0;
 /// Smaller replies measure the round trip, not the link.
 const TELLING_REPLY_BYTES: u32 = 256 << 10;
+/// While only a silent holder is left, those that refused are asked again, up to this seldom.
+const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 
 /// The end of a fetch: the bytes, not verified yet, or none if every holder failed.
@@ -61,6 +63,20 @@ struct Fetch {
     untried: Vec<ServerId>,
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
+    refused: Vec<ServerId>,
+    pause: Duration,
+    ask_again_at: Time,
+}
+
+impl Fetch {
+    /// A holder refuses until it has heard of the commit, which the reader may have heard of first.
+    fn forgive_if_stuck(&mut self, now: Time) {
+        if self.untried.is_empty() && !self.open.is_empty() && now >= self.ask_again_at {
+            self.untried = std::mem::take(&mut self.refused);
+            self.ask_again_at = now + self.pause;
+            self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        }
+    }
 }
 
 struct Line {
@@ -100,7 +116,10 @@ impl Fetcher {
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let mut untried = record.placement.servers().to_vec();
         untried.retain(|&server| Some(server) != except);
-        self.fetches.insert(token, Fetch { record, untried, open: Vec::new() });
+        let (open, refused) = Default::default();
+        let fetch =
+            Fetch { record, untried, open, refused, pause: CHECK_EVERY, ask_again_at: Time::ZERO };
+        self.fetches.insert(token, fetch);
         self.stalled.push(token);
     }
 
@@ -143,7 +162,14 @@ impl Fetcher {
         let Some(line) = self.lines.get_mut(&server) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
         let took = now - std::mem::replace(&mut line.active_at, now);
-        let Reply::Bytes(bytes) = reply else { return self.on_failed(token, number) };
+        let Reply::Bytes(bytes) = reply else {
+            if let Some(fetch) = self.fetches.get_mut(&token)
+                && fetch.open.contains(&(number, server))
+            {
+                fetch.refused.push(server);
+            }
+            return self.on_failed(token, number);
+        };
         if size >= TELLING_REPLY_BYTES {
             let sample = took.as_nanos() as f64 / f64::from(size);
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
@@ -165,6 +191,7 @@ impl Fetcher {
 
     fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
         let Some(fetch) = self.fetches.get_mut(&token) else { return };
+        fetch.forgive_if_stuck(now);
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
@@ -310,6 +337,20 @@ mod tests {
         let (live, _) = asked(&mut fetcher, ms(40), net).unwrap();
         fetcher.on_stream(ms(41), live, StreamEvent::Message(Message::Pulse(Default::default())));
         assert_eq!(asked(&mut fetcher, ms(500), net), None);
+    }
+
+    #[test]
+    fn holders_that_refused_are_asked_again_while_the_last_is_silent() {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        for _ in 0..2 {
+            let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
+            fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
+        }
+        let (frozen, _) = asked(&mut fetcher, ms(0), net).unwrap();
+        let (stream, number) = asked(&mut fetcher, ms(50), net).unwrap();
+        assert_ne!(stream, frozen);
+        fetcher.on_stream(ms(51), stream, reply(number, Reply::Bytes("frame".into())));
+        assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
     }
 
     #[test]
