@@ -21,6 +21,7 @@ use crate::output;
 const DISK_BYTES_PER_BYTE: f64 = 3.5;
 /// A probe may fill this much of the free space, which on tmpfs is memory.
 const FREE_SPACE_SHARE: f64 = 0.7;
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -169,13 +170,25 @@ fn run_to_end(command: &mut Command) -> Result<ExitStatus> {
 /// The highest rate whose chunks fit in `dir`, unless all do.
 fn room_for_rate(workload: &Workload, dir: &Path) -> Result<Option<f64>> {
     let nearest = dir.ancestors().find(|dir| dir.exists()).unwrap_or(Path::new("."));
-    let space = rustix::fs::statvfs(nearest)?;
-    let room = (space.f_bavail * space.f_frsize) as f64 * FREE_SPACE_SHARE / DISK_BYTES_PER_BYTE;
+    let room = free_bytes(nearest)? as f64 * FREE_SPACE_SHARE / DISK_BYTES_PER_BYTE;
     let (sizes, quota) = (&workload.writers.sizes, workload.writers.stop_after_gb * 1e9);
     let weights: f64 = sizes.iter().map(|&(_, weight)| weight).sum();
     let mean: f64 = sizes.iter().map(|&(size, weight)| f64::from(size) * weight / weights).sum();
     let bounded = mean == 0.0 || (quota > 0.0 && quota <= room);
     Ok((!bounded).then(|| (room / mean / workload.duration_s).floor()))
+}
+
+/// A tmpfs may offer more than the machine has memory left for.
+fn free_bytes(dir: &Path) -> Result<u64> {
+    let space = rustix::fs::statvfs(dir)?;
+    let free = space.f_bavail * space.f_frsize;
+    if rustix::fs::statfs(dir)?.f_type != TMPFS_MAGIC {
+        return Ok(free);
+    }
+    let memory = std::fs::read_to_string("/proc/meminfo")?;
+    let available = memory.lines().find_map(|line| line.strip_prefix("MemAvailable:"));
+    let kib = available.and_then(|text| text.split_whitespace().next()?.parse::<u64>().ok());
+    Ok(kib.map_or(free, |kib| free.min(kib << 10)))
 }
 
 impl Probe {
