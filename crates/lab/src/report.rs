@@ -41,6 +41,9 @@ pub struct Measured {
     pub host_drops: Option<u64>,
     pub narrowed_share: Option<f64>,
     pub decisions_per_batch: Option<f64>,
+    /// Control datagrams and stream messages that any node sent, for each chunk placed. A multicast
+    /// counts once.
+    pub messages_per_decision: Option<f64>,
     pub elections: Option<u64>,
     pub rebuilds: Rebuilds,
     /// Used by writers and servers during the load.
@@ -102,6 +105,7 @@ pub struct Report {
     pub rate_over_bound: Option<f64>,
     pub narrowed_share: Option<f64>,
     pub decisions_per_batch: Option<f64>,
+    pub messages_per_decision: Option<f64>,
     pub elections: Option<u64>,
     /// While lost copies were being rebuilt during the load, taking each to be of the mean size.
     pub rebuild_mb_s: Option<f64>,
@@ -163,6 +167,7 @@ impl Report {
             rate_over_bound: history.peaks.iter().map(Peak::over_bound).reduce(f64::max),
             narrowed_share: measured.narrowed_share,
             decisions_per_batch: measured.decisions_per_batch,
+            messages_per_decision: measured.messages_per_decision,
             elections: measured.elections,
             rebuild_mb_s: (measured.rebuilds.copies_per_s()).and_then(|per_s| {
                 ratio(per_s * bytes(frames()) as f64 / 1e6, frames().len() as f64)

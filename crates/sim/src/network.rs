@@ -73,6 +73,8 @@ struct End {
 
 pub struct Network {
     pub fabric: Fabric<Transmit, (EndId, Segment)>,
+    /// Control datagrams and stream messages sent.
+    pub messages: u64,
     /// Every address that streams may be opened to, whether or not anybody listens.
     ports: HashMap<Addr, (Place, Class)>,
     listeners: HashMap<Addr, Pid>,
@@ -90,6 +92,7 @@ impl Network {
     pub fn new(config: FabricConfig, seed: u64) -> Network {
         Network {
             fabric: Fabric::new(config, seed),
+            messages: 0,
             ports: HashMap::new(),
             listeners: HashMap::new(),
             sockets: HashMap::new(),
@@ -179,6 +182,7 @@ impl Network {
             let run = match &transmit.body {
                 Body::Burst(burst) => Run::burst(socket.addr, transmit.to, burst),
                 Body::Control(control) => {
+                    self.messages += 1;
                     self.scratch.clear();
                     codec::encode_into(control, &mut self.scratch);
                     let kind = Kind::of_control(control);
@@ -234,6 +238,7 @@ impl Network {
         if let Some(early) = self.ends.get_mut(&id).and_then(|end| end.early.as_mut()) {
             return early.push(message);
         }
+        self.messages += 1;
         let bytes = chunk_bytes(&message).unwrap_or_else(|| {
             self.scratch.clear();
             codec::encode_into(&message, &mut self.scratch);

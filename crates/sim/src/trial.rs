@@ -96,6 +96,7 @@ impl World {
     fn run_load(&mut self) -> Measured {
         self.origin = self.now;
         self.network.fabric.reset_counters(self.now);
+        self.network.messages = 0;
         let before = (self.log_counters(), self.disk_bytes());
         for host in self.workload.clients() {
             self.client(host).load = Some(Load::new(&self.workload, host));
@@ -180,6 +181,7 @@ impl World {
             overflow_drops: Some(total.overflow_drops),
             narrowed_share: ratio(narrowed, transfers),
             decisions_per_batch: ratio(chunks, batches),
+            messages_per_decision: ratio(self.network.messages, chunks),
             elections: Some(leaders),
             samples: samples.collect(),
             notes: self.hollow.then(|| hollow.into()).into_iter().collect(),

@@ -104,7 +104,8 @@ impl Report {
         ];
         row(rows, "Repair", repair);
         let batches = real(self.decisions_per_batch, "decisions a batch");
-        row(rows, "Log", [batches, count(self.elections, "elections")]);
+        let messages = real(self.messages_per_decision, "messages a decision");
+        row(rows, "Log", [batches, messages, count(self.elections, "elections")]);
         row(rows, "Healing", [real(self.rebuild_mb_s, "MB/s rebuilt")]);
         let memory =
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
