@@ -1,5 +1,6 @@
 //! `configure` and `keys`: the files that a cluster of real machines starts from.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::path::PathBuf;
 
@@ -20,7 +21,7 @@ pub struct Configure {
     /// One IP:PORT for each server, from server:0 on. Each also uses the next port
     #[arg(required = true, value_name = "ADDRESS")]
     servers: Vec<SocketAddrV4>,
-    /// Servers are dealt to so many racks in turn [default: one each]
+    /// Machines, told apart by IP address, are dealt to so many racks in turn [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     racks: Option<u16>,
     /// Each server keeps its data in server-N inside this folder, on its own machine
@@ -51,10 +52,7 @@ impl Configure {
             (false, addresses) if !addresses.is_empty() => Fabric::Relay { addresses },
             (false, _) => Fabric::Multicast { interface: None, ttl: 8 },
         };
-        let racks = self.racks.unwrap_or(u16::MAX);
-        let locate =
-            |(number, addr)| Location { server: ServerId(number), rack: number % racks, addr };
-        let servers = (0..u16::MAX).zip(self.servers).map(locate).collect();
+        let servers = locate(&self.servers, self.racks.unwrap_or(u16::MAX));
         let (mtu, repair_after_s) = (self.mtu, self.repair_after);
         let file = ClusterFile { mtu, repair_after_s, ..ClusterFile::new(servers, fabric) };
         file.check().map_err(bad_input)?;
@@ -76,6 +74,17 @@ impl Configure {
         ));
         Ok(())
     }
+}
+
+/// Servers of one machine fail together, so they share a rack, which keeps their copies apart.
+fn locate(addresses: &[SocketAddrV4], racks: u16) -> Vec<Location> {
+    let mut machines = BTreeMap::new();
+    let locate = |(number, &addr): (u16, &SocketAddrV4)| {
+        let next = machines.len() as u16;
+        let machine = *machines.entry(*addr.ip()).or_insert(next);
+        Location { server: ServerId(number), rack: machine % racks, addr }
+    };
+    (0..u16::MAX).zip(addresses).map(locate).collect()
 }
 
 #[derive(clap::Subcommand)]
@@ -123,5 +132,18 @@ fn role(name: &str) -> Result<Role, &'static str> {
         "reader" => Ok(Role::Reader),
         "admin" => Ok(Role::Admin),
         _ => name.parse().map(Role::Server).map_err(|_| "use writer, reader, admin or server:N"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn servers_of_one_machine_share_a_rack() {
+        let addresses = ["10.0.0.9:1", "10.0.0.9:3", "10.0.0.2:1", "10.0.0.3:1", "10.0.0.2:3"];
+        let addresses = addresses.map(|it| it.parse().unwrap());
+        let racks = |count| locate(&addresses, count).iter().map(|at| at.rack).collect::<Vec<_>>();
+        assert_eq!((racks(u16::MAX), racks(2)), (vec![0, 0, 1, 2, 1], vec![0, 0, 1, 0, 1]));
     }
 }
