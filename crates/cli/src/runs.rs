@@ -107,9 +107,13 @@ impl Load {
 
 #[derive(clap::Args)]
 pub struct ReadBack {
-    /// What every `load` of the run recorded
-    #[arg(required = true, value_name = "HISTORY")]
+    /// What `load` recorded. The chunks that were acknowledged or read there are read back
+    #[arg(value_name = "HISTORY")]
     parts: Vec<PathBuf>,
+    /// Only read. Another `read-back` has already waited for healing and listed the log, so that
+    /// each client machine can read its own part
+    #[arg(long, requires = "parts")]
+    only_read: bool,
     /// As given to `load`
     #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
     start_at: SystemTime,
@@ -121,16 +125,22 @@ impl ReadBack {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let (loads, record) = (read_all(&self.parts)?, self.recording.open()?);
         let clock = Clock::starting_at(self.start_at);
-        let healed_ns = Some(clock.now());
         let admin = connection.connect(Options::default().timeout)?;
+        let read = || {
+            let ids = loads.promised_ids();
+            output::note(format_args!("Reading {} chunks back", ids.len()));
+            aftermath::read_back(std::slice::from_ref(&admin), &ids, clock)
+        };
+        if self.only_read {
+            return record(History { ops: read()?, ..History::default() });
+        }
+        let healed_ns = Some(clock.now());
         let up = block_on(admin.status())?.servers.into_iter().filter(|server| server.up);
         let up: Vec<u16> = up.map(|server| server.member.location.server.0).collect();
         output::note(format_args!("Scrubbing {} servers, and waiting for healing", up.len()));
         let healed = aftermath::scrub(&admin, &up).and_then(|()| aftermath::await_healing(&admin));
 
-        let ids = loads.promised_ids();
-        output::note(format_args!("Reading {} chunks back", ids.len()));
-        let ops = aftermath::read_back(std::slice::from_ref(&admin), &ids, clock)?;
+        let ops = read()?;
         let audit =
             chunkcast_check::Audit { records: aftermath::records(&admin)?, ..Default::default() };
         record(History { ops, healed_ns, audit: Some(audit), ..History::default() })?;
