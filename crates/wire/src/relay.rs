@@ -2,7 +2,8 @@
 //!
 //! A node sends a [`Notice::Hello`] from its datagram socket to *every* relay: at the start, when
 //! its joins change, every [`HELLO_RETRY`] until that relay's [`Notice::Welcome`] names the same
-//! revision, and every [`HELLO_REFRESH`] afterwards, so that a restarted relay relearns. Notices
+//! revision, and every [`HELLO_REFRESH`] afterwards, so that a restarted relay relearns (both
+//! more slowly where there are many relays). Notices
 //! stand for cabling and switch configuration: the modelled network never drops or delays them.
 //!
 //! All that a node sends, datagrams and streams alike, goes to its one [`Place::home`] relay. It

@@ -1,5 +1,13 @@
+use std::time::Duration;
+
 use chunkcast_wire::relay::{HELLO_REFRESH, HELLO_RETRY, Notice, Place};
 use chunkcast_wire::{Addr, Time};
+
+/// With more relays than this, hellos slow down in proportion. Otherwise their number would grow
+/// with the square of a cluster that adds relays as it adds nodes.
+const RELAYS_AT_FULL_PACE: usize = 4;
+/// Keeps refreshes well within the minute after which a relay forgets a client.
+const SLOWEST_PACE: usize = 32;
 
 /// Keeps every relay told of where this node is and what it has joined.
 pub struct Relays {
@@ -7,6 +15,8 @@ pub struct Relays {
     joins: Vec<Addr>,
     revision: u64,
     links: Vec<Link>,
+    retry: Duration,
+    refresh: Duration,
 }
 
 struct Link {
@@ -20,7 +30,10 @@ impl Relays {
     /// `revision` must differ from those of earlier processes at this address.
     pub fn new(place: Place, relays: &[Addr], revision: u64) -> Relays {
         let link = |&relay| Link { relay, next_hello: Time::ZERO, unanswered: Some(0) };
-        Relays { place, joins: Vec::new(), revision, links: relays.iter().map(link).collect() }
+        let links = relays.iter().map(link).collect();
+        let slowdown = relays.len().div_ceil(RELAYS_AT_FULL_PACE).min(SLOWEST_PACE) as u32;
+        let (retry, refresh) = (HELLO_RETRY * slowdown, HELLO_REFRESH * slowdown);
+        Relays { place, joins: Vec::new(), revision, links, retry, refresh }
     }
 
     /// The relay that carries all that this node sends.
@@ -42,7 +55,7 @@ impl Relays {
         if Notice::decode(datagram) == Ok(Notice::Welcome { revision: self.revision })
             && let Some(link) = self.links.iter_mut().find(|link| link.relay == from)
         {
-            (link.next_hello, link.unanswered) = (now + HELLO_REFRESH, None);
+            (link.next_hello, link.unanswered) = (now + self.refresh, None);
         }
     }
 
@@ -52,12 +65,13 @@ impl Relays {
         if self.links.iter().any(|link| link.next_hello <= now) {
             let (place, revision, joins) = (self.place, self.revision, self.joins.clone());
             let hello = Notice::Hello { place, revision, joins }.encode();
-            for link in self.links.iter_mut().filter(|link| link.next_hello <= now + HELLO_RETRY) {
+            let soon = now + self.retry;
+            for link in self.links.iter_mut().filter(|link| link.next_hello <= soon) {
                 send(link.relay, &hello);
                 link.unanswered = link.unanswered.map(|count| count.saturating_add(1));
-                // A relay that stays silent for a second is down, and there is no hurry.
+                // A relay that stays silent for this many is down, and there is no hurry.
                 let hurry = link.unanswered.is_some_and(|count| count < 50);
-                link.next_hello = now + if hurry { HELLO_RETRY } else { HELLO_REFRESH };
+                link.next_hello = now + if hurry { self.retry } else { self.refresh };
             }
         }
         self.links.iter().map(|link| link.next_hello).min().unwrap_or(Time::NEVER)
@@ -80,5 +94,22 @@ mod tests {
         relays.set_joins(&["239.0.0.1:1".parse().unwrap()]);
         relays.on_notice(Time::ZERO, relay, &welcome(7));
         assert_eq!(next(&mut relays), HELLO_RETRY);
+    }
+
+    #[test]
+    fn more_relays_do_not_mean_more_hellos() {
+        let hellos_in_a_minute = |count: u16| {
+            let at: Vec<_> = (0..count).map(|port| Addr::new([10, 0, 0, 1].into(), port)).collect();
+            let mut relays = Relays::new(Place::Anonymous, &at, 7);
+            let (mut now, mut hellos) = (Time::ZERO, 0);
+            while now < Time::ZERO + Duration::from_secs(64) {
+                relays.poll(now, |_, _| hellos += 1);
+                let welcome = Notice::Welcome { revision: 7 }.encode();
+                at.iter().for_each(|&relay| relays.on_notice(now, relay, &welcome));
+                now = relays.poll(now, |_, _| hellos += 1);
+            }
+            hellos
+        };
+        assert_eq!(hellos_in_a_minute(64), hellos_in_a_minute(4));
     }
 }
