@@ -6,7 +6,7 @@ use chunkcast_wire::{
     ClusterMap, MapUpdate, Message, NetOut, Pulse, Role, ServerId, StreamEvent, StreamId, Time,
 };
 
-use crate::map_seeker::MapSeeker;
+use crate::map_seeker::{MapSeeker, slowdown};
 use crate::patience::Patience;
 
 const PING_WHILE_IDLE: Duration = Duration::from_millis(400);
@@ -16,6 +16,8 @@ const PATIENCE_MIN: Duration = Duration::from_millis(60);
 const PATIENCE_MAX: Duration = Duration::from_millis(400);
 /// Longer than an election, so that one does not make every node dial every voter.
 const LEADERLESS_PATIENCE: Duration = Duration::from_millis(600);
+/// How long the voter in use has to learn of a leader that another has announced.
+const OWN_VOTER_GRACE: Duration = Duration::from_millis(60);
 /// Longer than a voter can be wrong about a leader, after a freeze or a held-up heartbeat.
 const PROBATION: Duration = Duration::from_millis(500);
 /// While searching, one more voter is dialled this often.
@@ -64,6 +66,8 @@ struct Line {
     heard_at: Time,
     /// When the unanswered `Attach` or `Ping` left.
     asked_at: Option<Time>,
+    /// When to ping at the latest.
+    ping_by: Time,
 }
 
 /// What became of a stream event.
@@ -211,6 +215,13 @@ impl Attachment {
             self.route_changes += u64::from(in_use);
             return;
         }
+        if !asked && !in_use && self.current_line().is_some_and(|it| now < self.overdue_at(it)) {
+            // After a long election everyone has a line to every voter. If all took the first to
+            // bring the news, it would get the whole cluster. This one is asked again shortly.
+            let line = &mut self.lines[index];
+            line.ping_by = now + OWN_VOTER_GRACE;
+            return;
+        }
         // Word that a leader is gone shows that it led until just now, unless the word was held up.
         if pulse.leader_term.is_some() || (in_use && on_time && before.flatten().is_some()) {
             self.see_leader(now);
@@ -256,12 +267,12 @@ impl Attachment {
         let ping_after = if hurried { PING_WHILE_WAITING } else { PING_WHILE_IDLE };
         let mut wake = Time::NEVER;
         for line in &mut self.lines {
-            if line.asked_at.is_none() && now >= line.heard_at + ping_after {
+            let ping_at = line.ping_by.min(line.heard_at + ping_after);
+            if line.asked_at.is_none() && now >= ping_at {
                 net.send(line.stream, Message::Ping);
-                line.asked_at = Some(now);
+                (line.asked_at, line.ping_by) = (Some(now), Time::NEVER);
             }
-            wake =
-                wake.min(line.asked_at.map_or(line.heard_at + ping_after, |at| at + REDIAL_AFTER));
+            wake = wake.min(line.asked_at.map_or(ping_at, |at| at + REDIAL_AFTER));
         }
         let search_at = self.search_at().max(self.dial_at);
         if now >= search_at {
@@ -269,7 +280,7 @@ impl Attachment {
         }
         let only_has_file = self.map.version == 0 && self.current.is_none();
         let doubt_after = if only_has_file { DOUBT_FILE_AFTER } else { DOUBT_MAP_AFTER };
-        if self.leaderless_for(now) >= doubt_after {
+        if self.leaderless_for(now) >= doubt_after * slowdown(&self.map, self.own_server) {
             wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
         } else {
             self.seeker.stop(net);
@@ -299,8 +310,15 @@ impl Attachment {
             if self.lines.iter().all(|line| line.voter != voter) {
                 let stream = net.open(location.voter_addr());
                 net.send(stream, Message::Attach { map_version: self.map.version });
-                let asked_at = Some(now);
-                self.lines.push(Line { stream, voter, pulse: None, heard_at: now, asked_at });
+                let (asked_at, ping_by) = (Some(now), Time::NEVER);
+                self.lines.push(Line {
+                    stream,
+                    voter,
+                    pulse: None,
+                    heard_at: now,
+                    asked_at,
+                    ping_by,
+                });
                 let only_silence = self.refusals == 0
                     && self.lines.iter().all(|it| it.pulse.is_none_or(|p| p.leader_term.is_some()));
                 if only_silence && self.lines.len() < PROMPT_LINES {

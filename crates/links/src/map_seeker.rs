@@ -11,6 +11,14 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
 /// After an answer, or so many questions, there is a rest.
 const MAX_QUESTIONS: usize = 8;
 const REST: Duration = Duration::from_millis(500);
+/// In a larger cluster than this, servers ask more slowly in proportion.
+const SERVERS_AT_FULL_PACE: usize = 64;
+
+/// All servers lose the leader together, and nearly always the map is not to blame. If each asked
+/// at a client's pace, their handshakes would swamp a large cluster just when it must elect.
+pub fn slowdown(map: &ClusterMap, me: Option<ServerId>) -> u32 {
+    me.map_or(1, |_| map.members.len().div_ceil(SERVERS_AT_FULL_PACE).max(1) as u32)
+}
 
 /// Asks storage servers for their map. So a node finds voters that were all seated after its map
 /// was made, and a client in a minority finds servers that its file does not list.
@@ -19,12 +27,20 @@ pub struct MapSeeker {
     asked: usize,
     ask_at: Time,
     turn: usize,
+    slowdown: u32,
     preferred: Option<ServerId>,
 }
 
 impl MapSeeker {
     pub fn new(turn: usize) -> MapSeeker {
-        MapSeeker { streams: Vec::new(), asked: 0, ask_at: Time::ZERO, turn, preferred: None }
+        MapSeeker {
+            streams: Vec::new(),
+            asked: 0,
+            ask_at: Time::ZERO,
+            turn,
+            slowdown: 1,
+            preferred: None,
+        }
     }
 
     pub fn owns(&self, stream: StreamId) -> bool {
@@ -50,7 +66,9 @@ impl MapSeeker {
             self.stop(net);
         }
         self.asked += 1;
-        self.ask_at = now + if self.asked == MAX_QUESTIONS { REST } else { ASK_NEXT_AFTER };
+        self.slowdown = slowdown(map, me);
+        let pause = if self.asked == MAX_QUESTIONS { REST } else { ASK_NEXT_AFTER };
+        self.ask_at = now + pause * self.slowdown;
         self.turn = self.turn.wrapping_add(1);
         let in_turn = || map.members.keys().nth(self.turn % map.members.len().max(1)).copied();
         let server = self.preferred.take().or_else(in_turn).filter(|&server| Some(server) != me);
@@ -73,7 +91,7 @@ impl MapSeeker {
             StreamEvent::Up { .. } => None,
             StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }) => {
                 self.stop(net);
-                self.ask_at = now + REST;
+                self.ask_at = now + REST * self.slowdown;
                 Some(update)
             }
             _ => {

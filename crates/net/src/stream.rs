@@ -2,6 +2,7 @@
 
 mod connection;
 mod framing;
+mod read_line;
 mod spares;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -16,6 +17,7 @@ use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use self::connection::{Break, Connection, SLICE_BYTES};
+use self::read_line::ReadLine;
 use self::spares::Spares;
 use crate::datagram::{CONTROL_TOS, SOCKETS_MAX};
 use crate::{Credential, clock, sys};
@@ -49,7 +51,8 @@ pub struct Streams {
     /// Those that are not up yet, oldest first within each kind, with their deadlines.
     handshakes: [BTreeMap<StreamId, Time>; 2],
     /// Those that have something to read, or to write. Each is in a line at most once.
-    lines: [VecDeque<StreamId>; 2],
+    to_read: ReadLine,
+    to_write: VecDeque<StreamId>,
     scratch: Vec<u8>,
     spares: Spares,
     next_complaint: Time,
@@ -109,7 +112,8 @@ impl Streams {
             accepted: 0,
             streams: HashMap::new(),
             handshakes: Default::default(),
-            lines: Default::default(),
+            to_read: ReadLine::default(),
+            to_write: VecDeque::new(),
             scratch: vec![0; SLICE_BYTES],
             spares: Spares::default(),
             next_complaint: Time::ZERO,
@@ -217,12 +221,12 @@ impl Streams {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.events.is_empty() || !self.lines[Direction::Read as usize].is_empty()
+        !self.events.is_empty() || !self.to_read.is_empty()
     }
 
     /// When there is work that no socket will announce.
     pub fn deadline(&self) -> Time {
-        if self.has_input() || !self.lines[Direction::Write as usize].is_empty() {
+        if self.has_input() || !self.to_write.is_empty() {
             return Time::ZERO;
         }
         let handshakes = self.handshakes.iter().filter_map(|kind| kind.values().next());
@@ -231,7 +235,10 @@ impl Streams {
 
     /// Lets the next stream in line read or write once. Returns the cost, or `None` if none waits.
     pub fn step(&mut self, direction: Direction) -> Option<usize> {
-        let id = self.lines[direction as usize].pop_front()?;
+        let id = match direction {
+            Direction::Read => self.to_read.pop()?,
+            Direction::Write => self.to_write.pop_front()?,
+        };
         let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else {
             return Some(0);
         };
@@ -259,10 +266,12 @@ impl Streams {
 
     fn line_up(&mut self, id: StreamId) {
         let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else { return };
-        for (line, ready) in [connection.readable, connection.can_write()].into_iter().enumerate() {
-            if ready && !std::mem::replace(&mut in_line[line], true) {
-                self.lines[line].push_back(id);
-            }
+        let mut enters = |way: Direction| !std::mem::replace(&mut in_line[way as usize], true);
+        if connection.readable && enters(Direction::Read) {
+            self.to_read.push(id, !connection.is_up() && matches!(id, StreamId::Accepted(_)));
+        }
+        if connection.can_write() && enters(Direction::Write) {
+            self.to_write.push_back(id);
         }
     }
 
