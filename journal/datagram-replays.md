@@ -13,7 +13,7 @@ handshake with each of 600 servers, and a wrong clock must not stop anything.
 | A key per group, handed out over TLS | State to distribute, and a minority with no voter could not be asked anything. |
 | **A key per client, which servers derive from a master** | No state and no exchange. The price: a stolen server key forges every datagram. |
 
-The seal is GMAC and not encryption, which the design does not ask for. It measured 160 to 310 ns a packet at MTU 1500 and 490 to 700 ns at
+The seal was GMAC ([now AEGIS](ingest-bottlenecks.md)) and not encryption, which the design does not ask for. It measured 160 to 310 ns a packet at MTU 1500 and 490 to 700 ns at
 9000. Encryption was not measured. GMAC fails completely if a nonce repeats, and many processes share `writer.key`, so each endpoint derives its own subkey
 from 96 random bits. With 64 bits, ten million command-line runs would collide with a chance of 3 in a million (arithmetic).
 

@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{error::Error, fs, hint, thread};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aegis::aegis128x2::Aegis128X2Mac;
 use bytes::Bytes;
 use chunkcast_net::{ClusterFile, Driver, Endpoint, EndpointConfig, Fabric, Handle, keys, now};
 use chunkcast_wire::*;
@@ -43,13 +43,12 @@ fn main() -> Result<()> {
 }
 
 fn seal_alone(mtu: usize) {
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[1; 16]).expect("16 bytes"));
     let (datagram, start) =
         (vec![0; mtu - frame::IP_UDP_BYTES - frame::SEAL_BYTES], Instant::now());
     for _ in 0..200_000 {
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        let _ =
-            hint::black_box(key.seal_in_place_separate_tag(nonce, Aad::from(&datagram), &mut []));
+        let mut mac = Aegis128X2Mac::<{ frame::SEAL_BYTES }>::new_with_nonce(&[1; 16], &[0; 16]);
+        mac.update(&datagram);
+        hint::black_box(mac.finalize());
     }
     let each = start.elapsed() / 200_000;
     let per_gb = each.as_secs_f64() * 1e9 / (mtu - DATA_OVERHEAD_BYTES) as f64;

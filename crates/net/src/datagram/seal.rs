@@ -1,8 +1,8 @@
-//! The seal on a datagram: AES-GMAC over header and payload, which stay in the clear.
+//! The seal on a datagram: the AEGIS-128X2 MAC of header and payload, which stay in the clear.
 
 use std::collections::HashMap;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aegis::aegis128x2::{Aegis128X2Mac, Key, Nonce};
 use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
@@ -15,28 +15,33 @@ const BULK_COUNTS: u64 = 1 << 47;
 
 /// The key that one sealer uses for one client key. No two processes share one, so each need only
 /// keep its own nonces apart.
-pub struct Subkey(LessSafeKey);
+pub struct Subkey(Key);
 
 impl Subkey {
     pub fn derive(keys: &DatagramKeys, key: KeyId, sealer: SealerId) -> Option<Subkey> {
         let secret = keys.client_key(key)?.derive("chunkcast 1 sealer key", &sealer.0);
-        let key = UnboundKey::new(&AES_128_GCM, &secret.0[..16]).expect("AES-128 takes 16 bytes");
-        Some(Subkey(LessSafeKey::new(key)))
+        Some(Subkey(std::array::from_fn(|at| secret.0[at])))
     }
 
     /// Whether `datagram`, which starts with `header`, is as a holder of this key made it.
     pub fn verifies(&self, header: &Header, datagram: &[u8]) -> bool {
-        datagram.split_last_chunk::<SEAL_BYTES>().is_some_and(|(covered, &(mut seal))| {
-            self.0.open_in_place(nonce(header), Aad::from(covered), &mut seal).is_ok()
-        })
+        datagram
+            .split_last_chunk::<SEAL_BYTES>()
+            .is_some_and(|(covered, seal)| self.mac(header, covered).verify(seal).is_ok())
+    }
+
+    fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X2Mac<SEAL_BYTES> {
+        let mut mac = Aegis128X2Mac::new_with_nonce(&self.0, &nonce(header));
+        mac.update(covered);
+        mac
     }
 }
 
 fn nonce(header: &Header) -> Nonce {
-    let mut nonce = [0; 12];
+    let mut nonce = Nonce::default();
     nonce[..6].copy_from_slice(&frame::encode_addr(header.to));
-    nonce[6..].copy_from_slice(&header.count.to_be_bytes()[2..]);
-    Nonce::assume_unique_for_key(nonce)
+    nonce[6..12].copy_from_slice(&header.count.to_be_bytes()[2..]);
+    nonce
 }
 
 /// Numbers and seals all that one endpoint sends.
@@ -86,9 +91,8 @@ impl Sealer {
         let start = out.len();
         out.extend_from_slice(&header.encode());
         out.extend_from_slice(payload);
-        let covered = Aad::from(&out[start..]);
-        let seal = subkey.0.seal_in_place_separate_tag(nonce(&header), covered, &mut []);
-        out.extend_from_slice(seal.expect("a datagram is within GCM's limits").as_ref());
+        let seal = subkey.mac(&header, &out[start..]).finalize();
+        out.extend_from_slice(&seal);
     }
 }
 
@@ -113,7 +117,7 @@ mod tests {
         let mut nonces = HashSet::new();
         for port in (0..FLOWS_MAX as u16).cycle().take(2 * FLOWS_MAX) {
             for (kind, port) in [(Kind::Data, port), (Kind::Control, port), (Kind::Data, 0)] {
-                assert!(nonces.insert(*nonce(&seal_to(&mut sealer, kind, port)).as_ref()));
+                assert!(nonces.insert(nonce(&seal_to(&mut sealer, kind, port))));
             }
             assert!(sealer.counts.len() <= FLOWS_MAX + 1);
         }
