@@ -8,8 +8,8 @@ one seed, with server link rates not configured. Disks and the log are only dela
 In `collapse.toml` eight ports share 512 KiB, which is 7 jumbo packets each, and about 32 transfers
 cross each port (arithmetic). A byte window that fits the buffer is under one packet a transfer. One
 that rides out a process waking 5 ms late overflows it. So credit has two parts: a limit, which guards
-the socket and stops a writer when a member dies, and a pace, which guards the port. Windows alone
-were not built, so trade-off 2 is still open.
+the socket and stops a writer when a member dies, and a pace, which guards the port.
+[rate-against-credit.md](rate-against-credit.md) measures this against loss-driven windows.
 
 Loss is too late a signal with 1% of it random, so data carries a stamp, and the receiver measures
 queueing against the offer, which has priority. While a queue stands, the arrival rate is the capacity:

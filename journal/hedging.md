@@ -5,8 +5,7 @@ Figures are from `crates/transfer/tests/network`, in virtual time, with processe
 A fixed timeout is too slow for a frozen server and too quick for an election, when it would double every
 write just as the cluster is weakest. So both tests are relative. A member is silent only while some other
 server is heard, and late only once another keeper has finished the same step. As a backstop, lateness may
-add one copy in ten writes, which is 3.1 disk bytes per byte (arithmetic). All six writing (trade-off 1) was
-not built here.
+add one copy in ten writes, which is 3.1 disk bytes per byte (arithmetic).
 
 | Case | Disk bytes per byte | Longest wait |
 |---|---|---|
@@ -17,6 +16,32 @@ not built here.
 
 Keepers are named at the offer and can be changed for nothing until the last piece, which is why a dead
 server costs so little: it has shown itself by then.
+
+## Against all six writing
+
+If all six write and the first three claims win, no timer has to be right. That is commit `35fa71d`, run
+against `420a8eb` as [trade-offs.md](trade-offs.md) describes. Each cell has two seeds.
+
+| Workload | Figure | Three and spares | All six |
+|---|---|---|---|
+| larkspur | disk bytes per byte | 3.00, 3.00 | 6.01, 6.01 |
+| | p50; p99, ms | 15.7, 15.4; 30.3, 31.9 | 14.8, 14.7; 27.6, 29.8 |
+| larkspur, flat out | GB/s | 63.0, 62.7 | 62.9, 63.8 |
+| larkspur-failures | p99; longest, ms | 30.4, 32.7; 151, 149 | 29.4, 30.0; 150, 165 |
+| failure-at-peak | p99; longest, ms | 9.6, 9.6; 28, 140 | 9.2, 5.9; 28, 26 |
+| the same, flat out on 100 MB/s disks | MB/s | 552, 563 | 359, 363 |
+| first-light | writer bytes per byte | 1.044, 1.043 | 1.069, 1.072 |
+| first-light, 100 kB chunks | p99, ms | 20.5, 20.4 | 11.8, 13.8 |
+| flat-out, real processes on one real disk | MB/s | 335, 237 | 252, 187 |
+
+**Three and spares stay.** Six buy 1 to 4 ms of the p99 with large chunks, against a deadline of 2 s. They pay
+with twice the wear, and with a fifth to a third of the goodput wherever disks are the limit. (In the real runs
+six wrote only 4.1 bytes per byte, which flatters them.) Four keepers, tried on an earlier build with one seed,
+lie between: a p99 of 14.7 ms with 100 kB chunks, for 4.3 disk bytes against 3.5.
+
+We expected six to win clearly when servers fail. At Larkspur they do not: failures add about a millisecond to
+either side's p99. Where they do win is small chunks under loss, probably because some three of six get every piece
+and need no repair. Promoting a spare that is already whole might win that back at three copies; it was not built.
 
 ## Overload was the surprise
 

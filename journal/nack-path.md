@@ -3,10 +3,8 @@
 Figures are from `crates/transfer/tests`, in virtual time.
 
 **NACKs go to the writer, which echoes them.** The design had them multicast to the group. But a writer
-cannot join its groups without receiving everybody's data, so each NACK would need a second, unicast copy,
-and the budget is two packets per transfer per burst. The echo costs half a round trip more before others
-are suppressed, and servers never send datagrams to each other. The multicast side was not built, so
-trade-off 3 rests on this arithmetic for now.
+cannot join its groups without receiving everybody's data, so each NACK needs a second, unicast copy. The echo
+costs half a round trip more before others are suppressed. The last section measures both.
 
 **Only keepers ask.** At 1% independent loss six askers need 5.9% repairs and three need 3.0% (arithmetic).
 We saw 3.0%, and 1.044 writer bytes per byte on first-light (1.11 at an MTU of 1,500). A promoted spare
@@ -30,3 +28,29 @@ transfer, repairs of 0.85 times the loss and no overflow; p99 went from 24.1 to 
 **Stamps replace a hold-off timer.** A NACK carries the stamp up to which everything has arrived or is lost,
 so the writer knows exactly whether its last repair is still under way. Receivers ask again only after a new
 offer, which also means that nobody NACKs at a dead writer.
+
+## Against multicast NACKs
+
+Commit `5a76999` sends each NACK to the group as well as to the writer, drops the echo, and cuts the final wait
+from six round trips to four, as RFC 5401 allows. It ran against `420a8eb` as [trade-offs.md](trade-offs.md)
+describes. Ranges are over three seeds. NACKs are those that reach the writer; the copy to the group and the echo
+are not counted.
+
+| Workload | Figure | Echoed | Multicast |
+|---|---|---|---|
+| nack-burst | NACKs per lossy transfer | 1.27 to 1.30 | 1.20 to 1.21 |
+| larkspur-burst | the same | 1.02 to 1.10 | 0.99 to 1.03 |
+| | p99, ms | 30.0 to 31.2 | 29.8 to 30.7 |
+| first-light | NACKs | 2,687 to 2,824 | 2,575 to 2,787 |
+| | p99, ms | 129 to 144 | 126 to 170 |
+| first-light, 100 kB chunks | p99, ms | 20.0 to 20.5 | 19.8 to 20.5 |
+| first-light, 5% loss | writer bytes per byte | 1.166 to 1.167 | 1.165 to 1.167 |
+| 200 receivers, on the core alone | NACKs at the end; in mid-transfer | 3.4; 1.4 | 2.5; 1.2 |
+
+**The echo stays, though multicast suppresses slightly better:** about 6% fewer NACKs in a burst, and no change
+in waits or bytes that the seeds do not swamp. With three members asking there is little to suppress. The price would
+be outside these runs: 600 servers become multicast sources, for which a routed fabric keeps state, and each
+server keeps replay windows for its neighbours as well as for writers. We did not run it on real sockets.
+
+Our first reason for the echo was wrong. We held the second copy against multicast, but the echo is a second
+packet too. The two cost the same.
