@@ -82,13 +82,41 @@ Each with how it showed, its cause and its fix.
   leader for up to 400 ms. It decides nothing, but a client on its side began its wait again.
 - **Fix:** after 600 ms with no leader, one that returns ends the wait only if it stays for 500 ms;
   `a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait`. By arithmetic, a false leader within those
-  600 ms can still put the refusal at 2.5 s.
+  600 ms could still put the refusal at 2.5 s.
+- **Second fix:** there are no false leaders. A voter vouches for 700 ms from when the heartbeat left that a majority
+  last answered, by real clocks; followers get that date by an echo of their own clock. A longer probation could not
+  have closed it, as a false leader at 1.79 s still holds the refusal back for as long as it stays;
+  `a_voter_that_wakes_in_a_minority_vouches_for_no_leader`.
 
-## Open: a writer can still stall for seconds after its faults have ended
+## A writer stalled for 4 to 8 s after its faults had ended, in three ways
 
-- **Shows:** in 5 of 10,000 simulated seeds at 26a0a07 (1894, 3034, 4937, 8590, 8615), as `majority-writes`: 4 to 8 s
-  with no write settled. No answer is wrong and nothing is lost.
-- **Cause:** not found. The two stalls above were timers that a fault had stretched and that shrank too slowly.
+- **Showed:** in 5 of 10,000 simulated seeds at 26a0a07, as `majority-writes`.
+- **First cause** (1894, 3034, 8590): a member drew its wait before a NACK as a time, up to 24 round trips, while a
+  freeze had stretched the round trip to its cap of 500 ms. The estimate came down at once; the wait did not. It is now
+  kept in round trips; `a_wait_that_began_under_a_stretched_round_trip_shrinks_with_it`.
+- **Second cause** (4937, 8615): offers overtook the data queued for a member's slow link, so it asked for all of it again
+  and again, until that queue was 10 s long. It now waits while the writer's older data trickles in;
+  `nothing_is_asked_for_while_older_data_still_drains_from_a_queue`. The switch model drains such a queue at the old rate
+  even after the fault, which a real switch would not. We left that, as a link that stays slow does the same.
+- **Third cause** (502, brought out by the second fix): such a member, once promoted, stayed in the pace set and gave no
+  credit. Lateness was judged only against keepers that had finished. A keeper that starves for 1.5 s is now replaced.
+
+## A copy that only seemed damaged was never freed
+
+- **Showed:** in 24 of the first 1,500 seeds with hazards, as `surplus-freed`.
+- **Cause:** a read error that passed had the copy flagged and replaced. Only the server's memory knew, so after a
+  restart the copy verified, and nothing asked the log about it again.
+- **Fix:** flagging a copy counts as a lapse, which the server hears of when it next registers. A mark on its own disk
+  would not do, as that is the disk that fails; `a_server_that_restarts_after_it_reported_damage_claims_everything_again`.
+
+## Four loose ends, by reading
+
+- A voter whose disk hung still answered, and counted as caught up until the log was 8 MiB ahead. It must now gain
+  within 10 s; `a_voter_whose_disk_stays_full_or_hung_loses_its_seat`. One with a full disk did lose its seat, after 23 s.
+- A voter was not tried again if its seat file could not be read just once.
+- A scrub kept an entry for each damaged copy. Beyond 2,048 it leaves them to the log and to a later walk. If such a copy
+  only seemed damaged, it stays until the server restarts.
+- Closing a stream gave back the memory of reads that the disk had yet to finish.
 
 ## Released copies stayed for ever on a disk that had been full
 

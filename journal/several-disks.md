@@ -23,4 +23,3 @@ kept right across crashes; asking every disk would make each read wait for the s
 - A new or replaced disk counts as a lapse, so the server verifies its other disks again, in the background.
 - Writes do not steer away from a slow disk, only from a full one. The writer's hedging covers that.
 - A retry after a disk was added can leave a second copy on the same server, until the chunk is released.
-- The simulator gives each server one disk. Several are covered by unit tests and one test with real processes.

@@ -39,15 +39,22 @@ impl ChunkDisk {
         ChunkDisk { config, folder: SimDisk::new(seed), store, full: false, bytes_written: 0 }
     }
 
-    pub fn open(&mut self) -> Result<(Recovered, Assembler), String> {
+    pub fn assembler(&self) -> Assembler {
+        match self.store {
+            Contents::Hollow(_) => hollow::assembler(),
+            _ => Box::new(|size| Box::new(vec![0; size])),
+        }
+    }
+
+    pub fn open(&mut self) -> Result<Recovered, String> {
         if let Contents::Hollow(store) = &self.store {
-            return Ok((store.recovered(), hollow::assembler()));
+            return Ok(store.recovered());
         }
         self.bytes_written = self.bytes_written();
         self.store = Contents::Closed;
         let (store, recovered) = self.open_on(&self.folder)?;
         self.store = Contents::Open(Box::new(store));
-        Ok((recovered, Box::new(|size| Box::new(vec![0; size]))))
+        Ok(recovered)
     }
 
     fn open_on(&self, folder: &SimDisk) -> Result<(Store, Recovered), String> {

@@ -219,7 +219,7 @@ impl World {
         let pause = Duration::from_secs_f64(self.workload.duration_s / AUDITED_ACKS);
         self.audit_ack_at = self.now + pause;
         for server in placement.servers() {
-            if !self.machine(server.0).chunks.has_synced(chunk) {
+            if !self.machine(server.0).chunks.iter().any(|disk| disk.has_synced(chunk)) {
                 let (at_ns, id, generation) =
                     (self.elapsed(), chunk.id.to_string(), placement.generation);
                 self.history.unsynced.push(Unsynced { at_ns, id, generation, server: server.0 });

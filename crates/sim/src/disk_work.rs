@@ -9,7 +9,7 @@ use chunkcast_lab::Host;
 use chunkcast_server::JobDone;
 use chunkcast_store::Job;
 use chunkcast_voter::{LANES, VoterInput, Work};
-use chunkcast_wire::Core;
+use chunkcast_wire::{Core, DiskNumber};
 use rand::Rng;
 
 use crate::machine::Machine;
@@ -35,10 +35,17 @@ pub struct Queues {
     pub work: [VecDeque<Work>; LANES],
 }
 
+pub struct Task {
+    pub tag: u64,
+    pub disk: DiskNumber,
+    pub job: Job,
+}
+
+/// A machine's disks share each lane.
 #[derive(Default)]
 struct JobLane {
-    waiting: VecDeque<(u64, Job)>,
-    under_way: Vec<(u64, Job)>,
+    waiting: VecDeque<Task>,
+    under_way: Vec<Task>,
 }
 
 fn lane_and_bytes(job: &Job) -> (usize, u64) {
@@ -51,13 +58,25 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
 }
 
 impl Machine {
+    /// Each disk's share is one batch.
+    fn run_tasks(&mut self, mut tasks: Vec<Task>) -> Vec<JobDone> {
+        let mut done = Vec::new();
+        for (number, disk) in (0..).zip(&mut self.chunks) {
+            let own = tasks.extract_if(.., |task| task.disk == number);
+            let (tags, jobs): (Vec<u64>, Vec<Job>) = own.map(|task| (task.tag, task.job)).unzip();
+            if !jobs.is_empty() {
+                let results = tags.into_iter().zip(disk.run(jobs));
+                done.extend(results.map(|(tag, result)| JobDone { tag, result }));
+            }
+        }
+        done
+    }
+
     /// Runs the work that is under way, on folders that have been told to fail in the middle of it.
     pub fn run_work_under_way(&mut self) {
         let jobs = self.queues.jobs.iter_mut().flat_map(|lane| lane.under_way.drain(..));
-        let jobs: Vec<Job> = jobs.map(|(_, job)| job).collect();
-        if !jobs.is_empty() {
-            self.chunks.run(jobs);
-        }
+        let tasks = jobs.collect();
+        self.run_tasks(tasks);
         if let Some((_, disk)) = &self.voter {
             for work in self.queues.work.iter_mut().filter_map(VecDeque::pop_front) {
                 disk.run(work);
@@ -67,9 +86,9 @@ impl Machine {
 }
 
 impl World {
-    pub fn submit_job(&mut self, number: u16, pid: Pid, tag: u64, job: Job) {
-        let (lane, _) = lane_and_bytes(&job);
-        self.machine(number).queues.jobs[lane].waiting.push_back((tag, job));
+    pub fn submit_job(&mut self, number: u16, pid: Pid, task: Task) {
+        let (lane, _) = lane_and_bytes(&task.job);
+        self.machine(number).queues.jobs[lane].waiting.push_back(task);
         self.start_jobs(number, pid, lane);
     }
 
@@ -88,9 +107,9 @@ impl World {
             return;
         }
         let mut bytes = 0;
-        while let Some((tag, job)) = waiting.pop_front_if(|_| bytes < MAX_BATCH_BYTES) {
-            bytes += lane_and_bytes(&job).1;
-            under_way.push((tag, job));
+        while let Some(task) = waiting.pop_front_if(|_| bytes < MAX_BATCH_BYTES) {
+            bytes += lane_and_bytes(&task.job).1;
+            under_way.push(task);
         }
         self.occupy(number, pid, lane, bytes, SYNCS[lane]);
     }
@@ -124,21 +143,18 @@ impl World {
 
     fn finish_jobs(&mut self, number: u16, pid: Pid, lane: usize) {
         let (now, machine) = (self.now, self.machine(number));
-        let (tags, jobs): (Vec<u64>, Vec<Job>) =
-            machine.queues.jobs[lane].under_way.drain(..).unzip();
-        jobs.iter().for_each(trace);
-        let results = machine.chunks.run(jobs);
+        let tasks = std::mem::take(&mut machine.queues.jobs[lane].under_way);
+        tasks.iter().for_each(|task| trace(&task.job));
+        let results = machine.run_tasks(tasks);
         let Some(process) = self.process_mut(pid) else { return };
         let (now, Program::Server(server)) = (process.clock.read(now), &mut process.program) else {
             return;
         };
-        for (tag, result) in tags.into_iter().zip(results) {
-            result
-                .as_ref()
-                .err()
-                .into_iter()
-                .for_each(|failure| tracing::debug!("a job fails: {failure}"));
-            server.core.on_input(now, JobDone { tag, result }, &mut server.out);
+        for done in results {
+            if let Err(failure) = &done.result {
+                tracing::debug!("a job fails: {failure}");
+            }
+            server.core.on_input(now, done, &mut server.out);
         }
         self.start_jobs(number, pid, lane);
     }

@@ -76,14 +76,16 @@ pub fn draw_hazards(seed: u64) -> Hazards {
         drift_ppm: dice.one_of(&[0, 100, 10_000]),
         short_log: dice.0.random_bool(0.7),
         routine_scrub: dice.0.random_bool(0.3),
+        extra_disks: dice.one_of(&[0, 0, 1, 2]),
     }
 }
 
 impl Dice {
     /// Sequences that independent faults would seldom make.
     fn add_storylines(&mut self, workload: &mut Workload) {
+        use FaultKind::*;
         if self.0.random_bool(0.15) {
-            let kind = self.one_of(&[FaultKind::Kill, FaultKind::Pause, FaultKind::PowerLoss]);
+            let kind = self.one_of(&[Kill, Pause, PowerLoss]);
             let writer = Targets(vec![Target::Host(Host::Writer(0))]);
             let fault = self.fault(kind, writer, workload);
             workload.faults.push(fault);
@@ -94,12 +96,11 @@ impl Dice {
             (workload.duration_s, workload.cluster.repair_after_s) = (24.0, 1.0);
             workload.writers.chunks_per_s /= stretch;
             workload.readers.reads_per_s /= stretch;
-            let kind = self.one_of(&[
-                FaultKind::Kill,
-                FaultKind::Pause,
-                FaultKind::Partition,
-                FaultKind::DiskFull,
-            ]);
+            let lost = workload.faults.iter().filter(|it| matches!(it.kind, Wipe | Rollback));
+            let first = lost.clone().next().map(|fault| &fault.target);
+            let two_lost = lost.clone().any(|fault| Some(&fault.target) != first);
+            let kind =
+                self.one_of(&[if two_lost { Pause } else { Kill }, Pause, Partition, DiskFull]);
             let target =
                 Targets(vec![self.one_of(&[Target::Leader, Target::Voters(1), Target::Voters(2)])]);
             let (for_s, every_s) = self.one_of(&[(1.6, 1.7), (2.5, 3.0), (5.0, 2.5)]);

@@ -177,9 +177,14 @@ impl World {
         }
         for (server, machine) in (0..).zip(&self.machines) {
             audit.servers.push(server);
-            audit.copies.extend(machine.chunks.audit()?.into_iter().map(|(chunk, good)| {
-                DiskCopy { server, id: chunk.id.to_string(), content: lab::content(&chunk), good }
-            }));
+            for disk in &machine.chunks {
+                audit.copies.extend(disk.audit()?.into_iter().map(|(chunk, good)| DiskCopy {
+                    server,
+                    id: chunk.id.to_string(),
+                    content: lab::content(&chunk),
+                    good,
+                }));
+            }
         }
         Ok(audit)
     }

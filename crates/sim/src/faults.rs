@@ -56,12 +56,14 @@ impl World {
             (FaultKind::DiskFull, Host::Server(number)) => {
                 let machine = self.machine(number);
                 machine.full = apply;
-                machine.chunks.set_full(apply);
+                machine.chunks.iter_mut().for_each(|disk| disk.set_full(apply));
                 machine.voter_folder.set_full(apply);
             }
             (FaultKind::BitRot, Host::Server(number)) => {
                 let seed = self.rng.random();
-                if let Err(why) = self.machine(number).chunks.rot(seed) {
+                if let Err(why) =
+                    self.machine(number).chunks.iter_mut().try_for_each(|disk| disk.rot(seed))
+                {
                     tracing::warn!("{host} has no store to rot: {why}");
                 }
             }
@@ -105,10 +107,11 @@ impl World {
             self.network.power_off(self.place(host));
         }
         let Host::Server(number) = host else { return self.end_client(host) };
-        let operations = [(); 2].map(|()| self.rng.random_range(0..=MAX_OPERATIONS_BEFORE_CRASH));
+        let folders = self.machine(number).folders();
+        let mut draw = |_| self.rng.random_range(0..=MAX_OPERATIONS_BEFORE_CRASH);
+        let operations: Vec<u64> = folders.iter().map(&mut draw).collect();
         let machine = self.machine(number);
         machine.up = false;
-        let folders = machine.folders();
         for (folder, operations) in folders.iter().zip(operations) {
             match kind {
                 FaultKind::PowerLoss => folder.lose_power_after(operations),
@@ -125,18 +128,23 @@ impl World {
             folder.revive();
         }
         self.end_processes(number);
+        if kind.destroys() {
+            self.lose_folders(number, kind);
+        }
+    }
+
+    fn lose_folders(&mut self, number: u16, kind: FaultKind) {
+        let struck = self.folders_to_strike(number);
         let (now, machine) = (self.now, self.machine(number));
         let old_enough = machine.backups.iter().rfind(|&&(taken, ..)| now - taken >= ROLLBACK);
-        match (kind, old_enough.or(machine.backups.front()).cloned()) {
-            (FaultKind::Wipe, _) | (FaultKind::Rollback, None) => {
-                machine.chunks.wipe();
-                machine.voter_folder.wipe();
+        let backup = old_enough.or(machine.backups.front()).filter(|_| kind == FaultKind::Rollback);
+        for at in struck {
+            match (machine.chunks.get_mut(at), backup) {
+                (Some(disk), Some((_, chunks, _))) => disk.restore(chunks[at].clone()),
+                (Some(disk), None) => disk.wipe(),
+                (None, Some((.., voter_folder))) => machine.voter_folder.restore(voter_folder),
+                (None, None) => machine.voter_folder.wipe(),
             }
-            (FaultKind::Rollback, Some((_, chunks, voter_folder))) => {
-                machine.chunks.restore(chunks);
-                machine.voter_folder.restore(&voter_folder);
-            }
-            _ => {}
         }
     }
 
@@ -152,7 +160,7 @@ impl World {
             let backups = &mut machine.backups;
             backups.push_back((
                 self.now,
-                machine.chunks.snapshot(),
+                machine.chunks.iter().map(|disk| disk.snapshot()).collect(),
                 machine.voter_folder.snapshot(),
             ));
             while backups.get(1).is_some_and(|&(taken, ..)| self.now - taken >= ROLLBACK) {

@@ -33,6 +33,8 @@ pub struct Hazards {
     pub short_log: bool,
     /// Nobody asks for a scrub after `bit_rot`.
     pub routine_scrub: bool,
+    /// Each server has so many more disks. Errors, wipes and rollbacks then strike only some folders.
+    pub extra_disks: u8,
 }
 
 /// What hazards have done to one machine.
@@ -50,12 +52,14 @@ impl World {
     pub fn begin_hazard(&mut self, number: u16, step: &Step) -> bool {
         let (hazards, picked) = (self.hazards, self.hazard_rng.random_bool(0.7));
         let chance = *[0.002, 0.02, 0.2, 1.0].choose(&mut self.hazard_rng).expect("four to choose");
+        let struck = self.folders_to_strike(number);
         let machine = self.machine(number);
         let name = match step.kind {
             _ if !picked => return false,
             FaultKind::Kill | FaultKind::PowerLoss if hazards.disk_errors && machine.up => {
                 machine.ailments.failing = Some(step.kind);
-                machine.folders().iter().for_each(|folder| folder.set_error_chance(chance));
+                let folders = machine.folders();
+                struck.into_iter().for_each(|at| folders[at].set_error_chance(chance));
                 "disk errors"
             }
             FaultKind::SlowDisk if hazards.hung_disks => {
@@ -70,6 +74,12 @@ impl World {
         };
         tracing::info!("{name} instead: [{}]", ServerId(number));
         true
+    }
+
+    /// Places in [`Machine::folders`](crate::machine::Machine::folders).
+    pub fn folders_to_strike(&mut self, number: u16) -> Vec<usize> {
+        let all = 0..self.machine(number).chunks.len() + 1;
+        all.filter(|_| self.hazards.extra_disks == 0 || self.hazard_rng.random()).collect()
     }
 
     /// Ends whatever hazard stood in for a fault of this kind.

@@ -1,4 +1,4 @@
-//! A server's machine: its two folders, and the processes on it.
+//! A server's machine: its folders, and the processes on it.
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -13,7 +13,7 @@ use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Role, SeatId, Server
 use rand::Rng;
 
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
-use crate::disk_work::Queues;
+use crate::disk_work::{Queues, Task};
 use crate::hazards::Ailments;
 use crate::network::Socket;
 use crate::process::{Pid, Program, SOCKET_BYTES, running};
@@ -25,7 +25,7 @@ const SERVERS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 const SERVER_PORT: u16 = 7400;
 
 pub struct Machine {
-    pub chunks: ChunkDisk,
+    pub chunks: Vec<ChunkDisk>,
     pub voter_folder: SimDisk,
     pub server: Option<Pid>,
     pub voter: Option<(Pid, VoterDisk)>,
@@ -38,13 +38,14 @@ pub struct Machine {
     pub ailments: Ailments,
     /// A share of the disk's normal speed.
     pub disk_speed: f64,
-    pub backups: VecDeque<(Time, ChunkSnapshot, Snapshot)>,
+    pub backups: VecDeque<(Time, Vec<ChunkSnapshot>, Snapshot)>,
     pub queues: Queues,
 }
 
 impl Machine {
-    pub fn folders(&self) -> [SimDisk; 2] {
-        [self.chunks.folder.clone(), self.voter_folder.clone()]
+    /// The voter's comes last.
+    pub fn folders(&self) -> Vec<SimDisk> {
+        self.chunks.iter().map(|disk| &disk.folder).chain([&self.voter_folder]).cloned().collect()
     }
 
     pub fn pids(&self) -> impl Iterator<Item = Pid> + use<> {
@@ -83,8 +84,11 @@ impl World {
             voter::found(&voter_folder, &genesis(&self.workload), SeatId(u64::from(number) + 1))
                 .expect("a new simulated disk takes a seat");
         }
+        let disks = 0..=self.hazards.extra_disks;
+        let chunks =
+            disks.map(|_| ChunkDisk::new(at.server, self.hollow, self.rng.random())).collect();
         self.machines.push(Machine {
-            chunks: ChunkDisk::new(at.server, self.hollow, self.rng.random()),
+            chunks,
             voter_folder,
             server: None,
             voter: None,
@@ -135,7 +139,19 @@ impl World {
     }
 
     fn start_server(&mut self, number: u16) -> Result<(), String> {
-        let (recovered, assembler) = self.machine(number).chunks.open()?;
+        let machine = self.machine(number);
+        let mut recovered = Vec::new();
+        for disk in &mut machine.chunks {
+            // A server goes on without a disk that it cannot open.
+            recovered.push(match disk.open() {
+                Err(why) if machine.ailments.failing.is_none() => return Err(why),
+                opened => opened.ok(),
+            });
+        }
+        if recovered.iter().all(Option::is_none) {
+            return Err("no disk can be opened".into());
+        }
+        let assembler = machine.chunks[0].assembler();
         let (at, clock) = (location(&self.workload, number), self.new_clock());
         let link_bits = (self.workload.fabric.server_link_mbit * 1e6) as u64;
         let config = ServerConfig {
@@ -144,8 +160,7 @@ impl World {
             ..ServerConfig::new(at, self.rng.random())
         };
         let map = seed_map(&self.workload);
-        let core =
-            ServerCore::new(config, map, vec![Some(recovered)], assembler, clock.read(self.now));
+        let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));
         let (program, socket) = (Program::Server(running(core)), self.socket(number, at.addr));
         self.machine(number).server =
             Some(self.spawn(Host::Server(number), program, clock, socket));
@@ -199,7 +214,9 @@ impl World {
     pub fn on_server_effect(&mut self, number: u16, pid: Pid, effect: ServerEffect) {
         let folder = self.machine(number).voter_folder.clone();
         match effect {
-            ServerEffect::Job { tag, job, .. } => self.submit_job(number, pid, tag, job),
+            ServerEffect::Job { tag, disk, job } => {
+                self.submit_job(number, pid, Task { tag, disk, job })
+            }
             ServerEffect::TakeSeat { seat, map } if voter::seat_on(&folder) < Some(seat) => {
                 tracing::info!("takes {seat:?}");
                 self.leave_seat(number);

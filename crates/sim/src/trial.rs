@@ -141,7 +141,11 @@ impl World {
     }
 
     fn disk_bytes(&self) -> u64 {
-        self.machines.iter().map(|machine| machine.chunks.bytes_written()).sum()
+        self.machines
+            .iter()
+            .flat_map(|machine| &machine.chunks)
+            .map(|disk| disk.bytes_written())
+            .sum()
     }
 
     fn measure(&mut self, (log_before, disk_before): ([u64; 3], u64)) -> Measured {

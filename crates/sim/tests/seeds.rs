@@ -83,13 +83,13 @@ fn a_writer_whose_own_link_crawls_does_not_bury_it_in_repairs() {
     assert!(report.writer_bytes_per_byte.unwrap() < 2.0, "{report}");
 }
 
-/// The last fault does nothing but record who has a seat by then.
+/// The first fault repeats, as only most of them hang. The last only records who has a seat by then.
 const USELESS_VOTER: &str = r#"
 duration_s = 70
 cluster = { servers = 8, repair_after_s = 2 }
 writers = { count = 1, chunks_per_s = 100, sizes = [[100, 1]] }
 fault = [
-    { at_s = 0.6, kind = "KIND", target = "server:1" },
+    { at_s = 0.6, every_s = 2, kind = "KIND", target = "server:1" },
     { at_s = 69, for_s = 0.001, kind = "burst_loss", target = "server:7" },
 ]"#;
 
