@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-const PERIOD: Duration = Duration::from_millis(200);
+const PERIOD: Duration = Duration::from_millis(300);
 /// What may always be waiting, so that an idle server can start.
 const LEAST_CLAIMS: usize = 64;
 
@@ -53,9 +53,9 @@ mod tests {
     fn it_grows_with_answers_and_shrinks_without() {
         let mut allowance = Allowance::default();
         assert!(allowance.is_spent(ms(0), LEAST_CLAIMS));
-        (0..300).for_each(|at| allowance.on_answer(ms(at)));
+        (0..400).for_each(|at| allowance.on_answer(ms(at)));
         let spent = |at, more| allowance.is_spent(ms(at), LEAST_CLAIMS + more);
-        assert!(!spent(300, 299) && spent(300, 300));
-        assert!(!spent(400, 99) && spent(400, 100) && spent(600, 0));
+        assert!(!spent(400, 399) && spent(400, 400));
+        assert!(!spent(600, 99) && spent(600, 100) && spent(900, 0));
     }
 }

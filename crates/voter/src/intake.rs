@@ -13,11 +13,11 @@ use chunkcast_wire::plant::{Flaw, planted};
 /// Beyond this, commands are dropped, and their servers repeat them.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// A batch this large gains nothing by waiting.
-const FULL_BATCH_BYTES: usize = 256 << 10;
-/// With IDs of the greatest length, this many claims take about 310 kB.
-const MAX_CLAIMS_PER_COMMAND: usize = 1024;
-/// No voter makes a larger batch, and each fits a log entry.
-const MAX_BATCH_BYTES: usize = 512 << 10;
+const FULL_BATCH_BYTES: usize = 48 << 10;
+/// With IDs of the greatest length, this many claims take about 39 kB.
+const MAX_CLAIMS_PER_COMMAND: usize = 128;
+/// No voter makes a larger batch, as a heartbeat can overtake no entry, on a link or in a turn.
+const MAX_BATCH_BYTES: usize = 64 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
 

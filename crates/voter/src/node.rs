@@ -31,7 +31,7 @@ use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
 /// The pace of everything that is not urgent.
 const TICK: Duration = Duration::from_millis(200);
 /// Catching up must leave time for heartbeats.
-const MAX_APPLIED_BYTES_PER_TURN: usize = 512 << 10;
+const MAX_APPLIED_BYTES_PER_TURN: usize = 128 << 10;
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
 const HOLD_COMMANDS_FOR: Duration = Duration::from_secs(1);
 /// Decisions a second, over which the voter goes from answering at once to working in batches.

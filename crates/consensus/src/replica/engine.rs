@@ -15,7 +15,8 @@ use crate::message::{Body, PeerMessage, VoteKind};
 use crate::segments::HardState;
 use crate::{Output, Position, Seats};
 
-pub(super) const MAX_APPEND_BYTES: u64 = 256 << 10;
+/// A follower hears nothing of its leader while one append is on its way.
+pub(super) const MAX_APPEND_BYTES: u64 = 64 << 10;
 /// Enough small appends to keep a follower with a slow fsync fed.
 pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 

@@ -17,7 +17,7 @@ use crate::reads::Rounds;
 use crate::{MAX_COMMAND_BYTES, Output, PeerStatus, Refused, SeatChange, Seats};
 
 /// A follower that is far behind gets full appends, so it gets few at a time: about 8 MiB.
-const CATCH_UP_APPENDS: usize = 32;
+const CATCH_UP_APPENDS: usize = 128;
 const CATCH_UP_BYTES: u64 = CATCH_UP_APPENDS as u64 * MAX_APPEND_BYTES;
 
 /// Lives for one term.
