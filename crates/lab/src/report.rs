@@ -40,6 +40,8 @@ pub struct Measured {
     pub overflow_drops: Option<u64>,
     pub host_drops: Option<u64>,
     pub narrowed_share: Option<f64>,
+    /// Writes that were told `busy`. A history lacks those that the client then tried again.
+    pub told_busy: u64,
     pub decisions_per_batch: Option<f64>,
     /// Control datagrams and stream messages that any node sent, for each chunk placed. A multicast
     /// counts once.
@@ -144,7 +146,7 @@ impl Report {
             frames_lost: frames().filter(lost).count() as u64,
             unsettled: writes.unsettled,
             conflicts: count(puts.clone(), &[Outcome::Conflict]),
-            refused_busy: count(puts.clone(), &[Outcome::Busy]),
+            refused_busy: count(puts.clone(), &[Outcome::Busy]).max(measured.told_busy),
             refused_no_majority: count(puts, &[Outcome::NoMajority]),
             goodput_mb_s: per_s(bytes(counted())).unwrap_or(0.0) / 1e6,
             acked_per_s: per_s(counted().count() as u64).unwrap_or(0.0),

@@ -183,6 +183,7 @@ impl World {
             repair_bytes: Some(total.repair_bytes),
             injected_drops: Some(total.injected_drops),
             overflow_drops: Some(total.overflow_drops),
+            told_busy: self.clients.values().map(|client| client.counters.told_busy).sum(),
             narrowed_share: ratio(narrowed, transfers),
             decisions_per_batch: ratio(chunks, batches),
             messages_per_decision: ratio(self.network.messages, chunks),

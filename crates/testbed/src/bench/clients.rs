@@ -41,6 +41,7 @@ pub struct Effort {
     pub cpu: Duration,
     pub transfers: u64,
     pub narrowed: u64,
+    pub told_busy: u64,
 }
 
 fn orders_path(cluster: &Cluster) -> PathBuf {
@@ -73,7 +74,8 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     let before = cpu().unwrap_or_default();
     let (load, counters) = runner.run(clock)?;
     let cpu = cpu().unwrap_or_default().saturating_sub(before);
-    let effort = Effort { host, cpu, transfers: counters.transfers, narrowed: counters.narrowed };
+    let chunkcast_client::SenderCounters { transfers, narrowed, told_busy, .. } = counters;
+    let effort = Effort { host, cpu, transfers, narrowed, told_busy };
     json_file::save(&dir.join(EFFORT), &effort)?;
 
     let history = History { ops: load.finish(clock.now()), ..History::default() };

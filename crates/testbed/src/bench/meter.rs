@@ -146,6 +146,7 @@ impl Meter {
         let mut measured = Measured {
             fabric: format!("{:?}", settings.fabric).to_lowercase(),
             transport: format!("{:?}", settings.transport).to_lowercase(),
+            told_busy: writers().map(|it| it.told_busy).sum(),
             narrowed_share: ratio(
                 writers().map(|it| it.narrowed).sum(),
                 writers().map(|it| it.transfers).sum(),

@@ -77,6 +77,8 @@ pub struct SenderCounters {
     pub unicast: u64,
     /// Keepers named beyond the first three.
     pub hedges: u64,
+    /// Writes that were told `busy`, and waited or went elsewhere.
+    pub told_busy: u64,
     pub repair_bytes: u64,
     pub nacks_heard: u64,
 }

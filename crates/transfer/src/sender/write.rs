@@ -40,6 +40,7 @@ pub struct Write {
     settled: bool,
     short: Option<Placement>,
     refusal: Option<Refusal>,
+    told_busy: bool,
     strikes: u32,
     first_tried_at: Option<Time>,
     progress_at: Time,
@@ -58,6 +59,7 @@ impl Write {
             settled: false,
             short: None,
             refusal: None,
+            told_busy: false,
             strikes: 0,
             first_tried_at: None,
             progress_at: Time::ZERO,
@@ -115,6 +117,9 @@ impl Write {
 
     pub fn on_refusal(&mut self, refusal: Refusal, shared: &mut Shared) {
         if !self.settled && self.refusal.replace(refusal) != Some(refusal) {
+            if refusal == Refusal::Busy && !std::mem::replace(&mut self.told_busy, true) {
+                shared.counters.told_busy += 1;
+            }
             shared.events.push_back(SenderEvent::Refused { token: self.token, refusal });
         }
     }
