@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use chunkcast_disk::RealDisk;
+use chunkcast_lab::mix;
 use chunkcast_net::ClusterFile;
 use chunkcast_wire::{Chunk, ChunkId, Digest, Holder, Placement, Record};
 
@@ -26,7 +27,9 @@ pub fn fill(folder: &Path, cluster: &ClusterFile, count: u64) -> Result<()> {
     let records = (0..count).take_while(|_| crate::interrupt::check().is_ok()).map(|number| {
         let id = format!("filler-det{:02}/{:010}", number / per_run, number % per_run);
         let id = ChunkId::new(&id).expect("a short, plain ID");
-        let chunk = Chunk { id, digest: Digest::of(&number.to_le_bytes()), size: 4_000_000 };
+        let words = [0, 1, 2, 3].map(|word| mix(&[number, word]).to_le_bytes());
+        let digest = Digest(words.as_flattened().try_into().expect("32 bytes"));
+        let chunk = Chunk { id, digest, size: 4_000_000 };
         Record { chunk, placement }
     });
     chunkcast_voter::inherit(&RealDisk::open(folder)?, records)?;

@@ -22,7 +22,11 @@ pub(crate) const ROWS_PER_LOAD: usize = 1 << 18;
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 fn append_row(page: &mut Vec<u8>, key: &[u8], value: &[u8]) {
-    codec::encode_into(&(key, value), page);
+    // What encoding the pair would give, without going byte by byte.
+    for bytes in [key, value] {
+        codec::encode_into(&bytes.len(), page);
+        page.extend_from_slice(bytes);
+    }
 }
 
 fn read_rows(mut page: &[u8]) -> Option<Changes> {

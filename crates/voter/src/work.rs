@@ -13,7 +13,7 @@ use crate::{Out, VoterEffect, machine};
 
 /// Work in one lane must run in order. Lanes run side by side, so that neither a checkpoint nor a
 /// survey delays a commit.
-pub const LANES: usize = 3;
+pub const LANES: usize = 4;
 
 pub struct Work(Job);
 
@@ -51,7 +51,9 @@ impl Work {
         match self.0 {
             Job::Log(_) => 0,
             Job::Checkpoint(..) | Job::Receive(_) => 1,
-            Job::ReadPage(_) | Job::Survey(_) => 2,
+            Job::Survey(_) => 2,
+            // A voter that dies sets off a survey and a snapshot at once.
+            Job::ReadPage(_) => 3,
         }
     }
 }
