@@ -29,4 +29,8 @@ second either way. We kept the gaps because `run/index` is the convention, and 3
 planned load. Indexes without leading zeros sort between older ones, so we expect them to gain little. The version without
 gaps is the parent of commit 90c9742.
 
-**Not measured.** 288 million records, and the rate through five real voters.
+**IDs in no order, again.** A profile puts most of their time in comparing keys, in the overlay and in the table's 64 MiB
+memtable. The overlay and the pending claims now compare 64-bit fingerprints first. The memtable has no filter; a smaller
+one would multiply compaction for all IDs, and a filter of our own needs saving or a scan at each start, so neither was built.
+
+288 million records and five real voters are in [docs/log.md](../docs/log.md).
