@@ -1,0 +1,62 @@
+"""Write, read and follow detector frames in a chunkcast cluster.
+
+    with chunkcast.Client("cluster.toml") as client:
+        with client.writer() as writer:
+            for index, frame in enumerate(frames):
+                writer.put(f"run42/{index:06}", frame)
+        first = client.get("run42/000000")
+
+`chunkcast.hdf5` exports a run, and needs the `hdf5` extra.
+"""
+
+from ._client import Client, Follower
+from ._errors import (
+    BadInput,
+    BufferFull,
+    Busy,
+    Closed,
+    Conflict,
+    CursorTooOld,
+    Denied,
+    Error,
+    MissingFrames,
+    NoMajority,
+    NoSpace,
+    NotFound,
+    Retired,
+    Transient,
+    Unavailable,
+    WriteFailed,
+)
+from ._native import __version__
+from ._values import Commit, FailedFrame, Placement, Progress, Record, Status
+from ._writer import Writer
+
+__all__ = [
+    "BadInput",
+    "BufferFull",
+    "Busy",
+    "Client",
+    "Closed",
+    "Commit",
+    "Conflict",
+    "CursorTooOld",
+    "Denied",
+    "Error",
+    "FailedFrame",
+    "Follower",
+    "MissingFrames",
+    "NoMajority",
+    "NoSpace",
+    "NotFound",
+    "Placement",
+    "Progress",
+    "Record",
+    "Retired",
+    "Status",
+    "Transient",
+    "Unavailable",
+    "WriteFailed",
+    "Writer",
+    "__version__",
+]

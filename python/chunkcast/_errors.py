@@ -1,0 +1,90 @@
+"""One exception for each error. Details are kept in `args`, so that they survive pickling."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, cast
+
+if TYPE_CHECKING:
+    from ._values import FailedFrame
+
+
+class Error(Exception):
+    """The base of every exception of this package."""
+
+    def __str__(self) -> str:
+        return str(self.args[0]) if self.args else ""
+
+
+class BadInput(Error, ValueError):
+    """An ID, a chunk, a cluster file or an argument that can never work."""
+
+
+class NotFound(Error, LookupError):
+    """No chunk has this ID, on the word of a current majority of the voters."""
+
+
+class Conflict(Error):
+    """The ID already holds other bytes."""
+
+
+class Retired(Error):
+    """The ID's run was retired, and its IDs are never used again."""
+
+
+class Denied(Error):
+    """The key is unreadable or of another cluster, or its role does not allow the call."""
+
+
+class Closed(Error):
+    """The client or writer was closed, or was made before a fork."""
+
+
+class Transient(Error):
+    """The same call may succeed later. A write may still take effect; repeating it settles it."""
+
+
+class Unavailable(Transient):
+    """The servers that are needed did not answer. It never means that a chunk does not exist."""
+
+
+class NoMajority(Transient):
+    """Most voters are out of reach."""
+
+
+class Busy(Transient):
+    """The cluster has more writes than it can take."""
+
+
+class NoSpace(Busy):
+    """The servers' disks are full or have failed."""
+
+
+class BufferFull(Error):
+    """A writer had no room for the frame, and did not take it."""
+
+
+class CursorTooOld(Error):
+    """The cluster no longer remembers the commits that come next. `Client.list` has them all."""
+
+    @property
+    def oldest(self) -> int:
+        """The oldest cursor that can be followed from."""
+        return cast(int, self.args[1])
+
+
+class WriteFailed(Error):
+    """A writer gave up on some frames."""
+
+    @property
+    def frames(self) -> list[FailedFrame]:
+        """The frames, with their bytes. The writer no longer has them."""
+        return cast("list[FailedFrame]", self.args[1])
+
+
+class MissingFrames(Error):
+    """A run that was to be exported has gaps."""
+
+    @property
+    def gaps(self) -> list[range]:
+        """The indices that have no frame."""
+        return cast("list[range]", self.args[1])

@@ -1,0 +1,95 @@
+"""What calls take and give."""
+
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+from ._errors import Error
+
+
+class Array(Protocol):
+    """A NumPy array, or anything else with a buffer and `tobytes`."""
+
+    def tobytes(self) -> bytes: ...
+
+
+Data = bytes | bytearray | memoryview | Array
+
+
+def snapshot(data: Any) -> bytes:
+    """The bytes of `data` as they are now, in C order. Only what could change is copied.
+
+    A write outlives its call when it is pipelined or interrupted, and callers reuse their arrays.
+    """
+    if isinstance(data, bytes):
+        return data
+    with memoryview(data) as view:
+        # Between the colons of a structure's format are the names of its fields.
+        if "O" in "".join(view.format.split(":")[::2]):
+            raise TypeError("an array of objects holds only addresses; give it a numeric dtype")
+        if view.c_contiguous or not hasattr(data, "tobytes"):
+            return view.tobytes()
+    # NumPy gathers a strided array much faster than a memoryview does.
+    return bytes(data.tobytes())
+
+
+@dataclass(frozen=True, slots=True)
+class Placement:
+    """The three servers that hold a chunk, such as "server:3". Each repair is a new generation."""
+
+    generation: int
+    holders: tuple[str, str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """A committed chunk.
+
+    `digest` is its BLAKE3 hash in hex. `confirmed` is false if this is one holder's word, given
+    with no majority in reach: the chunk is committed, but may have newer holders.
+    """
+
+    id: str
+    size: int
+    digest: str
+    generation: int
+    holders: tuple[str, str, str]
+    confirmed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Commit:
+    """A chunk that can now be read. Following from `cursor` goes on with the chunk after it."""
+
+    id: str
+    cursor: int
+
+
+@dataclass(frozen=True, slots=True)
+class Status:
+    """The cluster in brief. With no `leader`, it is one voter's view, and may be old."""
+
+    leader: str | None
+    servers_up: list[str]
+    servers_down: list[str]
+    chunks: int
+    bytes: int
+    short_of_copies: int
+
+
+@dataclass(frozen=True, slots=True)
+class FailedFrame:
+    """A frame that a writer gave up on, as it was when it was put."""
+
+    id: str
+    data: bytes = field(repr=False)
+    error: Error
+
+
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """A writer's frames. `failed` are those not yet handed back; they count in `buffered_bytes`."""
+
+    acknowledged: int
+    pending: int
+    failed: int
+    buffered_bytes: int

@@ -1,0 +1,81 @@
+"""The pipelined writer."""
+
+from __future__ import annotations
+
+import contextlib
+import warnings
+
+from . import _native
+from ._errors import Closed, WriteFailed
+from ._values import Data, FailedFrame, Progress, snapshot
+
+
+class Writer:
+    """Keeps many writes in flight, from a bounded buffer. `Client.writer` makes one.
+
+    Every frame that `put` takes is either acknowledged or handed back, once: by `take_failed`, by
+    `abandon`, or in the `WriteFailed` that `flush` and `close` raise. Threads may share a writer.
+
+    Leaving its `with` block closes it, even on an exception or Ctrl-C, so that stopping throws
+    away no frame. A second Ctrl-C ends that wait, and `abandon` then gives back what is left.
+    """
+
+    def __init__(self, native: _native.Writer) -> None:
+        self._native = native
+
+    def put(self, id: str, data: Data, *, wait: float | None = None) -> None:
+        """Takes a frame and returns, before it is durable. The caller may reuse `data` at once.
+
+        When the buffer is full it waits for room, for `wait` seconds at most if that is given.
+
+        Raises:
+            BufferFull: No room came in time, or only failed frames fill the buffer. The frame
+                was not taken.
+        """
+        self._native.put(id, snapshot(data), wait)
+
+    def flush(self) -> None:
+        """Waits for the frames put so far. Each that was not handed back is then durable.
+
+        Raises:
+            WriteFailed: With the frames that failed. The writer can still be used.
+        """
+        self._native.settle()
+        if failed := self.take_failed():
+            first = failed[0]
+            words = f"{len(failed)} frames were not acknowledged, first {first.id}: {first.error}"
+            raise WriteFailed(words, failed)
+
+    def close(self) -> None:
+        """Takes no more frames, and flushes."""
+        self._native.close()
+        self.flush()
+
+    def take_failed(self) -> list[FailedFrame]:
+        """Hands back the frames that have failed so far, and frees their room. It never waits."""
+        return [FailedFrame(*fields) for fields in self._native.take_failed()]
+
+    def abandon(self) -> list[FailedFrame]:
+        """Closes at once, and hands back every frame that is not acknowledged."""
+        self._native.close()
+        self._native.abandon()
+        return self.take_failed()
+
+    @property
+    def progress(self) -> Progress:
+        """How many frames are acknowledged, pending and failed, at one moment."""
+        return Progress(*self._native.progress())
+
+    def __enter__(self) -> Writer:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __del__(self) -> None:
+        # In a forked child, the frames are still the parent's business.
+        with contextlib.suppress(Closed):
+            _, pending, failed, _ = self._native.progress()
+            if pending or failed:
+                words = f"a writer was dropped with {pending + failed} frames unacknowledged"
+                warnings.warn(f"{words}; close it first", RuntimeWarning, stacklevel=1)

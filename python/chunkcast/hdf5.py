@@ -1,0 +1,237 @@
+"""Export of a run to an HDF5 file with a NeXus layout. Needs the `hdf5` extra."""
+
+from __future__ import annotations
+
+import math
+import os
+import struct
+import uuid
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from itertools import pairwise
+from pathlib import Path
+from typing import Literal
+
+import h5py
+import hdf5plugin
+import numpy as np
+from numpy.typing import DTypeLike
+
+from . import BadInput, Client, MissingFrames, __version__
+
+__all__ = ["Exported", "export"]
+
+_READS_IN_FLIGHT = 8
+_GAPS_NAMED = 5
+# The uncompressed sizes of the frame and of one block, in bytes.
+_BSLZ4_HEADER = struct.Struct(">QI")
+
+
+@dataclass(frozen=True)
+class Exported:
+    """What `export` did.
+
+    Attributes:
+        frames: How many frames it wrote.
+        gaps: The indices that it marked as missing.
+        left_out: How many chunks of the run are not in the file, because their names are not
+            among the indices asked for.
+    """
+
+    frames: int
+    gaps: list[range]
+    left_out: int
+
+
+def export(
+    client: Client,
+    run: str,
+    path: str | os.PathLike[str],
+    *,
+    frames: int | range,
+    shape: Sequence[int],
+    dtype: DTypeLike,
+    encoding: Literal["raw", "bslz4"] = "raw",
+    missing: Literal["raise", "mark"] = "raise",
+    overwrite: bool = False,
+) -> Exported:
+    """Writes the chunks `run/INDEX` to `/entry/data/data`, one HDF5 chunk a frame.
+
+    The file appears whole and fsynced, or not at all. A frame that exists but cannot be read is
+    always an error.
+
+    Args:
+        frames: How many frames the detector took, or the range of their indices. It is required
+            because nothing else can show that the last ones are missing.
+        shape: Of one frame.
+        dtype: Of one pixel.
+        encoding: "bslz4" for frames compressed with bitshuffle-LZ4 as DECTRIS detectors stream
+            them, with the HDF5 filter's 12-byte header. They are stored as they are.
+        missing: "mark" fills a missing frame with the type's largest value, or NaN, and shows it
+            in `/entry/data/frame_present`.
+
+    Raises:
+        MissingFrames: Before anything is written, unless `missing` is "mark".
+        BadInput: A frame does not fit the shape, type and encoding.
+    """
+    run, path = run.removesuffix("/"), Path(path)
+    indices = frames if isinstance(frames, range) else range(frames)
+    form = _Form(tuple(shape), np.dtype(dtype), encoding)
+    if not indices or indices.step != 1:
+        raise BadInput("give frames as a count above 0, or as a range with no step")
+    if missing not in ("raise", "mark"):
+        raise BadInput(f'set missing to "raise" or "mark", not {missing!r}')
+    if path.exists() and not overwrite:
+        raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
+
+    ids, left_out = _find(client, run, indices)
+    gaps = _gaps(ids, indices)
+    if gaps and missing == "raise":
+        raise MissingFrames(_describe(run, gaps), gaps)
+    with _draft_of(path) as draft, h5py.File(draft, "x") as file:
+        data = _lay_out(file, run, form, indices, gaps)
+        for index, frame in zip(ids, _read(client, ids.values()), strict=True):
+            form.check(ids[index], frame)
+            data.id.write_direct_chunk((index - indices.start, *[0] * len(form.shape)), frame)
+    return Exported(len(ids), gaps, left_out)
+
+
+@dataclass(frozen=True)
+class _Form:
+    """What every frame must be. HDF5 takes a direct chunk on trust, so it is checked here."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype[np.generic]
+    encoding: str
+
+    def __post_init__(self) -> None:
+        if self.encoding not in ("raw", "bslz4"):
+            raise BadInput(f'set encoding to "raw" or "bslz4", not {self.encoding!r}')
+        if self.dtype.kind not in "iuf" or min(self.shape, default=0) < 1:
+            raise BadInput("give a shape like (2162, 2068), and an integer or floating dtype")
+
+    @property
+    def fill(self) -> float:
+        return math.nan if self.dtype.kind == "f" else np.iinfo(self.dtype.name).max
+
+    def check(self, id: str, frame: bytes) -> None:
+        size = len(frame) if self.encoding == "raw" else self._unpacked_size(frame)
+        if size != math.prod(self.shape) * self.dtype.itemsize:
+            raise BadInput(
+                f"{id} ({len(frame)} bytes) is not a {self.encoding} frame of {self.shape} "
+                f"{self.dtype}; check the shape, dtype and encoding"
+            )
+
+    def _unpacked_size(self, frame: bytes) -> int | None:
+        """What the header says, if the lengths of the blocks bear it out."""
+        if len(frame) < _BSLZ4_HEADER.size:
+            return None
+        size, block = _BSLZ4_HEADER.unpack_from(frame)
+        # Pixels are shuffled in eights. Any that are left over follow the blocks as they are.
+        eight = 8 * self.dtype.itemsize
+        if block == 0 or block % eight:
+            return None
+        at, left_over = _BSLZ4_HEADER.size, size % eight
+        for _ in range(0, size - left_over, block):
+            if at >= len(frame):
+                return None
+            at += 4 + int.from_bytes(frame[at : at + 4], "big")
+        return size if at + left_over == len(frame) else None
+
+
+def _find(client: Client, run: str, indices: range) -> tuple[dict[int, str], int]:
+    """The frames' IDs in order of index, and the number of other chunks."""
+    ids: dict[int, str] = {}
+    left_out = 0
+    for record in client.list(f"{run}/"):
+        name = record.id[len(run) + 1 :]
+        if not (name.isascii() and name.isdigit() and int(name) in indices):
+            left_out += 1
+        elif (first := ids.setdefault(int(name), record.id)) != record.id:
+            raise BadInput(f"{first} and {record.id} are both frame {int(name)}; get them by ID")
+    return dict(sorted(ids.items())), left_out
+
+
+def _gaps(present: Iterable[int], indices: range) -> list[range]:
+    posts = pairwise([indices.start - 1, *present, indices.stop])
+    return [range(before + 1, after) for before, after in posts if after > before + 1]
+
+
+def _describe(run: str, gaps: list[range]) -> str:
+    names = [f"{gap[0]}-{gap[-1]}" if len(gap) > 1 else str(gap[0]) for gap in gaps[:_GAPS_NAMED]]
+    listed = ", ".join(names) + (", ..." if len(gaps) > _GAPS_NAMED else "")
+    return (
+        f'{run} lacks {sum(map(len, gaps))} frames ({listed}); write them, or pass missing="mark"'
+    )
+
+
+def _read(client: Client, ids: Iterable[str]) -> Iterator[bytes]:
+    """In order, with a bounded number of reads ahead."""
+    with ThreadPoolExecutor(_READS_IN_FLIGHT) as pool:
+        reads: deque[Future[bytes]] = deque()
+        for id in ids:
+            reads.append(pool.submit(client.get, id))
+            if len(reads) == _READS_IN_FLIGHT:
+                yield reads.popleft().result()
+        while reads:
+            yield reads.popleft().result()
+
+
+@contextmanager
+def _draft_of(path: Path) -> Iterator[Path]:
+    """The run may be retired next, so the file is made as durable as the chunks were."""
+    draft = path.with_name(f".{path.name}.{uuid.uuid4().hex[:8]}")
+    try:
+        yield draft
+        _sync(draft)
+        draft.replace(path)
+        _sync(path.parent)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _group(parent: h5py.Group, name: str, nx_class: str, **attributes: object) -> h5py.Group:
+    group = parent.create_group(name)
+    group.attrs.update(NX_class=nx_class, **attributes)
+    return group
+
+
+def _lay_out(
+    file: h5py.File, run: str, form: _Form, indices: range, gaps: list[range]
+) -> h5py.Dataset:
+    now = datetime.now(timezone.utc).isoformat(timespec="seconds")
+    file.attrs.update(default="entry", creator=f"chunkcast {__version__}", file_time=now)
+    entry = _group(file, "entry", "NXentry", default="data")
+    entry["title"] = run
+    detector = _group(_group(entry, "instrument", "NXinstrument"), "detector", "NXdetector")
+    data = detector.create_dataset(
+        "data",
+        shape=(len(indices), *form.shape),
+        chunks=(1, *form.shape),
+        dtype=form.dtype,
+        fillvalue=form.fill,
+        **(hdf5plugin.Bitshuffle(cname="lz4") if form.encoding == "bslz4" else {}),
+    )
+    data.attrs["target"] = data.name
+
+    present = np.ones(len(indices), np.uint8)
+    for gap in gaps:
+        present[gap.start - indices.start : gap.stop - indices.start] = 0
+    axes = ["frame_number", *["."] * len(form.shape)]
+    plot = _group(entry, "data", "NXdata", signal="data", axes=axes, frame_number_indices=0)
+    plot["data"] = data
+    plot["frame_number"] = np.arange(indices.start, indices.stop)
+    plot["frame_present"] = present
+    return data

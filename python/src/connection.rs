@@ -1,0 +1,162 @@
+//! The calls that have one answer.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use chunkcast_client::{
+    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Record, Run, Transport,
+};
+use chunkcast_net::Fabric;
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::PyBytes;
+
+use crate::errors::{self, bad_input};
+use crate::follower::Follower;
+use crate::link::{Link, duration};
+use crate::writer::Writer;
+
+// Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
+type PlacementFields = (u32, (String, String, String));
+type RecordFields = (String, u32, String, u32, (String, String, String), bool);
+type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, u64);
+
+#[pyclass(frozen, module = "chunkcast._native")]
+pub struct Connection {
+    link: Link,
+    timeout: Duration,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        cluster: PathBuf,
+        key: Option<PathBuf>,
+        timeout: f64,
+        rate_limit_bits: Option<u64>,
+        place: Option<String>,
+    ) -> PyResult<Connection> {
+        let timeout = duration(timeout)?;
+        py.detach(|| {
+            let file = ClusterFile::load(&cluster).map_err(bad_input)?;
+            let transport = match file.fabric {
+                Fabric::Unicast {} => Transport::Fanout,
+                _ => Transport::default(),
+            };
+            let options =
+                Options { key, timeout, rate_limit_bits, transport, place, ..Options::default() };
+            let client = Client::connect(&file, options).map_err(errors::of_connect)?;
+            Ok(Connection { link: Link::new(client)?, timeout })
+        })
+    }
+
+    fn put(
+        &self,
+        py: Python<'_>,
+        id: &str,
+        data: Bound<'_, PyBytes>,
+        timeout: Option<f64>,
+    ) -> PyResult<PlacementFields> {
+        let (client, id, bytes) = (self.client(timeout)?, chunk_id(id)?, borrow(data));
+        let put = async { client.put(id, bytes).await.map_err(|failed| failed.error) };
+        self.answer(py, put).map(placement_fields)
+    }
+
+    fn get<'py>(
+        &self,
+        py: Python<'py>,
+        id: &str,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        Ok(PyBytes::new(py, &self.answer(py, self.client(timeout)?.get(chunk_id(id)?))?))
+    }
+
+    fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {
+        let located = self.answer(py, self.client(timeout)?.locate(chunk_id(id)?))?;
+        Ok(record_fields(&located.record, located.confirmed))
+    }
+
+    fn page(
+        &self,
+        py: Python<'_>,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> PyResult<(Vec<RecordFields>, bool)> {
+        let after = after.map(chunk_id).transpose()?;
+        let page = self.answer(py, self.client(None)?.list(checked_prefix(prefix)?, after))?;
+        Ok((page.records.iter().map(|record| record_fields(record, true)).collect(), page.more))
+    }
+
+    fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {
+        self.answer(py, self.client(None)?.retire(Run::new(run).map_err(bad_input)?))
+    }
+
+    fn status(&self, py: Python<'_>) -> PyResult<StatusFields> {
+        let status = self.answer(py, self.client(None)?.status())?;
+        let servers = |up: bool| {
+            let alike = status.servers.iter().filter(|it| (it.up && !it.member.fenced) == up);
+            alike.map(|it| it.member.location.server.to_string()).collect()
+        };
+        let leader = status.leader.map(|leader| leader.to_string());
+        let short = status.healing.short.iter().sum();
+        Ok((leader, servers(true), servers(false), status.chunks, status.bytes, short))
+    }
+
+    fn follow(
+        &self,
+        py: Python<'_>,
+        prefix: &str,
+        cursor: Option<u64>,
+        only_new: bool,
+    ) -> PyResult<Follower> {
+        let end = if only_new { Cursor::Newest } else { Cursor::Oldest };
+        let from = cursor.map_or(end, Cursor::At);
+        Follower::begin(py, self.link.clone(), checked_prefix(prefix)?, from)
+    }
+
+    fn writer(&self, buffer_bytes: usize, timeout: Option<f64>) -> PyResult<Writer> {
+        Ok(Writer::new(self.link.clone(), buffer_bytes, self.timeout_or(timeout)?))
+    }
+}
+
+impl Connection {
+    fn timeout_or(&self, seconds: Option<f64>) -> PyResult<Duration> {
+        seconds.map_or(Ok(self.timeout), duration)
+    }
+
+    fn client(&self, timeout: Option<f64>) -> PyResult<Client> {
+        Ok(self.link.threads()?.client.with_timeout(self.timeout_or(timeout)?))
+    }
+
+    fn answer<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl Future<Output = Result<T, Error>> + Send,
+    ) -> PyResult<T> {
+        self.link.wait(py, call)?.map_err(errors::of_call)
+    }
+}
+
+pub fn chunk_id(id: &str) -> PyResult<ChunkId> {
+    ChunkId::new(id).map_err(bad_input)
+}
+
+/// The object's own memory, kept alive for as long as the client needs it.
+pub fn borrow(data: Bound<'_, PyBytes>) -> Bytes {
+    Bytes::from_owner(PyBackedBytes::from(data))
+}
+
+fn checked_prefix(prefix: &str) -> PyResult<&str> {
+    if prefix.is_empty() { Ok(prefix) } else { chunk_id(prefix).map(|_| prefix) }
+}
+
+fn placement_fields(placement: Placement) -> PlacementFields {
+    (placement.generation, placement.servers().map(|server| server.to_string()).into())
+}
+
+fn record_fields(Record { chunk, placement }: &Record, confirmed: bool) -> RecordFields {
+    let (generation, holders) = placement_fields(*placement);
+    (chunk.id.to_string(), chunk.size, chunk.digest.to_string(), generation, holders, confirmed)
+}

@@ -1,0 +1,44 @@
+//! From the client's errors to the exceptions in `chunkcast/_errors.py`.
+
+use chunkcast_client::{ConnectError, Error};
+use chunkcast_net::NetError;
+use pyo3::prelude::*;
+
+macro_rules! exceptions {
+    ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
+}
+exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, CursorTooOld, Denied);
+exceptions!(NoMajority, NoSpace, NotFound, Retired, Unavailable);
+
+pub fn of_call(error: Error) -> PyErr {
+    let words = error.to_string();
+    match error {
+        Error::BadChunk(_) | Error::UnknownServer => BadInput::new_err(words),
+        Error::NotFound => NotFound::new_err(words),
+        Error::Unavailable => Unavailable::new_err(words),
+        Error::NoMajority => NoMajority::new_err(words),
+        Error::Busy => Busy::new_err(words),
+        Error::NoSpace => NoSpace::new_err(words),
+        Error::Conflict => Conflict::new_err(words),
+        Error::Retired => Retired::new_err(words),
+        Error::CursorTooOld { oldest } => CursorTooOld::new_err((words, oldest)),
+        Error::Denied => Denied::new_err(words),
+        Error::Stopped => Closed::new_err(words),
+    }
+}
+
+pub fn of_connect(error: ConnectError) -> PyErr {
+    let words = error.to_string();
+    match error {
+        ConnectError::Key(_) | ConnectError::Network(NetError::WrongCluster { .. }) => {
+            Denied::new_err(words)
+        }
+        ConnectError::Network(NetError::NoRoute { .. }) => Unavailable::new_err(words),
+        ConnectError::Network(NetError::Io(error)) | ConnectError::Thread(error) => error.into(),
+        ConnectError::Network(_) => BadInput::new_err(words),
+    }
+}
+
+pub fn bad_input(problem: impl std::fmt::Display) -> PyErr {
+    BadInput::new_err(problem.to_string())
+}

@@ -1,0 +1,63 @@
+//! Following commits. The queue is on this side, so that Ctrl-C cannot fall between a batch's
+//! arrival and its being kept.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use chunkcast_client::{Commit, Cursor};
+use pyo3::prelude::*;
+
+use crate::errors;
+use crate::link::{Link, duration};
+
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+
+#[pyclass(module = "chunkcast._native")]
+pub struct Follower {
+    // Before `link`, which must hold the last clone of the client.
+    commits: chunkcast_client::Follower,
+    link: Link,
+    ready: VecDeque<Commit>,
+    /// The cursor after the last commit that was handed out.
+    #[pyo3(get)]
+    cursor: u64,
+}
+
+impl Follower {
+    /// Asks at once, so that "newest" means the moment of this call.
+    pub fn begin(py: Python<'_>, link: Link, prefix: &str, from: Cursor) -> PyResult<Follower> {
+        let mut commits = link.threads()?.client.follow(prefix, from);
+        let ready = link.wait(py, commits.next_batch())?.map_err(errors::of_call)?.into();
+        Ok(Follower { cursor: commits.began_at().unwrap_or(0), commits, link, ready })
+    }
+}
+
+#[pymethods]
+impl Follower {
+    /// `None` only if the cluster answered, and had nothing more after `timeout`.
+    fn next(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<(String, u64)>> {
+        let (began, timeout) = (Instant::now(), timeout.map(duration).transpose()?);
+        let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
+        let Follower { commits, link, ready, cursor } = self;
+        let fill = async {
+            while ready.is_empty() {
+                match commits.next_batch().await {
+                    Ok(batch) => ready.extend(batch),
+                    Err(error) if error.is_transient() && !is_late() => {
+                        tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                }
+                if commits.is_caught_up() && is_late() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        link.wait(py, fill)?.map_err(errors::of_call)?;
+        let Some(commit) = ready.pop_front() else { return Ok(None) };
+        *cursor = commit.cursor;
+        Ok(Some((commit.id.to_string(), commit.cursor)))
+    }
+}

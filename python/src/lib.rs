@@ -1,0 +1,20 @@
+//! `chunkcast._native`: blocking calls over the Rust client, for the Python package to dress.
+//!
+//! It takes only `bytes`, which cannot change, so frames are sent from Python's own memory with no
+//! copy and no `unsafe`. No thread of ours ever takes the GIL.
+
+mod connection;
+mod errors;
+mod follower;
+mod link;
+mod writer;
+
+use pyo3::prelude::*;
+
+#[pymodule(name = "_native")]
+fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<connection::Connection>()?;
+    module.add_class::<follower::Follower>()?;
+    module.add_class::<writer::Writer>()
+}

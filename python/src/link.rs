@@ -1,0 +1,80 @@
+//! A client with threads to run its futures, and the one way in which Python waits for them.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_client::Client;
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::errors::{Closed, bad_input};
+
+/// Python runs signal handlers only when it is given the chance. This bounds the wait for Ctrl-C.
+const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(50);
+/// They hash the frames of writers. The client has its own thread for the network.
+const WORKER_THREADS: usize = 4;
+
+#[derive(Clone)]
+pub struct Link {
+    threads: Arc<Threads>,
+    process: u32,
+}
+
+pub struct Threads {
+    pub runtime: Runtime,
+    pub client: Client,
+}
+
+impl Link {
+    pub fn new(client: Client) -> PyResult<Link> {
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(WORKER_THREADS)
+            .thread_name("chunkcast")
+            .enable_time()
+            .build()?;
+        Ok(Link { threads: Arc::new(Threads { runtime, client }), process: std::process::id() })
+    }
+
+    /// Fails in a forked child, which has none of the threads, so that a call would never end.
+    pub fn threads(&self) -> PyResult<&Threads> {
+        if self.process != std::process::id() {
+            return Err(Closed::new_err(
+                "a client does not survive fork; make one in each process",
+            ));
+        }
+        Ok(&self.threads)
+    }
+
+    /// Runs `future` on this thread without the GIL. If a signal's handler raises, it is dropped.
+    pub fn wait<T: Send>(
+        &self,
+        py: Python<'_>,
+        future: impl Future<Output = T> + Send,
+    ) -> PyResult<T> {
+        let (runtime, mut future) = (&self.threads()?.runtime, pin!(future));
+        loop {
+            let spell = async { tokio::time::timeout(CHECK_SIGNALS_EVERY, &mut future).await };
+            match py.detach(|| runtime.block_on(spell)) {
+                Ok(output) => return Ok(output),
+                Err(_) => py.check_signals()?,
+            }
+        }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        // A forked child must not stop the parent's client, or wait for threads that it has not.
+        if self.process != std::process::id() {
+            std::mem::forget(self.threads.clone());
+        }
+    }
+}
+
+pub fn duration(seconds: f64) -> PyResult<Duration> {
+    if !(0.0..=1e7).contains(&seconds) {
+        return Err(bad_input(format_args!("{seconds} is no time to wait; give 0 to 1e7 seconds")));
+    }
+    Ok(Duration::from_secs_f64(seconds))
+}

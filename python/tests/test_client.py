@@ -1,0 +1,128 @@
+import json
+import multiprocessing
+import os
+import pickle
+
+import numpy as np
+import pytest
+
+import chunkcast
+
+
+@pytest.mark.parametrize("size", [0, 1, 9001, 4_000_000])
+def test_what_is_put_is_read_back(client, run, size):
+    data = os.urandom(size)
+    placement = client.put(f"{run}/0", data)
+    assert len(set(placement.holders)) == 3
+    assert client.get(f"{run}/0") == data
+
+
+def test_the_command_and_the_package_agree(cluster, client, run):
+    cluster.command("put", f"{run}/0", "-", "--timeout", 60, input=b"from the shell")
+    assert client.get(f"{run}/0") == b"from the shell"
+    said, record = (
+        json.loads(cluster.command("locate", f"{run}/0", "--json")),
+        client.locate(f"{run}/0"),
+    )
+    assert chunkcast.Record(**{**said, "holders": tuple(said["holders"])}) == record
+
+
+def test_arrays_of_any_layout_are_stored_in_c_order(client, run):
+    image = np.arange(60 * 80, dtype="<u2").reshape(60, 80)
+    fields = np.ones(4, [("Offset", "<u4"), ("gain", "<f4")])
+    layouts = [image, image.T, image[::-2, 3::5], image.astype(">f8"), image[:0], fields]
+    for index, array in enumerate(layouts):
+        client.put(f"{run}/{index}", array)
+        back = np.frombuffer(client.get(f"{run}/{index}"), array.dtype).reshape(array.shape)
+        assert np.array_equal(back, array)
+    for data in [bytearray(b"ace"), memoryview(b"abcdef")[::2]]:
+        client.put(f"{run}/buffer", data)
+    assert client.get(f"{run}/buffer") == b"ace"
+
+
+@pytest.mark.parametrize("data", ["text", 7, None, [1, 2], np.array([{}, {}])])
+def test_what_has_no_bytes_is_refused(client, run, data):
+    with pytest.raises(TypeError):
+        client.put(f"{run}/0", data)
+
+
+def test_each_error_has_its_exception(cluster, client, run):
+    client.put(f"{run}/0", b"first")
+    client.put(f"{run}/0", b"first")
+    with pytest.raises(chunkcast.Conflict, match="choose another ID"):
+        client.put(f"{run}/0", b"second")
+    with pytest.raises(chunkcast.NotFound):
+        client.get(f"{run}/1")
+    with cluster.connect(key=cluster.folder / "keys/reader.key") as reader:
+        assert reader.get(f"{run}/0") == b"first"
+        with pytest.raises(chunkcast.Denied):
+            reader.put(f"{run}/1", b"")
+    with pytest.raises(chunkcast.Closed):
+        reader.get(f"{run}/0")
+    client.retire(run)
+    with pytest.raises(chunkcast.Retired):
+        client.get(f"{run}/0")
+
+
+def test_bad_input_names_the_remedy(cluster, client, run, tmp_path, monkeypatch):
+    monkeypatch.delenv("CHUNKCAST_CLUSTER", raising=False)
+    for words, call in {
+        "name the chunk": lambda: client.put("", b""),
+        "split it": lambda: client.put(f"{run}/0", bytes((64 << 20) + 1)),
+        "shorten it": lambda: list(client.list("x" * 300)),
+        "seconds": lambda: client.get(f"{run}/0", timeout=float("nan")),
+        "a cursor": lambda: client.follow(run, start="latest"),
+        "CHUNKCAST_CLUSTER": lambda: chunkcast.Client(),
+        "none.toml": lambda: chunkcast.Client(tmp_path / "none.toml"),
+        "rate_limit_mbit": lambda: cluster.connect(rate_limit_mbit=0),
+    }.items():
+        with pytest.raises(chunkcast.BadInput, match=words):
+            call()
+
+
+def test_an_exception_keeps_its_details_between_processes():
+    error = pickle.loads(pickle.dumps(chunkcast.CursorTooOld("too old", 17)))
+    assert (str(error), error.oldest) == ("too old", 17)
+
+
+def test_the_environment_names_the_cluster(cluster, monkeypatch):
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", str(cluster.file))
+    status = chunkcast.Client(timeout=60).status()
+    assert sorted(status.servers_up + status.servers_down) == [f"server:{n}" for n in range(8)]
+
+
+def test_a_listing_runs_past_its_first_page(client, run):
+    ids = [f"{run}/{index:06}" for index in range(4200)]
+    with client.writer() as writer:
+        for id in [*ids, f"{run}0/other"]:
+            writer.put(id, b"x")
+    assert [record.id for record in client.list(f"{run}/")] == ids
+    assert [record.id for record in client.list(f"{run}/", after=ids[-3])] == ids[-2:]
+
+
+def test_following_gives_each_chunk_once_and_resumes(client, run):
+    client.put(f"{run}/b", b"")
+    everything, only_new = client.follow(f"{run}/"), client.follow(f"{run}/", start="newest")
+    client.put(f"{run}0/other", b"")
+    client.put(f"{run}/a", b"")
+    first, second = next(everything), next(everything)
+    assert (first.id, second.id) == (f"{run}/b", f"{run}/a")
+    assert next(only_new) == second
+    assert next(client.follow(f"{run}/", start=first.cursor)) == second
+    assert everything.poll(0.1) is None
+    assert everything.cursor == second.cursor
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_forked_child_is_told_to_connect_again(cluster, client, run):
+    def child():
+        with pytest.raises(chunkcast.Closed, match="fork"):
+            client.get(f"{run}/0")
+        client.close()
+        cluster.connect().put(f"{run}/0", b"from the child")
+
+    process = multiprocessing.get_context("fork").Process(target=child, daemon=True)
+    process.start()
+    process.join()
+    assert process.exitcode == 0
+    assert client.get(f"{run}/0") == b"from the child"
