@@ -96,7 +96,9 @@ type Mishap = (TransferId, Option<FaultId>);
 pub(crate) struct Meter {
     pub counters: Counters,
     origin: Time,
-    windows: BTreeMap<u16, Window>,
+    /// Datagrams, then streams. A relay may count a datagram long after it was sent, and in one
+    /// window it would be lumped in with stream bytes of a later time.
+    windows: BTreeMap<u16, [Window; 2]>,
     /// Lost indices, in two generations: the older is forgotten when the newer is full.
     lossy: [HashMap<Mishap, BTreeSet<u32>>; 2],
 }
@@ -117,8 +119,19 @@ impl Meter {
     }
 
     pub fn writer_sent(&mut self, at: Time, writer: u16, bytes: u64) {
+        let [datagrams, streams] = self.windows.entry(writer).or_default();
+        let recent = datagrams.add(at, bytes) + streams.bytes_at(at);
+        self.count_writer(at, writer, bytes, recent);
+    }
+
+    pub fn writer_streamed(&mut self, at: Time, writer: u16, bytes: u64) {
+        let [datagrams, streams] = self.windows.entry(writer).or_default();
+        let recent = streams.add(at, bytes) + datagrams.bytes_at(at);
+        self.count_writer(at, writer, bytes, recent);
+    }
+
+    fn count_writer(&mut self, at: Time, writer: u16, bytes: u64, recent: u64) {
         self.count(at, |tally| tally.writer_bytes += bytes);
-        let recent = self.windows.entry(writer).or_default().add(at, bytes);
         let tally = self.counters.writers.entry(writer).or_default();
         tally.bytes += bytes;
         tally.peak_bytes = tally.peak_bytes.max(recent);
@@ -154,6 +167,11 @@ struct Window {
 }
 
 impl Window {
+    fn bytes_at(&self, at: Time) -> u64 {
+        let old = self.sends.iter().take_while(|(then, _)| at - *then >= TICK);
+        self.bytes - old.map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
     fn add(&mut self, at: Time, bytes: u64) -> u64 {
         while let Some((_, old)) = self.sends.pop_front_if(|(then, _)| at - *then >= TICK) {
             self.bytes -= old;
@@ -184,6 +202,18 @@ mod tests {
         assert_eq!(meter.counters.writers[&3], WriterTally { bytes: 4450, peak_bytes: 2200 });
         let ticks: Vec<_> = meter.counters.timeline.iter().map(|t| t.writer_bytes).collect();
         assert_eq!(ticks, [2090, 1110, 1250]);
+    }
+
+    #[test]
+    fn datagrams_that_are_counted_late_make_no_false_peak() {
+        let mut meter = Meter::default();
+        for at in 0..400 {
+            if at == 200 {
+                meter.writer_streamed(ms(250), 0, 7);
+            }
+            meter.writer_sent(ms(at), 0, 1000);
+        }
+        assert_eq!(meter.counters.writers[&0].peak_bytes, 100_007);
     }
 
     #[test]

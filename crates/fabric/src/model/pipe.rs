@@ -93,7 +93,7 @@ impl<P, S> Fabric<P, S> {
             let wire_bytes = bytes + bytes.div_ceil(mtu - TCP_IP_BYTES) * TCP_IP_BYTES;
             pipe.sent += bytes;
             if let Place::Writer(writer) = host.place {
-                self.meter.writer_sent(self.now, writer, wire_bytes);
+                self.meter.writer_streamed(self.now, writer, wire_bytes);
             }
             let segment = Segment { pipe: id, to: pipe.to, class: pipe.class, bytes, wire_bytes };
             if pipe.from == pipe.to {

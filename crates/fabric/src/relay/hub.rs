@@ -63,7 +63,7 @@ impl Hub {
         }
     }
 
-    fn now(&self) -> Time {
+    pub fn now(&self) -> Time {
         Time::ZERO + self.origin.elapsed()
     }
 

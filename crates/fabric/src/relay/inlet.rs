@@ -38,7 +38,7 @@ pub fn bind(addr: Addr) -> io::Result<UdpSocket> {
 
 pub fn receive(hub: &Hub, socket: &UdpSocket) -> io::Result<()> {
     let mut batch = RecvBatch::new();
-    let mut runs: Vec<(Duration, Run, Datagrams)> = Vec::new();
+    let mut runs: Vec<(Time, Run, Datagrams)> = Vec::new();
     let mut more = false;
     while !hub.is_stopping() {
         if !more {
@@ -48,24 +48,25 @@ pub fn receive(hub: &Hub, socket: &UdpSocket) -> io::Result<()> {
             Err(error) if error.kind() == ErrorKind::Interrupted => continue,
             result => result?,
         };
-        let read_at = SystemTime::now();
+        // Read together, as the wait for the model may be long.
+        let (read_at, now) = (SystemTime::now(), hub.now());
         for message in batch.messages() {
             let holdup = message.arrived.and_then(|at| read_at.duration_since(at).ok());
             let holdup = holdup.filter(|&holdup| holdup < HOLDUP_MAX).unwrap_or_default();
+            let sent_at = Time(now.0.saturating_sub(holdup.as_nanos() as u64));
             let mut rest = message.bytes;
             while !rest.is_empty() {
                 let (run, bytes) = first_run(message.from, rest, message.segment);
                 match run {
-                    Some(run) => runs.push((holdup, run, bytes.into())),
+                    Some(run) => runs.push((sent_at, run, bytes.into())),
                     None => greet(hub, socket, message.from, bytes),
                 }
                 rest = &rest[bytes.len()..];
             }
         }
         hub.with(|state, now| {
-            for (holdup, run, datagrams) in runs.drain(..) {
+            for (sent_at, run, datagrams) in runs.drain(..) {
                 state.roster.note_sender(run.from);
-                let sent_at = Time(now.0.saturating_sub(holdup.as_nanos() as u64));
                 state.fabric.send_late(now, sent_at, run, datagrams);
             }
         });
