@@ -97,6 +97,17 @@ pub struct Delivery<P> {
 }
 
 impl<P> Delivery<P> {
+    /// Takes in `next`, if that holds the packets that follow these to the same node.
+    pub(crate) fn absorb(&mut self, next: &Delivery<P>) -> bool {
+        let follows = Arc::ptr_eq(&self.flight, &next.flight)
+            && (self.to, self.packets.end) == (next.to, next.packets.start)
+            && self.flipped_bit.or(next.flipped_bit).is_none();
+        if follows {
+            self.packets.end = next.packets.end;
+        }
+        follows
+    }
+
     pub fn run(&self) -> &Run {
         &self.flight.run
     }

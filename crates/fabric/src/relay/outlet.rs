@@ -92,9 +92,13 @@ impl Outlet {
     }
 
     fn send<'a>(&'a self, mut backlog: MutexGuard<'a, Backlog>) -> MutexGuard<'a, Backlog> {
-        let deliveries = std::mem::take(&mut backlog.deliveries);
+        let mut deliveries = std::mem::take(&mut backlog.deliveries);
         (backlog.bytes, backlog.sending) = (0, true);
         drop(backlog);
+        // A slow link delivers a burst packet by packet. What has piled up goes as runs again, so
+        // an outlet that falls behind has less to do for each byte.
+        deliveries.sort_by_key(|delivery| delivery.to);
+        deliveries.dedup_by(|next, first| first.absorb(next));
         let damaged: Vec<_> = deliveries.iter().map(damaged_copy).collect();
         let messages: Vec<_> = deliveries.iter().zip(&damaged).map(message).collect();
         let dropped = send_all(&self.socket, &messages);
