@@ -4,6 +4,7 @@ mod backlog;
 mod gaps;
 mod inbound;
 mod port;
+mod signs;
 mod strain;
 mod strays;
 
@@ -160,11 +161,14 @@ impl Receiver {
             let delay_us = inbound.heard_data(now, data);
             let skipped = inbound.on_piece(now, data, &mut host.rng);
             host.port.on_packet(now, wire_bytes, delay_us, skipped);
+            let held_us = data.held.by_writer_us.saturating_add(data.held.in_socket_us);
+            host.port.note_lateness(held_us.saturating_add(delay_us.unwrap_or(0)));
             host.port.attribute(&mut inbound.usage, wire_bytes);
             host.follow_up(now, key, inbound, None, net);
         } else if from.key.may_write() {
-            host.port.on_packet(now, wire_bytes, None, 0);
-            if self.ended.get(key).is_none() {
+            let skipped = self.ended.on_piece(key, data.index);
+            host.port.on_packet(now, wire_bytes, None, skipped.unwrap_or(0));
+            if skipped.is_none() {
                 self.early.hold(now, key, data);
             }
         }

@@ -4,33 +4,28 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-/// A sample closes once it has this many packets and has lasted this long...
+use super::signs::{Baseline, Sample, Signs};
+
+/// A sample closes once it has this many packets and has lasted a span within these bounds...
 const SAMPLE_PACKETS: u32 = 12;
-const SAMPLE_SPAN: Duration = Duration::from_micros(300);
-const QUEUEING_HALF_LIFE: Duration = Duration::from_millis(200);
+const SAMPLE_SPANS: (Duration, Duration) = (Duration::from_micros(300), Duration::from_millis(100));
 /// ...or, on a quiet port, after this long.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(200);
-/// A queue is too long if even the luckiest packet of a sample waited for this many bytes, plus
-/// this much time. A switch with 512 KiB for eight busy ports starts to drop at about twice that.
-const QUEUE_BYTES: f64 = 20_000.0;
-const QUEUE_SECONDS: f64 = 200e-6;
+const QUEUEING_HALF_LIFE: Duration = Duration::from_millis(200);
 /// A packet that is later than this waited in its writer's own host, or for a frozen process.
 /// Other writers must not pay for that, and credit holds its own writer back.
 const LONGEST_SWITCH_DELAY_US: u32 = 100_000;
 /// The part of the capacity to aim for. The rest drains queues.
 const TARGET_LOAD: f64 = 0.96;
 const MOST_BOOKING: f64 = 8.0;
+/// Shares start at this part, as the path may be narrower than a port of known rate.
+const FIRST_HOLD: f64 = 0.25;
 /// What a port of unknown rate is taken to carry until it has carried more.
 const FIRST_RATE: f64 = 12.5e6;
 const LEAST_SHARE: f64 = 64e3;
-/// Loss is smoothed over this many packets, and is overflow if queues add this much to it.
-const LOSS_PACKETS: f64 = 512.0;
-const EXCESS_LOSS: f64 = 0.006;
-/// The most that one sample counts for, so that an outage does not pass for lasting loss.
-const MOST_LOSS: f64 = 0.25;
-/// A capacity that nothing confirms grows e-fold in this many seconds.
+/// A capacity that nothing confirms grows e-fold in this many seconds, and ever faster after
+/// a second without any sign of a limit, until it is back at the most that the port has carried.
 const FORGET_SECONDS: f64 = 4.0;
-const BASELINE_SECONDS: f64 = 1.0;
 const LOAD_SECONDS: f64 = 0.2;
 
 /// What one transfer has brought in the present sample.
@@ -38,82 +33,6 @@ const LOAD_SECONDS: f64 = 0.2;
 pub struct Usage {
     sample: Time,
     bytes: usize,
-}
-
-#[derive(Default)]
-struct Sample {
-    began: Time,
-    last: Time,
-    packets: u32,
-    bytes: usize,
-    most_bytes_of_one: usize,
-    lost: u32,
-    /// How many packets have a known delay.
-    timed: u32,
-    total_delay_us: u64,
-    least_delay_us: u32,
-    most_delay_us: u32,
-}
-
-impl Sample {
-    fn new(began: Time) -> Sample {
-        Sample { began, last: began, least_delay_us: u32::MAX, ..Sample::default() }
-    }
-}
-
-/// What a sample says of the path.
-struct Signs {
-    /// Its standing queue, as a part of the longest allowed.
-    fullness: f64,
-    /// It lost packets to some buffer that is too short for a standing queue to show.
-    overflowing: bool,
-}
-
-/// Tells queues from the path's own delay, and overflow from the path's own loss.
-#[derive(Default)]
-struct Baseline {
-    /// Such as the time that a packet takes on each link.
-    delay: f64,
-    /// Loss in samples that met no queue. Slowing down would not cure it.
-    loss: f64,
-    unqueued_packets: f64,
-    queued_loss: f64,
-    heavy_samples: u32,
-}
-
-impl Baseline {
-    fn judge(&mut self, seconds: f64, rate: f64, sample: &Sample) -> Signs {
-        if sample.timed < 2 {
-            return Signs { fullness: 0.0, overflowing: false };
-        }
-        let longest = QUEUE_BYTES / rate + QUEUE_SECONDS;
-        let least = f64::from(sample.least_delay_us) * 1e-6;
-        let step = if least < self.delay { 0.1 } else { (seconds / BASELINE_SECONDS).min(0.1) };
-        self.delay = (self.delay + step * (least - self.delay)).min(longest);
-        let mean = sample.total_delay_us as f64 * 1e-6 / f64::from(sample.timed);
-        let queued = mean > 1.15 * self.delay + QUEUE_SECONDS;
-
-        let packets = f64::from(sample.packets);
-        let loss = f64::from(sample.lost) / packets;
-        let packets = packets.min(LOSS_PACKETS / 10.0);
-        if queued {
-            self.queued_loss += (loss.min(MOST_LOSS) - self.queued_loss) * packets / LOSS_PACKETS;
-        } else {
-            // A plain mean at first: a bad cable should be known before it has cost many cuts.
-            self.unqueued_packets = (self.unqueued_packets + packets).min(LOSS_PACKETS);
-            self.loss +=
-                (loss.min(MOST_LOSS) - self.loss) * packets / self.unqueued_packets.max(64.0);
-        }
-        // An outage shows in one sample. This is for a queue that the delays do not show.
-        let heavy = loss > 0.125 + 2.0 * self.loss;
-        self.heavy_samples = if heavy { self.heavy_samples.saturating_add(1) } else { 0 };
-
-        let fullness = (least - self.delay).max(0.0) / longest;
-        Signs {
-            fullness: if self.heavy_samples >= 3 { fullness.max(2.0) } else { fullness },
-            overflowing: queued && loss > 0.0 && self.queued_loss > 2.0 * self.loss + EXCESS_LOSS,
-        }
-    }
 }
 
 /// Every writer's share is `capacity × booking ÷ writers`.
@@ -133,6 +52,7 @@ pub struct Port {
     share: f64,
     load: f64,
     queueing_us: u32,
+    bunching_us: u32,
     queueing_faded_at: Time,
     baseline: Baseline,
     sample: Sample,
@@ -142,6 +62,8 @@ pub struct Port {
     congested_samples: u32,
     /// Full samples in a row that showed no queue.
     calm_samples: i32,
+    /// Since the last queue or overflow.
+    calm_seconds: f64,
 }
 
 impl Port {
@@ -152,11 +74,12 @@ impl Port {
             capacity: link,
             booking: 1.0,
             brake: 1.0,
-            hold: 1.0,
+            hold: if link.is_finite() { FIRST_HOLD } else { 1.0 },
             writers: 0,
             share: if link.is_finite() { link } else { FIRST_RATE },
             load: 0.0,
             queueing_us: 0,
+            bunching_us: 0,
             queueing_faded_at: Time::ZERO,
             baseline: Baseline::default(),
             sample: Sample::new(Time::ZERO),
@@ -164,6 +87,7 @@ impl Port {
             most_seen: FIRST_RATE / 4.0,
             congested_samples: 0,
             calm_samples: 0,
+            calm_seconds: 0.0,
         }
     }
 
@@ -195,7 +119,7 @@ impl Port {
         self.fade_queueing(now);
         // Packets that come in one batch stay in one sample, or its rate would be off by a batch.
         let Sample { began, last, packets, .. } = self.sample;
-        if now > last && packets >= SAMPLE_PACKETS && last >= began + SAMPLE_SPAN {
+        if now > last && packets >= SAMPLE_PACKETS && last >= began + self.sample_span() {
             self.close_sample(last);
         }
         let sample = &mut self.sample;
@@ -209,6 +133,21 @@ impl Port {
             sample.least_delay_us = sample.least_delay_us.min(delay_us);
         }
         sample.most_delay_us = sample.most_delay_us.max(delay_us.unwrap_or(0));
+    }
+
+    /// Notes how late the last packet was, for whatever reason.
+    pub fn note_lateness(&mut self, lateness_us: u32) {
+        let sample = &mut self.sample;
+        sample.most_lateness_us = sample.most_lateness_us.max(lateness_us);
+        sample.bunching_us = sample.bunching_us.max(sample.most_lateness_us - lateness_us);
+    }
+
+    /// Delay that comes and goes, as when some process on the way does not run, bunches packets up.
+    /// A sample that outlasts it has a true rate, and a lucky packet unless a queue really stands.
+    /// Delay that only grows is a queue, and must not put off the answer to it.
+    fn sample_span(&self) -> Duration {
+        let bunching_us = self.bunching_us.max(self.sample.bunching_us);
+        Duration::from_micros(2 * u64::from(bunching_us)).clamp(SAMPLE_SPANS.0, SAMPLE_SPANS.1)
     }
 
     /// Credits the last packet to its transfer.
@@ -243,19 +182,26 @@ impl Port {
         let sample = std::mem::replace(&mut self.sample, Sample::new(now));
         let seconds = (now - sample.began).as_secs_f64();
         let rate = sample.bytes as f64 / seconds;
-        let Signs { fullness, overflowing } = self.baseline.judge(seconds, rate, &sample);
+        let link = if self.link.is_finite() { self.link } else { self.most_seen };
+        let Signs { fullness, overflowing } = self.baseline.judge(seconds, link, &sample);
         self.learn_capacity(seconds, rate, fullness);
         self.book(rate, sample.most_bytes_of_one as f64 / seconds);
         if overflowing {
             self.capacity = (0.875 * self.capacity).min(2.0 * rate).max(LEAST_SHARE);
             self.calm_samples = 0;
         }
+        self.calm_seconds += seconds;
         if fullness > 1.0 || overflowing {
+            self.calm_seconds = 0.0;
             self.booking = (0.9 * self.booking).max(TARGET_LOAD);
         }
-        self.brake = (1.0 - 0.12 * (fullness - 0.5)).clamp(0.5, 1.0).min(self.brake + 0.1);
+        // A port that is held far down has few samples, so each of them lets go further.
+        let release = 0.1 + 2.0 * seconds.min(0.25);
+        self.brake = (1.0 - 0.12 * (fullness - 0.5)).clamp(0.5, 1.0).min(self.brake + release);
         let lasting = self.congested_samples > 8;
-        self.hold = (self.hold * if lasting { 0.95 } else { 1.2 }).clamp(0.125, 1.0);
+        self.hold = (self.hold * if lasting { 0.95 } else { 1.1 + release }).clamp(0.125, 1.0);
+        let bunching_us = sample.bunching_us.min(SAMPLE_SPANS.1.as_micros() as u32);
+        self.bunching_us = bunching_us.max(self.bunching_us - self.bunching_us / 4);
         self.load += (rate / self.capacity - self.load) * (seconds / LOAD_SECONDS).min(1.0);
         self.queueing_us = sample.most_delay_us.max(self.queueing_us - self.queueing_us / 8);
         self.divide();
@@ -273,7 +219,9 @@ impl Port {
             }
         } else {
             self.congested_samples = 0;
-            self.capacity *= 1.0 + seconds / FORGET_SECONDS;
+            let regaining = self.capacity < self.most_seen;
+            let haste = if regaining { self.calm_seconds.clamp(1.0, 4.0).powi(2) } else { 1.0 };
+            self.capacity *= 1.0 + haste * seconds / FORGET_SECONDS;
             if rate > 0.85 * self.capacity && fullness < 0.6 {
                 let weight = 1 + (seconds / 0.05).min(4.0) as i32;
                 self.calm_samples = (self.calm_samples + weight).min(16);
@@ -336,6 +284,29 @@ mod tests {
             _ => (0, u32::from(n % 50 == 0)),
         });
         assert_eq!(port.capacity(), f64::INFINITY);
+    }
+
+    #[test]
+    fn packets_bunched_by_a_process_that_stalls_cut_nothing() {
+        let mut port = Port::new(Some(1_000_000_000));
+        port.set_writers(1);
+        // 50 MB/s, of which something on the way holds back 15 ms in every 20.
+        for n in 1..20_000u64 {
+            let sent_us = n * 180;
+            let at_us = sent_us.max(sent_us / 20_000 * 20_000 + 15_000 + sent_us % 20_000 / 10);
+            let delay_us = (at_us - sent_us) as u32;
+            port.on_packet(Time(at_us * 1000), 9000, Some(delay_us), 0);
+            port.note_lateness(delay_us);
+            assert!(n < 2000 || port.share() > 100e6, "{} at {n}", port.share());
+        }
+    }
+
+    #[test]
+    fn a_share_that_fell_to_the_floor_is_back_in_five_seconds() {
+        let mut port = Port::new(Some(100_000_000));
+        (port.capacity, port.hold, port.brake, port.most_seen) = (LEAST_SHARE, 0.125, 0.5, 12.5e6);
+        (1..=24).for_each(|n| port.age(Time(n * 205_000_000)));
+        assert!(port.share() > 10e6, "{}", port.share());
     }
 
     #[test]

@@ -62,25 +62,42 @@ impl Early {
 /// The latest transfers that ended here, so that their late packets do not start them again.
 #[derive(Default)]
 pub struct Ended {
-    refusals: BTreeMap<Key, Option<Refusal>>,
+    endings: BTreeMap<Key, Ending>,
     order: VecDeque<Key>,
+}
+
+struct Ending {
+    refusal: Option<Refusal>,
+    /// The highest piece that has come since.
+    highest: Option<u32>,
 }
 
 impl Ended {
     pub fn insert(&mut self, key: Key, refusal: Option<Refusal>) {
-        if self.refusals.insert(key, refusal).is_none() {
+        let new = || {
             self.order.push_back(key);
-        }
+            Ending { refusal, highest: None }
+        };
+        self.endings.entry(key).or_insert_with(new).refusal = refusal;
         if self.order.len() > MAX_ENDED
             && let Some(oldest) = self.order.pop_front()
         {
-            self.refusals.remove(&oldest);
+            self.endings.remove(&oldest);
         }
     }
 
     /// Whether the transfer has ended, and if so, the refusal that the writer may yet need to hear.
     pub fn get(&self, key: Key) -> Option<Option<Refusal>> {
-        self.refusals.get(&key).copied()
+        self.endings.get(&key).map(|ending| ending.refusal)
+    }
+
+    /// If the transfer has ended, how many pieces this one skipped. Behind a long queue all data
+    /// comes after its release, and these gaps are the only sign that the port is overrun.
+    pub fn on_piece(&mut self, key: Key, index: u32) -> Option<u32> {
+        let highest = self.endings.get_mut(&key)?.highest.get_or_insert(index);
+        let skipped = index.saturating_sub(*highest).saturating_sub(1);
+        *highest = index.max(*highest);
+        Some(skipped)
     }
 }
 

@@ -11,6 +11,7 @@ use chunkcast_wire::{
 
 use super::Shared;
 use super::member::{Member, Question, Step};
+use super::outlet::LEAST_BURST_BYTES;
 use super::peers::Peers;
 use super::repairs::Repairs;
 
@@ -161,7 +162,7 @@ impl Leg {
         let bytes = shares.fold(shared.outlet.rate(), f64::min) * BURST_SECONDS;
         let piece_bytes = u32::from(shared.piece_bytes);
         let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
-        let pieces = (bytes as u32 / piece_bytes).min(fitting);
+        let pieces = (bytes.max(LEAST_BURST_BYTES) as u32 / piece_bytes).min(fitting);
         pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
     }
 
@@ -186,6 +187,7 @@ impl Leg {
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
+            shared.chunks_sent += usize::from(self.sent == self.pieces);
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
         let wire_bytes = shared.outlet.burst(now, self.to, burst, net);

@@ -28,9 +28,11 @@ use crate::timers::Timers;
 /// Writes that are offered and not finished. Others wait in the queue.
 const MAX_OPEN: usize = 4096;
 /// Writes with data still to send. Another is opened only while all of these wait for credit.
+/// A new writer knows no port's load, so it starts with one and earns another with each chunk.
 const MAX_SENDING: usize = 4;
-/// More small ones may be sending, as each spends most of its time waiting a round trip.
-const MAX_SENDING_SMALL: (usize, usize) = (32, 1 << 20);
+/// More small ones may be sending, as each spends most of its time waiting a round trip: this
+/// many, and this many bytes for each large one.
+const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 const MAX_BURSTS_PER_POLL: usize = 32;
 const MAX_REVIEWS_PER_POLL: usize = 256;
 /// How much of a late wake-up pacing makes up for.
@@ -292,9 +294,11 @@ impl Sender {
         let &number = self.queue.first().ok_or(Time::NEVER)?;
         let sending = || self.sending.iter().map(|number| &self.writes[number]);
         let count = self.sending.len();
-        let room = count < MAX_SENDING
+        let most = MAX_SENDING.min(self.shared.chunks_sent + 1);
+        let room = count < most
             || (count < MAX_SENDING_SMALL.0
-                && sending().map(|write| write.bytes.len()).sum::<usize>() < MAX_SENDING_SMALL.1);
+                && sending().map(|write| write.bytes.len()).sum::<usize>()
+                    < most * MAX_SENDING_SMALL.1);
         if !room || self.writes.len() - self.queue.len() >= MAX_OPEN {
             return Err(Time::NEVER);
         }

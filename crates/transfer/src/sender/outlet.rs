@@ -9,6 +9,9 @@ use chunkcast_wire::{
 
 use crate::MOST_STAMP_LEAD;
 
+/// However slow the pace, small packets go a jumbo frame's worth at a time: each burst costs a
+/// system call here, and a wake-up at every member.
+pub const LEAST_BURST_BYTES: f64 = 9000.0;
 /// Depth and debt together stay under the promised 256 KiB.
 const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
 /// Control packets borrow this much, so that they do not wait behind data.
@@ -37,7 +40,9 @@ impl Outlet {
     pub fn new(bound_bits: Option<u64>, mtu: usize) -> Outlet {
         let rate =
             bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
-        let depth = (rate * DEPTH_SECONDS).max(2.0 * mtu as f64).min(MOST_DEPTH_BYTES);
+        let depth = (rate * DEPTH_SECONDS)
+            .max(2.0 * LEAST_BURST_BYTES.max(mtu as f64))
+            .min(MOST_DEPTH_BYTES);
         let (waiting, scratch) = (VecDeque::new(), Vec::new());
         Outlet {
             rate,

@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use super::peers::Peers;
 
 /// How many groups, in the order that an ID ranks them, a writer chooses from.
-const GROUP_CHOICES: usize = 4;
+const GROUP_CHOICES: usize = 8;
 /// How many usable servers it chooses from when it sends by unicast.
 const SERVER_CHOICES: usize = 12;
 const CROWD_SECONDS: f64 = 0.5;

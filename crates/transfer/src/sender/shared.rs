@@ -39,6 +39,8 @@ pub struct Shared {
     pub transfers: BTreeMap<TransferId, u64>,
     pub events: VecDeque<SenderEvent>,
     pub counters: SenderCounters,
+    /// How many transfers have sent their last new piece.
+    pub chunks_sent: usize,
     /// When the present poll was due. Pacing makes up for the time since.
     pub due: Time,
     classes: [SizeClass; SizeClass::COUNT],
@@ -64,6 +66,7 @@ impl Shared {
             transfers: BTreeMap::new(),
             events: VecDeque::new(),
             counters: SenderCounters::default(),
+            chunks_sent: 0,
             due: Time::ZERO,
             classes: [SizeClass::NEW; SizeClass::COUNT],
             last_transfer: rng.random::<u64>() >> 2,

@@ -42,6 +42,8 @@ pub struct Write {
     refusal: Option<Refusal>,
     told_busy: bool,
     strikes: u32,
+    narrowed: bool,
+    stays_wide: bool,
     first_tried_at: Option<Time>,
     progress_at: Time,
 }
@@ -61,6 +63,8 @@ impl Write {
             refusal: None,
             told_busy: false,
             strikes: 0,
+            narrowed: false,
+            stays_wide: false,
             first_tried_at: None,
             progress_at: Time::ZERO,
         }
@@ -86,13 +90,14 @@ impl Write {
         let patient = now - *self.first_tried_at.get_or_insert(now) < WAIT_FOR_BUSY_GROUP;
         let routes = shared.choose(now, engaged, net, |router, outlook| {
             let multicast = transport != Transport::Fanout && strikes < STRIKES_FOR_UNICAST;
-            let may_narrow = transport == Transport::Multicast && strikes == 0;
+            let may_narrow = transport == Transport::Multicast && strikes == 0 && !self.stays_wide;
             match multicast.then(|| router.group(&self.chunk.id, may_narrow, outlook)).flatten() {
                 Some(route) => Ok((outlook.keepers(&route.servers), route)),
                 None if multicast && patient && outlook.passed_over_busy() => Err(Vec::new()),
                 None => Err(router.singles(REPLICAS, &[], strikes > 0, outlook)),
             }
         });
+        self.narrowed = routes.as_ref().is_ok_and(|(_, route)| route.narrowed);
         match routes {
             Ok((keepers, route)) => {
                 shared.counters.narrowed += u64::from(route.narrowed);
@@ -173,7 +178,7 @@ impl Write {
         }
         let mut wake = Time::NEVER;
         if !self.settled {
-            if self.is_hopeless(now) {
+            if self.is_hopeless(now) || self.should_widen(now, shared) {
                 self.close(now, shared, net);
                 return Time::NEVER;
             }
@@ -208,6 +213,21 @@ impl Write {
         let barely_begun = |leg: &Leg| leg.is_multicast() && leg.sent * 2 < leg.pieces;
         self.members().all(|member| member.step == Step::Receiving)
             && (live == 0 || (live < REPLICAS && self.legs.iter().all(barely_begun)))
+    }
+
+    /// Half a group has no spare, so it goes at its slowest member's pace. Whether that has proved
+    /// so slow that the whole chunk would reach a whole group sooner than the rest reaches it.
+    fn should_widen(&mut self, now: Time, shared: &Shared) -> bool {
+        let ([leg], true) = (&self.legs[..], self.narrowed) else { return false };
+        let peers = || leg.members.iter().map(|member| &shared.peers[member.server]);
+        let fresh = || peers().filter(|peer| peer.is_fresh(now));
+        let port = fresh().map(|peer| peer.capacity).fold(f64::INFINITY, f64::min);
+        let others = fresh().filter(|peer| peer.capacity > port).map(|peer| peer.share);
+        let pace = others.reduce(f64::min).unwrap_or(0.0).min(shared.outlet.rate());
+        let left = f64::from(leg.pieces - leg.sent) / f64::from(leg.pieces.max(1));
+        let widen = left * pace > 2.0 * port;
+        self.stays_wide |= widen;
+        widen
     }
 
     fn note_short(&mut self) {
