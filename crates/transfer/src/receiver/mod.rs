@@ -163,6 +163,9 @@ impl Receiver {
             host.port.on_packet(now, wire_bytes, delay_us, skipped);
             let held_us = data.held.by_writer_us.saturating_add(data.held.in_socket_us);
             host.port.note_lateness(held_us.saturating_add(delay_us.unwrap_or(0)));
+            if data.repair || data.payload.len() == inbound.chunk.size as usize {
+                host.port.note_blind();
+            }
             host.port.attribute(&mut inbound.usage, wire_bytes);
             host.follow_up(now, key, inbound, None, net);
         } else if from.key.may_write() {

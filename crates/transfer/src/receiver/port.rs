@@ -135,6 +135,12 @@ impl Port {
         sample.most_delay_us = sample.most_delay_us.max(delay_us.unwrap_or(0));
     }
 
+    /// Notes that the last packet was a repair or a whole chunk. Counting these would make a path
+    /// seem less lossy when it is idle, and so blame its loss on queues when it is busy.
+    pub fn note_blind(&mut self) {
+        self.sample.blind += 1;
+    }
+
     /// Notes how late the last packet was, for whatever reason.
     pub fn note_lateness(&mut self, lateness_us: u32) {
         let sample = &mut self.sample;
@@ -183,11 +189,13 @@ impl Port {
         let seconds = (now - sample.began).as_secs_f64();
         let rate = sample.bytes as f64 / seconds;
         let link = if self.link.is_finite() { self.link } else { self.most_seen };
-        let Signs { fullness, overflowing } = self.baseline.judge(seconds, link, &sample);
-        self.learn_capacity(seconds, rate, fullness);
+        let Signs { fullness, guessed, overflowing } = self.baseline.judge(seconds, link, &sample);
+        self.learn_capacity(seconds, rate, fullness, guessed);
         self.book(rate, sample.most_bytes_of_one as f64 / seconds);
         if overflowing {
-            self.capacity = (0.875 * self.capacity).min(2.0 * rate).max(LEAST_SHARE);
+            // A sample may have been mostly idle, so its rate alone cuts by no more than half.
+            let used = (2.0 * rate).max(self.capacity.min(self.most_seen) / 2.0);
+            self.capacity = (0.875 * self.capacity).min(used).max(LEAST_SHARE);
             self.calm_samples = 0;
         }
         self.calm_seconds += seconds;
@@ -207,7 +215,8 @@ impl Port {
         self.divide();
     }
 
-    fn learn_capacity(&mut self, seconds: f64, rate: f64, fullness: f64) {
+    /// A queue that is only `guessed` from loss may be chance on an idle port, so it cuts by halves.
+    fn learn_capacity(&mut self, seconds: f64, rate: f64, fullness: f64, guessed: bool) {
         if fullness > 1.0 {
             self.calm_samples = 0;
             self.congested_samples = self.congested_samples.saturating_add(1);
@@ -215,7 +224,8 @@ impl Port {
             if self.congested_samples > 1 {
                 let seen = rate.max(self.last_rate);
                 let near = (0.7..1.0).contains(&(seen / self.capacity));
-                self.capacity = if near { (self.capacity + seen) / 2.0 } else { seen };
+                let least = if guessed { self.capacity.min(self.most_seen) / 2.0 } else { 0.0 };
+                self.capacity = if near { (self.capacity + seen) / 2.0 } else { seen.max(least) };
             }
         } else {
             self.congested_samples = 0;

@@ -14,6 +14,8 @@ const EXCESS_LOSS: f64 = 0.006;
 const FORGET_LOSS_PACKETS: f64 = 2048.0;
 /// The most that one sample counts for, so that an outage does not pass for lasting loss.
 const MOST_LOSS: f64 = 0.25;
+/// Loss among fewer packets is taken to be among this many.
+const LEAST_LOSS_PACKETS: f64 = 8.0;
 const BASELINE_SECONDS: f64 = 1.0;
 
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub struct Sample {
     pub bytes: usize,
     pub most_bytes_of_one: usize,
     pub lost: u32,
+    /// Packets that could not have shown a loss, as no gap can come before them.
+    pub blind: u32,
     /// How many packets have a known delay.
     pub timed: u32,
     pub total_delay_us: u64,
@@ -45,6 +49,8 @@ impl Sample {
 pub struct Signs {
     /// Its standing queue, as a part of the longest allowed.
     pub fullness: f64,
+    /// No delay shows that queue. Only heavy loss suggests it.
+    pub guessed: bool,
     /// It lost packets to some buffer that is too short for a standing queue to show.
     pub overflowing: bool,
 }
@@ -67,14 +73,14 @@ impl Baseline {
     /// `link` is the most that the port itself can carry, as far as is known.
     pub fn judge(&mut self, seconds: f64, link: f64, sample: &Sample) -> Signs {
         let rate = sample.bytes as f64 / seconds;
-        let packets = f64::from(sample.packets.max(1));
-        let loss = f64::from(sample.lost) / packets;
+        let packets = f64::from(sample.packets - sample.blind);
+        let loss = f64::from(sample.lost) / packets.max(LEAST_LOSS_PACKETS);
         // An outage shows in one sample. This is for a queue that the delays do not show.
         let heavy = loss > 0.125 + 2.0 * self.loss;
         self.heavy_samples = if heavy { self.heavy_samples.saturating_add(1) } else { 0 };
         let least_fullness = if self.heavy_samples >= 3 { 2.0 } else { 0.0 };
         if sample.timed < 2 {
-            return Signs { fullness: least_fullness, overflowing: false };
+            return Signs { fullness: least_fullness, guessed: true, overflowing: false };
         }
 
         let least = f64::from(sample.least_delay_us) * 1e-6;
@@ -86,7 +92,7 @@ impl Baseline {
         let queued = self.is_queued(sample, rate > link / 2.0);
         self.note_loss(loss.min(MOST_LOSS), packets.min(LOSS_PACKETS / 10.0), queued);
         let overflowing = queued && loss > 0.0 && self.queued_loss > 2.0 * self.loss + EXCESS_LOSS;
-        Signs { fullness: fullness.max(least_fullness), overflowing }
+        Signs { fullness: fullness.max(least_fullness), guessed: fullness <= 1.0, overflowing }
     }
 
     /// Whether the sample's losses could be overflow. A busy port always has some queue, so there
