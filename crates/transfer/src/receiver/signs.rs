@@ -9,9 +9,9 @@ const QUEUE_SECONDS: f64 = 200e-6;
 /// Loss is smoothed over this many packets, and is overflow if queues add this much to it.
 const LOSS_PACKETS: f64 = 512.0;
 const EXCESS_LOSS: f64 = 0.006;
-/// The path's own loss is forgotten over this many packets that do not confirm it. A port that
-/// once took overflow for a bad cable would otherwise never yield its part of an uplink.
-const FORGET_LOSS_PACKETS: f64 = 2048.0;
+/// The path's own loss is smoothed over this many packets, and forgotten over as many while a queue
+/// lasts. A port that once took overflow for a bad cable would else never yield its part of an uplink.
+const OWN_LOSS_PACKETS: f64 = 2048.0;
 /// The most that one sample counts for, so that an outage does not pass for lasting loss.
 const MOST_LOSS: f64 = 0.25;
 /// Loss among fewer packets is taken to be among this many.
@@ -64,6 +64,8 @@ pub struct Baseline {
     loss: f64,
     unqueued_packets: f64,
     queued_loss: f64,
+    /// Packets since the last sample that met no queue.
+    queued_streak: f64,
     heavy_samples: u32,
     last_peak: f64,
     usual_peak: f64,
@@ -111,10 +113,14 @@ impl Baseline {
     fn note_loss(&mut self, loss: f64, packets: f64, queued: bool) {
         if queued {
             self.queued_loss += (loss - self.queued_loss) * packets / LOSS_PACKETS;
-            self.loss *= 1.0 - packets / FORGET_LOSS_PACKETS;
+            self.queued_streak += packets;
+            if self.queued_streak > LOSS_PACKETS / 4.0 {
+                self.loss *= 1.0 - packets / OWN_LOSS_PACKETS;
+            }
         } else {
+            self.queued_streak = 0.0;
             // A plain mean at first: a bad cable should be known before it has cost many cuts.
-            self.unqueued_packets = (self.unqueued_packets + packets).min(LOSS_PACKETS);
+            self.unqueued_packets = (self.unqueued_packets + packets).min(OWN_LOSS_PACKETS);
             self.loss += (loss - self.loss) * packets / self.unqueued_packets.max(64.0);
         }
     }
