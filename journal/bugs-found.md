@@ -156,3 +156,12 @@ Each with how it showed, its cause and its fix.
 - **Fix:** `status` names the seats that are silent or behind, and says `degraded` until they are back or replaced.
 - **Open:** in the second run the seat was still not replaced after 4.7 s. The disk was emptied within 130 ms of an election, so
   by our reading the new leader never saw its old incarnation, and waited for `repair_after`.
+
+## From running the congestion figures
+
+- **A slow port was forgotten** (slow-receiver.toml, simulator: 106 MB/s against 119). Its data came 84 ms late, after
+  the release, and was not sampled. See [rate-control-under-noise.md](rate-control-under-noise.md), as for the next.
+- **1% random loss on busy ports passed for overflow** (collapse.toml: 119 MB/s against 173).
+- **The relay accused writers of breaking their bound** (`rate_over_bound` 1.06 and 1.09). It counted a ping on a stream
+  at once, and lumped datagrams that a starved thread read later in at the ping's time. Our first guess, that the wait
+  for the model's lock was added to their time, was a real flaw too, but fixing it did not end the accusations.
