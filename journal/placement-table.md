@@ -30,7 +30,8 @@ planned load. Indexes without leading zeros sort between older ones, so we expec
 gaps is the parent of commit 90c9742.
 
 **IDs in no order, again.** A profile puts most of their time in comparing keys, in the overlay and in the table's 64 MiB
-memtable. The overlay and the pending claims now compare 64-bit fingerprints first. The memtable has no filter; a smaller
+memtable. The overlay and the pending claims now compare 64-bit fingerprints first. Side by side at
+5 million records that gave 33,867 a second for 28,830: no cure. The memtable has no filter; a smaller
 one would multiply compaction for all IDs, and a filter of our own needs saving or a scan at each start, so neither was built.
 
 288 million records and five real voters are in [docs/log.md](../docs/log.md).
