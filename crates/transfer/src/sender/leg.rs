@@ -114,6 +114,10 @@ impl Leg {
         self.pieces <= 1 && self.serial == 1
     }
 
+    pub fn was_quiet_and_polled(&self) -> bool {
+        self.small && self.serial > 1
+    }
+
     /// Makes a spare a keeper.
     pub fn promote(&mut self, now: Time, at: usize) {
         let member = &mut self.members[at];

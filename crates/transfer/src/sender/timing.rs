@@ -88,8 +88,12 @@ impl SizeClass {
         self.settling.unwrap_or(Duration::from_millis(20))
     }
 
-    pub fn on_settled(&mut self, took: Duration) {
-        let clipped = took.min(4 * self.settling() + Duration::from_millis(1));
+    /// A quiet transfer is `polled` only after more than the usual time. If a packet was lost, `took`
+    /// is mostly that wait, and counting it in full would lengthen the next wait without end.
+    pub fn on_settled(&mut self, took: Duration, polled: bool) {
+        let usual = self.settling();
+        let most = if polled { usual + usual / 8 } else { 4 * usual + Duration::from_millis(1) };
+        let clipped = took.min(most);
         self.settling = Some(self.settling.map_or(clipped, |usual| (usual * 7 + clipped) / 8));
         self.hedges = (self.hedges + HEDGES_PER_WRITE).min(MOST_HEDGES_SAVED);
     }
@@ -106,6 +110,17 @@ impl SizeClass {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn waiting_out_lost_packets_does_not_feed_on_itself() {
+        let mut class = SizeClass::NEW;
+        for write in 0..1000 {
+            let polled = write % 4 != 0;
+            let wait = if polled { class.settling() * 3 / 2 } else { Duration::ZERO };
+            class.on_settled(wait + Duration::from_millis(2), polled);
+        }
+        assert!(class.settling() < Duration::from_millis(4), "{:?}", class.settling());
+    }
 
     #[test]
     fn a_few_prompt_answers_undo_a_flood_of_stale_ones() {

@@ -161,7 +161,8 @@ impl Write {
             return;
         }
         if let Some(at) = sent_all_at {
-            shared.class_mut(&self.chunk).on_settled(now - at);
+            let polled = self.legs.iter().any(Leg::was_quiet_and_polled);
+            shared.class_mut(&self.chunk).on_settled(now - at, polled);
         }
     }
 
