@@ -26,6 +26,9 @@ const LEAST_SHARE: f64 = 64e3;
 /// A capacity that nothing confirms grows e-fold in this many seconds, and ever faster after
 /// a second without any sign of a limit, until it is back at the most that the port has carried.
 const FORGET_SECONDS: f64 = 4.0;
+/// A rate far above the capacity that lasts this long with no queue is believed: a slow link has been
+/// mended, and its backlog comes at once. A smaller excess may be taken from others on an uplink.
+const PROOF_SECONDS: f64 = 0.05;
 const LOAD_SECONDS: f64 = 0.2;
 
 /// What one transfer has brought in the present sample.
@@ -232,6 +235,9 @@ impl Port {
             let regaining = self.capacity < self.most_seen;
             let haste = if regaining { self.calm_seconds.clamp(1.0, 4.0).powi(2) } else { 1.0 };
             self.capacity *= 1.0 + haste * seconds / FORGET_SECONDS;
+            if seconds >= PROOF_SECONDS && rate > 3.0 * self.capacity {
+                self.capacity = rate;
+            }
             if rate > 0.85 * self.capacity && fullness < 0.6 {
                 let weight = 1 + (seconds / 0.05).min(4.0) as i32;
                 self.calm_samples = (self.calm_samples + weight).min(16);

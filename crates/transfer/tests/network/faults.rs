@@ -235,7 +235,7 @@ fn every_write_ends_after_any_mix_of_faults() {
         world.run(ms(4000));
         // The load goes on, so the backlog is gone only if every open write is a recent one.
         assert!(world.longest_open() < ms(2000), "seed {seed}");
-        assert!(world.open_writes() < 10 || world.setup.fabric.loss > 0.01, "seed {seed}");
+        assert!(world.open_writes() < 10, "seed {seed}");
         world.finish();
     }
 }
