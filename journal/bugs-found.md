@@ -109,6 +109,21 @@ Each with how it showed, its cause and its fix.
 - **Fix:** flagging a copy counts as a lapse, which the server hears of when it next registers. A mark on its own disk
   would not do, as that is the disk that fails; `a_server_that_restarts_after_it_reported_damage_claims_everything_again`.
 
+## A damaged copy was forgotten when a full disk refused its replacement
+
+- **Showed:** in one simulated seed with hazards, as `surplus-freed`.
+- **Cause:** storing the new bytes took over the copy's entry, and their failure dropped it. With no note, no scrub looked at it.
+- **Fix:** the old copy is verified and claimed again; `a_damaged_copy_that_could_not_be_replaced_is_not_forgotten`.
+
+## Heavy loss stretched every small write to 500 ms
+
+- **Showed:** in review. `every_write_ends_after_any_mix_of_faults` had excused its seeds with 20% loss from ending with under
+  10 open writes. With no faults at all, 0 to 24 of 100 looks found as many, so we first took the test for wrong.
+- **Cause:** a small transfer is first polled after 1.5 times the usual time to settle, and that time included the wait. When most
+  writes lose some packet, it grew to the keepalive. Besides, a port's capacity was cut on chance loss, and came back slowly.
+- **Fix:** a polled write counts for at most 9/8 of the usual time (`waiting_out_lost_packets_does_not_feed_on_itself`), and a rate
+  carried for 50 ms with no queue is believed. With the rate control of [credit.md](credit.md), all 60 seeds pass without the excuse.
+
 ## Four loose ends, by reading
 
 - A voter whose disk hung still answered, and counted as caught up until the log was 8 MiB ahead. It must now gain

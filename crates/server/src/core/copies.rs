@@ -84,6 +84,8 @@ enum Phase {
 #[derive(Clone, Copy, PartialEq)]
 enum Check {
     Keep,
+    /// Keeping, over a copy that the log has yet to settle. If that fails, the old one is still there.
+    Replace,
     Reclaim,
     Inspect,
 }
@@ -131,11 +133,11 @@ impl Copies {
             }
             (Phase::Damaged { .. }, want @ Want::Keep { .. }) => {
                 self.claims.close(&chunk);
-                self.check(chunk, want, jobs);
+                self.check_again(chunk, want, jobs);
             }
             (Phase::Unnoted { .. }, want @ (Want::Keep { .. } | Want::Reclaim))
             | (Phase::Unfreed, want @ Want::Keep { .. }) => {
-                self.check(chunk, want, jobs);
+                self.check_again(chunk, want, jobs);
             }
             (
                 Phase::Claimed { .. } | Phase::Damaged { .. } | Phase::Unnoted { .. },
@@ -149,6 +151,15 @@ impl Copies {
             // One inspection at a time is enough, however many readers trip over the copy.
             (_, Want::Inspect) => {}
             (_, want) => copy.deferred.push_back(want),
+        }
+    }
+
+    fn check_again(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
+        self.check(chunk.clone(), want, jobs);
+        if let Some(Copy { phase: Phase::Checking { job: job @ Check::Keep }, .. }) =
+            self.table.get_mut(&chunk)
+        {
+            *job = Check::Replace;
         }
     }
 
@@ -176,7 +187,7 @@ impl Copies {
         jobs: &mut Jobs,
     ) {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
-        let deferred = std::mem::take(&mut copy.deferred);
+        let mut deferred = std::mem::take(&mut copy.deferred);
         let next = match (&copy.phase, result) {
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
@@ -184,7 +195,8 @@ impl Copies {
                 self.claims.open(chunk.clone(), ClaimKind::Holds, disk);
                 Some(Phase::Claimed { counted: false })
             }
-            (Phase::Checking { job: Check::Keep }, Err(failure)) => {
+            (&Phase::Checking { job: job @ (Check::Keep | Check::Replace) }, Err(failure)) => {
+                deferred.extend((job == Check::Replace).then_some(Want::Reclaim));
                 let wrong = failure == Failure::WrongBytes;
                 let refusal = if wrong { Refusal::Unavailable } else { Refusal::NoSpace };
                 self.tell_last(&mut copy.tickets, Stage::Failed(refusal));
@@ -386,6 +398,17 @@ mod tests {
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
         bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
         assert_eq!(bench.jobs.drain_new().count(), 0);
+    }
+
+    #[test]
+    fn a_damaged_copy_that_could_not_be_replaced_is_not_forgotten() {
+        let mut bench = Bench::default();
+        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+        bench.finish(Err(Failure::Damaged));
+        bench.keep();
+        bench.finish(Err(Failure::Full));
+        assert!(matches!(bench.finish(Err(Failure::Damaged)), Job::Verify(_)));
+        assert_eq!(bench.claim().unwrap().1, ClaimKind::Damaged);
     }
 
     #[test]
