@@ -31,7 +31,14 @@ Loss counts as overflow if it exceeds that of samples without a queue, but a bus
 | And ebbs of the queue count as no queue, if the port is over half full | 158 |
 
 Upstream the ebbs tell nothing, as a port sees a loss some 60 ms after it happened. Allowing them from 30% load raised
-repairs behind an uplink from 49 to 64 MB.
+repairs behind an uplink from 49 to 64 MB. Half was still too low for a port of known rate:
+
+| Ebbs count above | 50% of the link | 65% (kept) | 75% |
+|---|---|---|---|
+| collapse.toml with 1% loss, MB/s | 173 | 172 | 148 |
+| full-uplink.toml six wide: MB/s, repairs in MB, violations | 41.3, 49, 2 | 39.3, 24, 0 | 38.2, 23, 0 |
+
+A port of unknown rate keeps half of the most that it has carried. At 65% the harness's uplink test missed its goodput.
 
 ## A full uplink
 

@@ -191,8 +191,9 @@ impl Port {
         let sample = std::mem::replace(&mut self.sample, Sample::new(now));
         let seconds = (now - sample.began).as_secs_f64();
         let rate = sample.bytes as f64 / seconds;
-        let link = if self.link.is_finite() { self.link } else { self.most_seen };
-        let Signs { fullness, guessed, overflowing } = self.baseline.judge(seconds, link, &sample);
+        let busy_rate = if self.link.is_finite() { 0.65 * self.link } else { 0.5 * self.most_seen };
+        let Signs { fullness, guessed, overflowing } =
+            self.baseline.judge(seconds, busy_rate, &sample);
         self.learn_capacity(seconds, rate, fullness, guessed);
         self.book(rate, sample.most_bytes_of_one as f64 / seconds);
         if overflowing {

@@ -72,8 +72,8 @@ pub struct Baseline {
 }
 
 impl Baseline {
-    /// `link` is the most that the port itself can carry, as far as is known.
-    pub fn judge(&mut self, seconds: f64, link: f64, sample: &Sample) -> Signs {
+    /// Above `busy_rate`, the port itself is the likely place of any queue.
+    pub fn judge(&mut self, seconds: f64, busy_rate: f64, sample: &Sample) -> Signs {
         let rate = sample.bytes as f64 / seconds;
         let packets = f64::from(sample.packets - sample.blind);
         let loss = f64::from(sample.lost) / packets.max(LEAST_LOSS_PACKETS);
@@ -91,7 +91,7 @@ impl Baseline {
         self.delay = (self.delay + step * (least - self.delay)).min(longest);
         let fullness = (least - self.delay) / longest;
 
-        let queued = self.is_queued(sample, rate > link / 2.0);
+        let queued = self.is_queued(sample, rate > busy_rate);
         self.note_loss(loss.min(MOST_LOSS), packets.min(LOSS_PACKETS / 10.0), queued);
         let overflowing = queued && loss > 0.0 && self.queued_loss > 2.0 * self.loss + EXCESS_LOSS;
         Signs { fullness: fullness.max(least_fullness), guessed: fullness <= 1.0, overflowing }
