@@ -180,3 +180,12 @@ Each with how it showed, its cause and its fix.
 - **The relay accused writers of breaking their bound** (`rate_over_bound` 1.06 and 1.09). It counted a ping on a stream
   at once, and lumped datagrams that a starved thread read later in at the ping's time. Our first guess, that the wait
   for the model's lock was added to their time, was a real flaw too, but fixing it did not end the accusations.
+
+## Ten seconds with no write settled, and no fault
+
+- **Showed:** once, in `real_multicast_sends_each_byte_once_where_fanout_sends_it_thrice`, while others wrote and deleted gigabytes on the same disk.
+  10.4 s is suspiciously near a claim's life.
+- **Cause, by inference:** the disk. Both writers resumed within a millisecond of each other, and the log made only 25 batches for 60 chunks, so the
+  40 delayed chunks' claims were not counted as they were written and then left to expire. A separate process that synced 4 KiB five times a second
+  on that disk later saw single syncs of 7.45 s and 6.22 s, and 39 over 0.3 s, in 46 minutes.
+- **Fix:** none, and the test is unchanged. The stall itself was not reproduced. On a shared disk, give the tests a `TMPDIR` on a tmpfs.
