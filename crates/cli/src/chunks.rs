@@ -3,17 +3,20 @@
 use std::fmt::Write as _;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Bytes, ChunkId, Options, Record};
+use chunkcast_client::{Bytes, ChunkId, Client, Options, Record, Run};
 use chunkcast_testbed::{TransportKind, block_on};
 use chunkcast_wire::{BadChunk, Chunk, MAX_CHUNK_BYTES};
 use serde::Serialize;
 
 use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
+use crate::folders::{self, Parallel};
+use crate::gaps::{self, Indices};
 use crate::output;
 
 /// How `put`, `locate` and `ls` describe a chunk.
@@ -44,8 +47,10 @@ impl Description {
 pub struct Put {
     /// Up to 256 bytes, by convention run/index. It keeps its bytes for ever
     id: ChunkId,
-    /// Up to 64 MiB; - is standard input
+    /// Up to 64 MiB; - is standard input. Each file of a folder is written as ID/its/path
     file: PathBuf,
+    #[command(flatten)]
+    parallel: Parallel,
     #[command(flatten)]
     patience: Patience,
     /// [default: multicast, or fanout where the network has none]
@@ -59,13 +64,17 @@ pub struct Put {
 impl Put {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let file = connection.file()?;
-        let bytes = read_chunk(&self.file)?;
+        let bytes = (!self.file.is_dir()).then(|| read_chunk(&self.file)).transpose()?;
         let options = Options {
             timeout: self.patience.timeout,
             rate_limit_bits: self.rate_limit.map(|mbit| u64::from(mbit) * 1_000_000),
             ..connection.options(&file, self.transport)?
         };
         let client = connection.connect_with(&file, options)?;
+        let Some(bytes) = bytes else {
+            let run = Run::new(self.id.as_str())?;
+            return folders::put(&client, &run, &self.file, &self.parallel, json);
+        };
         let placement = block_on(client.put(self.id.clone(), bytes.clone())).map_err(|failed| {
             if failed.error.is_transient() {
                 output::note("The write may still take effect. The same put again settles it.");
@@ -82,7 +91,7 @@ impl Put {
 }
 
 /// Stops reading at the limit, as the input may be endless.
-fn read_chunk(path: &Path) -> Result<Bytes> {
+pub fn read_chunk(path: &Path) -> Result<Bytes> {
     let read = || {
         let input: Box<dyn Read> =
             if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
@@ -103,13 +112,23 @@ pub struct Get {
     /// Write here instead of to standard output. On any failure the file stays as it was
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// ID names a run, and the output is a folder for all its chunks
+    #[arg(short, long, requires = "output")]
+    recursive: bool,
+    #[command(flatten)]
+    parallel: Parallel,
     #[command(flatten)]
     patience: Patience,
 }
 
 impl Get {
-    pub fn run(self, connection: &Connection) -> Result<()> {
-        let bytes = block_on(connection.connect(self.patience.timeout)?.get(self.id))?;
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let client = connection.connect(self.patience.timeout)?;
+        if let Some(folder) = self.output.as_ref().filter(|_| self.recursive) {
+            let run = Run::new(self.id.as_str())?;
+            return folders::get(&client, &run, folder, &self.parallel, json);
+        }
+        let bytes = block_on(client.get(self.id))?;
         let Some(path) = self.output.filter(|path| path != "-") else {
             let mut stdout = io::stdout().lock();
             let written = stdout.write_all(&bytes).and_then(|()| stdout.flush());
@@ -120,7 +139,7 @@ impl Get {
 }
 
 /// Writes all of `bytes` to `path`, or leaves it alone.
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let old = fs::metadata(path).ok();
     if old.as_ref().is_some_and(|old| !old.is_file()) {
         // A device or a pipe must be written, not replaced.
@@ -170,6 +189,12 @@ pub struct Ls {
     /// Show each chunk's size and holders too
     #[arg(short, long)]
     long: bool,
+    /// Show the indices that are missing instead. An ID's index is the last number in it
+    #[arg(long, conflicts_with = "long")]
+    missing: bool,
+    /// The indices that should be there [default: from the lowest to the highest]
+    #[arg(long, requires = "missing", value_name = "FIRST-LAST", value_parser = gaps::range)]
+    expect: Option<RangeInclusive<u64>>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -181,11 +206,13 @@ impl Ls {
             ChunkId::new(&self.prefix)?;
         }
         let client = connection.connect(self.patience.timeout)?;
-        let (mut after, mut separator) = (None, "");
+        if self.missing {
+            return self.show_gaps(&client, json);
+        }
+        let mut separator = "";
         let mut text = String::from(if json { "[" } else { "" });
-        loop {
-            let page = block_on(client.list(&self.prefix, after))?;
-            for record in &page.records {
+        for page in pages(&client, &self.prefix) {
+            for record in &page? {
                 let Chunk { id, size, .. } = &record.chunk;
                 if json {
                     text += std::mem::replace(&mut separator, ",\n");
@@ -196,13 +223,37 @@ impl Ls {
                     writeln!(text, "{id}")?;
                 }
             }
-            if !page.more {
-                return output::write(text + if json { "]\n" } else { "" });
-            }
             output::write(std::mem::take(&mut text))?;
-            after = page.records.last().map(|record| record.chunk.id.clone());
         }
+        output::write(if json { "]\n" } else { "" })
     }
+
+    fn show_gaps(self, client: &Client, json: bool) -> Result<()> {
+        let mut indices = Indices::default();
+        for page in pages(client, &self.prefix) {
+            page?.iter().for_each(|record| indices.add(record.chunk.id.as_str()));
+        }
+        let gaps = indices.gaps(self.expect);
+        if json {
+            return output::json(&gaps);
+        }
+        gaps.into_iter().try_for_each(|(first, last)| match first == last {
+            true => output::line(first),
+            false => output::line(format_args!("{first}-{last}")),
+        })
+    }
+}
+
+/// At least one page. An error is the last item.
+pub fn pages(client: &Client, prefix: &str) -> impl Iterator<Item = Result<Vec<Record>>> {
+    let mut next = Some(None);
+    std::iter::from_fn(move || {
+        let page = block_on(client.list(prefix, next.take()?));
+        Some(page.map_err(Into::into).map(|page| {
+            next = page.records.last().filter(|_| page.more).map(|it| Some(it.chunk.id.clone()));
+            page.records
+        }))
+    })
 }
 
 #[cfg(test)]

@@ -6,7 +6,9 @@ mod chunks;
 mod connection;
 mod dev;
 mod exit;
+mod folders;
 mod follow;
+mod gaps;
 mod nodes;
 mod output;
 mod runs;
@@ -55,9 +57,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Write a chunk, and return once three servers have it on disk
+    /// Write a chunk or a folder of them, and return once three servers have it on disk
     Put(chunks::Put),
-    /// Read a chunk: all of it, verified, or nothing
+    /// Read a chunk: all of it, verified, or nothing. Or a whole run, into a folder
     Get(chunks::Get),
     /// Say what a chunk is and who holds it
     Locate(chunks::Locate),
@@ -127,7 +129,7 @@ fn main() -> ExitCode {
 fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
     match command {
         Command::Put(it) => it.run(&connection, json),
-        Command::Get(it) => it.run(&connection),
+        Command::Get(it) => it.run(&connection, json),
         Command::Locate(it) => it.run(&connection, json),
         Command::Ls(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),

@@ -1,5 +1,6 @@
-//! Following a run, and retiring one.
+//! Whole runs: following, retiring, and copying to and from folders.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
@@ -84,4 +85,30 @@ fn a_retired_run_frees_its_space_and_nothing_brings_it_back() {
     });
     lab.run("get run1/0").fails(8, "retired");
     lab.assert_holds("run10/0", b"a neighbour");
+}
+
+#[test]
+fn a_folder_goes_in_and_comes_out_and_either_way_resumes() {
+    let lab = Lab::up("--servers 6");
+    let (source, target) = (lab.dir().join("in/sub"), lab.dir().join("out/sub"));
+    let write = |n: u64| fs::write(source.join(format!("f{n}.raw")), frame(n, 30_000)).unwrap();
+    let counts = |line| {
+        let report = lab.run(line).ok().json();
+        ["copied", "skipped"].map(|name| report[name].as_u64().unwrap())
+    };
+    fs::create_dir_all(&source).unwrap();
+    (0..40).filter(|n| ![7, 20, 21].contains(n)).for_each(write);
+    assert_eq!(counts("put run in --json --timeout 60"), [37, 0]);
+    assert_eq!(lab.run("ls run/ --missing --expect 0-41").ok().text(), "7\n20-21\n40-41\n");
+    write(7);
+    assert_eq!(counts("put run in --json --timeout 60"), [1, 37]);
+
+    assert_eq!(counts("get run -r -o out --json --timeout 60"), [38, 0]);
+    fs::write(target.join("f3.raw"), frame(99, 30_000)).unwrap();
+    assert_eq!(counts("get run -r -o out --json --timeout 60"), [1, 37]);
+    assert!(fs::read(target.join("f3.raw")).unwrap() == frame(3, 30_000));
+
+    fs::write(source.join("f3.raw"), b"other bytes").unwrap();
+    lab.run("put run in").fails(7, "f3.raw");
+    lab.run("get other -r -o out").fails(3, "no ID starts with other/");
 }
