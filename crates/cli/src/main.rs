@@ -12,6 +12,7 @@ mod gaps;
 mod nodes;
 mod output;
 mod runs;
+mod s3;
 mod setup;
 mod sim;
 mod status;
@@ -87,6 +88,8 @@ enum Command {
     Server(nodes::Server),
     /// Run one relay, which stands in for a network of switches
     Relay(nodes::Relay),
+    /// Serve the cluster's chunks over S3
+    S3(s3::S3),
 
     /// Watch a local cluster take writes while packets are lost and servers die
     Demo(bench::Demo),
@@ -142,6 +145,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Init(it) => it.run(),
         Command::Server(it) => it.run(),
         Command::Relay(it) => it.run(),
+        Command::S3(it) => it.run(&connection),
         Command::Demo(it) => it.run(json),
         Command::Dev(it) => it.run(json),
         Command::Bench(it) => it.run(json),

@@ -1,0 +1,60 @@
+//! `s3`: the gateway.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::Result;
+use chunkcast_s3::AccessKey;
+
+use crate::connection::{Connection, Patience};
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct S3 {
+    /// It speaks plain HTTP, so put a TLS proxy before any address but loopback
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
+    listen: SocketAddr,
+    /// An access key's ID and its secret on each line [default: AWS_ACCESS_KEY_ID and
+    /// AWS_SECRET_ACCESS_KEY]
+    #[arg(long, value_name = "FILE")]
+    access_keys: Option<PathBuf>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl S3 {
+    pub fn run(self, connection: &Connection) -> Result<()> {
+        let keys = self.keys()?;
+        // Before connecting, which on a local cluster may move this thread into another network.
+        let listener = TcpListener::bind(self.listen).map_err(|error| {
+            bad_input(format_args!("cannot listen on {}: {error}; choose another", self.listen))
+        })?;
+        let client = connection.connect(self.patience.timeout)?;
+        output::line(format_args!("http://{}", listener.local_addr()?))?;
+        Ok(chunkcast_s3::serve(listener, client, keys)?)
+    }
+
+    fn keys(&self) -> Result<Vec<AccessKey>> {
+        let text = match &self.access_keys {
+            Some(path) => fs::read_to_string(path).map_err(|error| {
+                bad_input(format_args!("cannot read {}: {error}", path.display()))
+            })?,
+            None => ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
+                .map(|name| env::var(name).unwrap_or_default())
+                .join(" "),
+        };
+        let key = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [id, secret] => Some(AccessKey { id: id.into(), secret: secret.into() }),
+            _ => None,
+        };
+        let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
+        lines.map(key).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty()).ok_or_else(|| {
+            bad_input(
+                "the gateway needs access keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
+                 or pass --access-keys FILE with an ID and a secret on each line",
+            )
+        })
+    }
+}

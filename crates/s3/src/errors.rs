@@ -1,0 +1,56 @@
+//! chunkcast's answers, in S3's words.
+
+use chunkcast_client::{ChunkId, Error};
+use chunkcast_wire::BadChunk;
+use http::StatusCode;
+use s3s::{S3Error, S3ErrorCode, S3Result};
+
+/// Only a majority's word is a 404: tools take that as proof, and Zarr would fill in zeros.
+pub fn to_s3(error: Error) -> S3Error {
+    let code = match error {
+        Error::NotFound => S3ErrorCode::NoSuchKey,
+        Error::Conflict => S3ErrorCode::PreconditionFailed,
+        Error::Busy | Error::NoSpace => S3ErrorCode::SlowDown,
+        Error::Unavailable | Error::NoMajority => S3ErrorCode::ServiceUnavailable,
+        Error::Denied => S3ErrorCode::AccessDenied,
+        Error::Retired => S3ErrorCode::Custom("Retired".into()),
+        Error::BadChunk(BadChunk::TooLarge) => S3ErrorCode::EntityTooLarge,
+        Error::BadChunk(BadChunk::LongId(_)) => S3ErrorCode::KeyTooLongError,
+        Error::BadChunk(_) => S3ErrorCode::InvalidArgument,
+        _ => S3ErrorCode::InternalError,
+    };
+    let mut answer = S3Error::with_message(code, error.to_string());
+    if error == Error::Retired {
+        answer.set_status_code(StatusCode::GONE);
+    }
+    answer
+}
+
+pub fn id_of(bucket: &str, key: &str) -> S3Result<ChunkId> {
+    ChunkId::new(&format!("{bucket}/{key}")).map_err(|bad| to_s3(bad.into()))
+}
+
+/// For a request that asks for something which ignoring would betray.
+pub fn refuse_if(asked: bool, what: &str) -> S3Result<()> {
+    let refusal = || S3Error::with_message(S3ErrorCode::NotImplemented, format!("no {what} here"));
+    if asked { Err(refusal()) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_not_found_is_a_404() {
+        let status = |error| to_s3(error).status_code().unwrap().as_u16();
+        let errors = [
+            Error::NotFound,
+            Error::Unavailable,
+            Error::NoMajority,
+            Error::Retired,
+            Error::Conflict,
+        ];
+        assert_eq!(errors.map(status), [404, 503, 503, 410, 412]);
+        assert_eq!(to_s3(Error::Busy).code(), &S3ErrorCode::SlowDown);
+    }
+}
