@@ -64,6 +64,15 @@ impl Gateway {
         Ok(self.client.locate(id_of(bucket, key)?).await.map_err(to_s3)?.record.chunk)
     }
 
+    /// Deleting what is not there succeeds, as everywhere. Zarr does so for each empty chunk.
+    async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
+        match self.client.locate(id_of(bucket, key)?).await {
+            Err(Error::NotFound) => Ok(()),
+            Err(error) => Err(to_s3(error)),
+            Ok(_) => Err(s3_error!(NotImplemented, "an admin frees whole runs: chunkcast retire")),
+        }
+    }
+
     async fn write(&self, id: ChunkId, bytes: Bytes) -> S3Result<Option<ETag>> {
         let digest = Digest::of(&bytes);
         self.client.put(id, bytes).await.map_err(|failed| to_s3(failed.error))?;
@@ -122,16 +131,24 @@ impl S3 for Gateway {
         }))
     }
 
-    /// Deleting what is not there succeeds, as everywhere. Zarr does so for each empty chunk.
     async fn delete_object(
         &self,
         request: S3Request<DeleteObjectInput>,
     ) -> Answer<DeleteObjectOutput> {
-        match self.client.locate(id_of(&request.input.bucket, &request.input.key)?).await {
-            Err(Error::NotFound) => Ok(S3Response::new(DeleteObjectOutput::default())),
-            Err(error) => Err(to_s3(error)),
-            Ok(_) => Err(s3_error!(NotImplemented, "an admin frees whole runs: chunkcast retire")),
+        self.delete(&request.input.bucket, &request.input.key).await?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Answer<DeleteObjectsOutput> {
+        let mut deleted = Vec::new();
+        for ObjectIdentifier { key, .. } in request.input.delete.objects {
+            self.delete(&request.input.bucket, &key).await?;
+            deleted.push(DeletedObject { key: Some(key), ..Default::default() });
         }
+        Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), ..Default::default() }))
     }
 
     async fn list_objects_v2(
