@@ -237,6 +237,7 @@ impl Leg {
         }
         if self.sent < self.pieces {
             self.leave_out_slow(now, shared);
+            self.relieve_slow_disks(now, shared);
             self.leave_out_blockers(now, shared.timing.patience());
         }
         if self.paced().count() < REPLICAS {
@@ -262,6 +263,18 @@ impl Leg {
         let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
         let slow = shared.peers.slow_among(now, &paced, shared.outlet.rate());
         self.leave_out(|member| slow.contains(&member.server));
+    }
+
+    /// Keepers are chosen on old reports. Their answers to the offer bring new ones, and until the
+    /// last piece a spare can take a keeper's place at no cost.
+    fn relieve_slow_disks(&mut self, now: Time, shared: &Shared) {
+        let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
+        let slow = shared.peers.slow_disks_among(now, &paced);
+        for member in self.members.iter_mut().filter(|member| slow.contains(&member.server)) {
+            if member.keep && !member.needed && member.step == Step::Receiving {
+                (member.keep, self.owed) = (false, Some(Occasion::Poll));
+            }
+        }
     }
 
     fn leave_out_blockers(&mut self, now: Time, patience: Duration) {
