@@ -140,7 +140,10 @@ impl Bench {
         add("--fabric", name_of(&self.fabric));
         add("--transport", name_of(&self.transport));
         self.dir.iter().for_each(|dir| add("--dir", dir.into()));
-        add("--records", self.records.to_string().into());
+        if self.records > 0 {
+            // Older binaries do not know the option.
+            add("--records", self.records.to_string().into());
+        }
         arguments.extend(self.no_faults.then(|| "--no-faults".into()));
         arguments
     }
