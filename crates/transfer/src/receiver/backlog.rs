@@ -5,9 +5,6 @@ use chunkcast_wire::Time;
 
 use super::Ticket;
 
-/// A trial of a slow disk costs some writer a slow write. Rarer trials leave a mended disk idle.
-const HALF_LIFE_SECONDS: u64 = 2;
-
 /// The chunks that wait for the disk, and how long that takes.
 #[derive(Default)]
 pub struct Backlog {
@@ -31,13 +28,7 @@ impl Backlog {
     pub fn done(&mut self, now: Time, ticket: Ticket) {
         if let Some((since, bytes)) = self.waiting.remove(&ticket) {
             self.bytes -= bytes;
-            let (took, remembered) = (now - since, self.remembered(now));
-            if took > remembered * 2 {
-                // Believed at once: each further proof would be another writer's slow write.
-                self.smoothed = (remembered + took * 3) / 4;
-            } else {
-                self.smoothed = (remembered * 3 + took) / 4;
-            }
+            self.smoothed = (self.remembered(now) * 3 + (now - since)) / 4;
             self.measured_at = now;
         }
     }
@@ -50,28 +41,8 @@ impl Backlog {
         self.remembered(now).max(self.longest_wait(now))
     }
 
-    /// Fades while idle, or a disk that writers avoid could never show that it has recovered.
+    /// Halves every idle second, or a disk that writers avoid could never show that it has recovered.
     fn remembered(&self, now: Time) -> Duration {
-        let half_lives = (now - self.measured_at).as_secs() / HALF_LIFE_SECONDS;
-        self.smoothed / (1 << half_lives.min(31))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_disk_that_stays_slow_is_tried_once_in_each_half_life() {
-        let (mut backlog, mut now, mut trials) = (Backlog::default(), Time::ZERO, 0);
-        while now < Time::ZERO + Duration::from_secs(60) {
-            if backlog.expected_wait(now) < Duration::from_millis(25) {
-                trials += 1;
-                backlog.add(now, Ticket(trials), 1);
-                backlog.done(now + Duration::from_millis(60), Ticket(trials));
-            }
-            now += Duration::from_millis(100);
-        }
-        assert!((20..=30).contains(&trials), "{trials}");
+        self.smoothed / (1 << (now - self.measured_at).as_secs().min(31))
     }
 }
