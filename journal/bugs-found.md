@@ -189,3 +189,11 @@ Each with how it showed, its cause and its fix.
   40 delayed chunks' claims were not counted as they were written and then left to expire. A separate process that synced 4 KiB five times a second
   on that disk later saw single syncs of 7.45 s and 6.22 s, and 39 over 0.3 s, in 46 minutes.
 - **Fix:** none, and the test is unchanged. The stall itself was not reproduced. On a shared disk, give the tests a `TMPDIR` on a tmpfs.
+
+## A read waited for a frozen holder although two others could serve it
+
+- **Showed:** as reads of 1.4 s in the simulator, with slow fsyncs and a frozen leader.
+- **Cause:** a holder refuses a chunk until it hears of the commit. A fetch asked each holder once, and started over only
+  when all had failed, which a frozen one does after 1.5 s.
+- **Fix:** while only a silent holder is left, the others are asked again;
+  `holders_that_refused_are_asked_again_while_the_last_is_silent`.
