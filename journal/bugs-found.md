@@ -100,6 +100,8 @@ Each with how it showed, its cause and its fix.
   even after the fault, which a real switch would not. We left that, as a link that stays slow does the same.
 - **Third cause** (502, brought out by the second fix): such a member, once promoted, stayed in the pace set and gave no
   credit. Lateness was judged only against keepers that had finished. A keeper that starves for 1.5 s is now replaced.
+  At first two such members replaced each other in turn beside a healthy spare (5690, 5939), or rejoined the pace set.
+  They now come last, and stay out of it until they are promoted.
 
 ## A copy that only seemed damaged was never freed
 
@@ -123,6 +125,13 @@ Each with how it showed, its cause and its fix.
   writes lose some packet, it grew to the keepalive. Besides, a port's capacity was cut on chance loss, and came back slowly.
 - **Fix:** a polled write counts for at most 9/8 of the usual time (`waiting_out_lost_packets_does_not_feed_on_itself`), and a rate
   carried for 50 ms with no queue is believed. With the rate control of [credit.md](credit.md), all 60 seeds pass without the excuse.
+
+## Open: three servers can still stall after a slow link
+
+- **Shows:** in 2 of 10,000 simulated seeds, as `majority-writes`. Both have three servers, so there is no spare. Nothing is lost.
+- **8531** (4.0 s): after 50 ms of slow links, all three ports' capacities stay near 100 kB/s for 9 s. Why is not known.
+- **8948** (7.5 s): data sent in 300 ms of a slow link is still arriving seconds later. The switch model drains a queue at
+  the rate at which it was filled, and a real switch would not; but writers should not have queued so much.
 
 ## Four loose ends, by reading
 

@@ -241,7 +241,9 @@ impl Leg {
             self.leave_out_blockers(now, shared.timing.patience());
         }
         if self.paced().count() < REPLICAS {
-            self.members.iter_mut().for_each(|member| member.lagging = false);
+            // Other legs may make up for one that starves, and then it must not hold this one back.
+            let goes_on = self.paced().next().is_some();
+            self.members.iter_mut().for_each(|it| it.lagging &= goes_on && it.starved_at.is_some());
         }
         for member in &mut self.members {
             if member.keep && !member.is_paced() && member.step == Step::Receiving && !self.small {

@@ -42,6 +42,8 @@ pub struct Member {
     /// Promoted for want of a better, so it stays in the pace set however slow it is.
     pub needed: bool,
     pub silent: bool,
+    /// When it last starved as a keeper. The later that was, the later it is promoted again.
+    pub starved_at: Option<Time>,
     /// Much slower at its present step than the other keepers were.
     pub late: bool,
     /// It says that it cannot reach a majority of the voters.
@@ -67,6 +69,7 @@ impl Member {
             lagging: false,
             needed: false,
             silent: false,
+            starved_at: None,
             late: false,
             cut_off: false,
             question: None,

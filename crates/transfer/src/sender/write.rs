@@ -271,12 +271,16 @@ impl Write {
             return;
         };
         for member in self.legs.iter_mut().flat_map(|leg| &mut leg.members) {
-            if member.counts()
+            let judged = member.starved_at.is_some_and(|at| at >= member.step_since);
+            if member.keep
+                && !member.silent
+                && !judged
                 && member.step == Step::Receiving
                 && (member.step, member.have) < best
                 && now - member.step_since.max(member.gained_at) >= STARVED
             {
                 (member.late, member.lagging, member.needed) = (true, true, false);
+                member.starved_at = Some(now);
             }
         }
     }
@@ -308,7 +312,12 @@ impl Write {
             });
             let spare = spares.into_iter().min_by_key(|&(leg, at)| {
                 let member = &self.legs[leg].members[at];
-                (member.lagging, member.question.is_some(), shared.peers[member.server].disk)
+                (
+                    member.starved_at,
+                    member.lagging,
+                    member.question.is_some(),
+                    shared.peers[member.server].disk,
+                )
             });
             let fit = spare.is_some_and(|(leg, at)| !self.legs[leg].members[at].lagging);
             if fit || !self.add_outsider(now, shared, net) {
