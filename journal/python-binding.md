@@ -1,0 +1,26 @@
+# The Python binding
+
+## A caller that reuses its array
+
+**Problem.** Detector software reads every frame into the same few buffers. A pipelined write outlives its call, and
+so does a plain one after Ctrl-C. If the array changes before it is hashed, the wrong pixels are stored under a digest
+that matches them, and no check can tell.
+
+| Option | Weakness |
+|---|---|
+| Borrow the array, and document the rule | breaking the rule is silent; needs `unsafe` |
+| Borrow read-only arrays alone | a read-only view of a writable array changes all the same |
+| Copy in Rust, without the GIL | needs `unsafe`, and the stable ABI has buffers only from Python 3.11 |
+| **Copy into `bytes`, and borrow only `bytes`** | holds the GIL for the copy: 0.25 ms for 4 MB in a warm loop |
+
+**Choice.** The last; the others were judged on paper. The copy is also the very object that is handed back if the frame fails.
+
+## Where the writer's books are kept
+
+In Rust. `KeyboardInterrupt` can fall between any two Python statements, so a writer in Python could take an outcome
+from the client and never record it. Failed frames keep their room in the buffer: otherwise a caller that never looks
+would turn an outage into unbounded memory. The writer also retries `no-majority`, which a single `put` reports after
+about a second, because a detector's buffer is there to outlast that.
+
+Waits are cut into 50 ms spells without the GIL, with a check for signals between them.
+

@@ -1,0 +1,39 @@
+//! The Rust side of `goodput.py`: `rust_writer CLUSTER FRAMES SIZE IN_FLIGHT` prints the seconds that
+//! it took. It never copies a frame, and hashes on every core.
+
+use std::error::Error;
+use std::time::{Duration, Instant};
+
+use chunkcast_client::{Bytes, ChunkId, Client, ClusterFile, Options};
+use tokio::task::JoinSet;
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [cluster, frames, size, in_flight] = &arguments[..] else {
+        return Err("give CLUSTER FRAMES SIZE IN_FLIGHT".into());
+    };
+    let (frames, size, in_flight): (usize, usize, usize) =
+        (frames.parse()?, size.parse()?, in_flight.parse()?);
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    let client = Client::connect(&ClusterFile::load(cluster)?, options)?;
+    let frame: Bytes = (0..size).map(|at| at as u8).collect();
+    client.put(ChunkId::new("warm-up")?, frame.clone()).await?;
+
+    let (began, mut writes) = (Instant::now(), JoinSet::new());
+    for index in 0..frames {
+        if writes.len() == in_flight
+            && let Some(outcome) = writes.join_next().await
+        {
+            outcome??;
+        }
+        let (client, id, frame) =
+            (client.clone(), ChunkId::new(&format!("run/{index:08}"))?, frame.clone());
+        writes.spawn(async move { client.put(id, frame).await });
+    }
+    for outcome in writes.join_all().await {
+        outcome?;
+    }
+    println!("{}", began.elapsed().as_secs_f64());
+    Ok(())
+}
