@@ -24,3 +24,16 @@ about a second, because a detector's buffer is there to outlast that.
 
 Waits are cut into 50 ms spells without the GIL, with a check for signals between them.
 
+## Goodput
+
+The target was 80% of the Rust client's. `python/bench/goodput.py` runs one writer at a time, in turns, each on a fresh
+cluster of 12 servers behind the relay, on tmpfs. The machine was shared and busy. MB/s in each of three runs, and the
+median against Rust's:
+
+| Frames | Rust | Python, `bytes` | Python, NumPy |
+|---|---|---|---|
+| 4 MB, 16 in flight | 520, 580, 639 | 556, 602, 649 (104%) | 495, 511, 546 (88%) |
+| 16 kB, 256 in flight | 142, 123, 243 | 144, 124, 170 (102%) | 151, 144, 218 (106%) |
+
+Figures above 100% are noise: Rust's own runs differ by up to a factor of two, and in the third round of small frames
+`bytes` got 70% of Rust's best. Large arrays were slower in every round; they differ from `bytes` only by the copy.
