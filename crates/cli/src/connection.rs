@@ -67,10 +67,19 @@ impl Connection {
     }
 
     pub fn connect_with(&self, file: &ClusterFile, options: Options) -> Result<Client> {
+        Ok(Client::connect(file, Options { place: self.enter(file)?, ..options })?)
+    }
+
+    pub fn key(&self, file: &ClusterFile) -> PathBuf {
+        self.key.clone().unwrap_or_else(|| chunkcast_client::default_key(file))
+    }
+
+    /// Puts this thread at the place that was asked for, and returns its name.
+    pub fn enter(&self, file: &ClusterFile) -> Result<Option<String>> {
         let host = self.host.clone().filter(|host| !host.is_empty());
         let place = host.as_ref().map_or(Ok(Place::Anonymous), |host| host.parse());
         enter(file, place.map_err(bad_input)?)?;
-        Ok(Client::connect(file, Options { place: host, ..options })?)
+        Ok(host)
     }
 }
 

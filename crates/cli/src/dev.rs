@@ -7,7 +7,7 @@ use anyhow::Result;
 use chunkcast_check::ROLLBACK_NS;
 use chunkcast_lab::{Council, FaultKind, Host, Target, Targets};
 use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, council, status};
-use chunkcast_wire::ServerId;
+use chunkcast_wire::{Addr, ServerId};
 use clap::value_parser;
 use serde::Serialize;
 
@@ -145,6 +145,7 @@ struct Listed {
     state: &'static str,
     config: PathBuf,
     log: PathBuf,
+    metrics: Addr,
 }
 
 /// Who leads and votes now; or, if no voter answers, who voted at the founding.
@@ -171,6 +172,7 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
                 .map_or("stopped", |it| if it.is_paused() { "paused" } else { "running" }),
             config: cluster.server_file(number),
             log: slot.log(),
+            metrics: cluster.metrics(number),
         }
     };
     let servers: Vec<Listed> = cluster.servers().into_iter().map(describe).collect();

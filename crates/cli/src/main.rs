@@ -5,6 +5,8 @@ mod bench_log;
 mod chunks;
 mod connection;
 mod dev;
+mod doctor;
+mod examiner;
 mod exit;
 mod folders;
 mod follow;
@@ -49,7 +51,7 @@ CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
 struct Arguments {
     #[command(flatten)]
     connection: Connection,
-    /// Report in JSON
+    /// Report in JSON. A server logs in JSON, one object a line
     #[arg(long, global = true, help_heading = connection::HEADING)]
     json: bool,
     #[command(subcommand)]
@@ -70,8 +72,10 @@ enum Command {
     Follow(follow::Follow),
     /// Delete a run and free its space, for ever
     Retire(follow::Retire),
-    /// Show the cluster's health
+    /// Show the cluster's health, once or as a web page
     Status(status::Status),
+    /// Test multicast, the MTU, buffers and disks, and say what to change
+    Doctor(doctor::Doctor),
     /// Move a server's copies to the others, so that it can be taken away
     Drain(status::Drain),
     /// Have servers verify all their copies now
@@ -124,7 +128,7 @@ fn main() -> ExitCode {
         command => matches!(command, Command::Sim(_)),
     };
     let quiet = if simulates { "off" } else { "error" };
-    start_logging(if is_node { "warn,chunkcast=info" } else { quiet });
+    start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
     exit::report(run(arguments))
 }
@@ -138,6 +142,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Follow(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
+        Command::Doctor(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
@@ -159,14 +164,14 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
     }
 }
 
-fn start_logging(usual: &str) {
+fn start_logging(usual: &str, json: bool) {
     let filter = EnvFilter::try_from_env("CHUNKCAST_LOG").unwrap_or_else(|_| EnvFilter::new(usual));
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    if json { logger.json().flatten_event(true).init() } else { logger.init() }
 }
 
 /// A voter or a relay has a stream to each of hundreds of nodes, and the usual soft limit is 1,024.

@@ -1,5 +1,8 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
+mod page;
+
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,12 +23,18 @@ pub struct Status {
     /// List every server, however many there are
     #[arg(long)]
     all: bool,
+    /// Keep running, and serve a read-only page and /metrics to all who can reach this address
+    #[arg(long, value_name = "IP:PORT", num_args = 0..=1, default_missing_value = "127.0.0.1:7390")]
+    listen: Option<SocketAddr>,
     #[command(flatten)]
     patience: Patience,
 }
 
 impl Status {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        if let Some(addr) = self.listen {
+            return page::serve(connection, addr);
+        }
         let status = block_on(connection.connect(self.patience.timeout)?.status())?;
         if json {
             output::json(&to_json(&status))?;
@@ -65,7 +74,8 @@ fn health(status: &ClusterStatus) -> &'static str {
         _ if status.leader.is_none() => "no-majority",
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
-        _ if status.servers.iter().any(|server| !server.up) => "degraded",
+        // Nothing is left to move, so a drained server is not missed.
+        _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ => "healthy",

@@ -252,7 +252,8 @@ async fn take(semaphore: &Semaphore, permits: u32) -> Result<SemaphorePermit<'_>
     semaphore.acquire_many(permits).await.map_err(|_| Error::Stopped)
 }
 
-fn default_key(cluster: &ClusterFile) -> PathBuf {
+/// The key file that is used when [`Options::key`] names none.
+pub fn default_key(cluster: &ClusterFile) -> PathBuf {
     let paths = [Role::Admin, Role::Writer, Role::Reader].map(|it| keys::path(&cluster.keys, it));
     paths.iter().find(|path| std::fs::File::open(path).is_ok()).unwrap_or(&paths[1]).clone()
 }

@@ -34,7 +34,7 @@ pub use chunkcast_wire::{
     ChunkId, ClusterStatus, Commit, Cursor, Placement, Record, Run, ServerId,
 };
 
-pub use self::client::{Client, ConnectError, Options, Page};
+pub use self::client::{Client, ConnectError, Options, Page, default_key};
 pub use self::core::Located;
 pub use self::error::{Error, PutError};
 pub use self::follower::Follower;

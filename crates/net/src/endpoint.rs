@@ -13,7 +13,7 @@ use crate::{ClusterFile, Credential, Fabric};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
 /// With less, a scheduling delay of a millisecond or two loses data at 10 Gb/s.
-pub(crate) const AMPLE_SOCKET_BYTES: usize = 2 << 20;
+pub const AMPLE_SOCKET_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct EndpointConfig {

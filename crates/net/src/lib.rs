@@ -17,5 +17,5 @@ pub use clock::now;
 pub use cluster::{ClusterFile, ClusterFileError, Fabric};
 pub use counters::NetCounters;
 pub use driver::{Driver, Handle};
-pub use endpoint::{Endpoint, EndpointConfig, NetError};
+pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig, NetError};
 pub use keys::Credential;

@@ -124,6 +124,11 @@ impl Bridge {
         Ok(format!("/proc/{}/fd/{handle}", self.pid).into())
     }
 
+    /// Runs commands of `ip` on the switch: the bridge is `side`, and a port is like `server-3`.
+    pub fn configure(&self, script: &str) -> Result<()> {
+        namespace::within(format!("/proc/{}/ns/net", self.pid).as_ref(), || ip(script))
+    }
+
     /// Sends to a group that nobody has joined, until `bystander` no longer hears it.
     fn await_snooping(&self, bystander: Place) -> Result<()> {
         let sender = self.namespace(Place::Anonymous)?;

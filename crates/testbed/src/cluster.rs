@@ -30,6 +30,7 @@ use crate::{BadInput, folder, interrupt, json_file, namespace, parallel};
 /// All below the kernel's ephemeral range, where a stranger's connection could sit on one.
 const RELAY_PORT: u16 = 22_290;
 const RELAY_CONTROL_PORT: u16 = 22_291;
+const FIRST_METRICS_PORT: u16 = 17_300;
 /// Each server takes two.
 pub(crate) const FIRST_SERVER_PORT: u16 = 22_300;
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -165,7 +166,14 @@ impl Cluster {
         // Relative paths, so that the folder can be moved or copied.
         let mut file = ServerFile::new("../cluster.toml".into(), id, "data".into());
         file.link_mbit = Some(self.plan.links.server_link_mbit).filter(|&mbit| mbit > 0);
+        file.metrics = Some(self.metrics(number).into());
         Ok(file.save(self.server_file(number))?)
+    }
+
+    /// Where a server answers HTTP: on loopback, or inside its own network namespace.
+    pub fn metrics(&self, number: u16) -> Addr {
+        let at = location(&self.plan, *self.file.servers[0].addr.ip(), number);
+        Addr::new(*at.addr.ip(), FIRST_METRICS_PORT + number)
     }
 
     /// Starts whatever is not running, and returns when every server takes writes.
@@ -272,7 +280,7 @@ impl Cluster {
         Ok(Controller::connect(&[Addr::new(self.loopback(), RELAY_CONTROL_PORT)])?)
     }
 
-    pub(crate) fn bridge(&self) -> Result<Bridge> {
+    pub fn bridge(&self) -> Result<Bridge> {
         Bridge::find(&self.fabric_slot()).with_context(|| {
             format!("the cluster is down; run `chunkcast dev up {}`", self.dir.display())
         })

@@ -18,6 +18,7 @@ pub mod relay;
 mod run;
 mod time;
 mod transfer;
+mod vitals;
 
 pub use bustle::*;
 pub use chunk::*;
@@ -30,6 +31,7 @@ pub use placement::*;
 pub use run::*;
 pub use time::*;
 pub use transfer::*;
+pub use vitals::{Ingest, Vitals, Waits};
 
 /// How many servers keep each chunk.
 pub const REPLICAS: usize = 3;

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status};
+use crate::{
+    ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status, Vitals,
+};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize =
@@ -85,6 +87,15 @@ pub enum Control {
     /// To a server that a writer avoids or does not know: how are you?
     Probe(Stamp),
     Probed(Report),
+    /// From an operator's tool, to a server or a group. Padding makes it a test of the path's MTU.
+    Examine {
+        token: u64,
+        padding: Bytes,
+    },
+    Examined {
+        token: u64,
+        vitals: Box<Vitals>,
+    },
 }
 
 /// What a server knows of an ID without asking anybody.

@@ -96,7 +96,17 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 /// Whether real multicast can be tested. If not it says so, or under CI fails.
 pub fn has_namespaces() -> bool {
     let Err(why) = chunkcast_testbed::check_namespaces_allowed() else { return true };
-    assert!(std::env::var_os("CI").is_none(), "CI must run this test: {why:#}");
+    skip(&format!("{why:#}"))
+}
+
+/// Likewise, for a program that `scripts/test` installs where it can.
+pub fn has_program(name: &str) -> bool {
+    let runs = Command::new(name).arg("--version").output().is_ok_and(|it| it.status.success());
+    runs || skip(&format!("install {name}"))
+}
+
+fn skip(why: &str) -> bool {
+    assert!(std::env::var_os("CI").is_none(), "CI must run this test: {why}");
     let test = std::thread::current().name().unwrap_or_default().to_owned();
     // Past the harness, which would hide it.
     let _ = writeln!(std::io::stderr(), "SKIPPED {test}: {why}");

@@ -5,5 +5,6 @@ mod benchmarks;
 mod by_hand;
 mod faults;
 mod lab;
+mod operators;
 mod real_machines;
 mod runs;

@@ -16,6 +16,7 @@ mod rebuilder;
 mod registrar;
 mod serving;
 mod shelves;
+mod tally;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -38,6 +39,7 @@ use self::rebuilder::Rebuilder;
 use self::registrar::Registrar;
 use self::serving::ScrubRequest;
 use self::shelves::Shelves;
+use self::tally::Tally;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
@@ -124,6 +126,7 @@ pub struct ServerCore {
     saving_map: bool,
     tick_at: Time,
     bustle: Bustle,
+    tally: Tally,
 }
 
 impl ServerCore {
@@ -173,6 +176,7 @@ impl ServerCore {
             saving_map: false,
             tick_at: now,
             bustle: Bustle::new(BUSTLING),
+            tally: Tally::default(),
         }
     }
 
@@ -372,11 +376,16 @@ impl Core for ServerCore {
         match control {
             Control::Ask(id) => self.on_ask(now, from, id),
             Control::Answer { .. } => {}
+            Control::Examine { token, .. } => {
+                let vitals = Box::new(self.vitals(now));
+                net.control(from.addr, from.key, Control::Examined { token, vitals });
+            }
             control => self.receiver.on_control(now, from, control, net),
         }
     }
 
     fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
+        self.tally.on_data(&data);
         self.receiver.on_data(now, from, data, net);
     }
 
@@ -397,6 +406,7 @@ impl Core for ServerCore {
         while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
             self.rebuilder.on_ingest(now);
             kept += 1;
+            self.tally.on_keep(now, ticket, chunk.size);
             self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);
         }
         self.bustle.count(now, kept);
@@ -412,10 +422,13 @@ impl Core for ServerCore {
         }
 
         for (ticket, stage) in self.copies.reports.drain(..) {
+            self.tally.on_stage(now, ticket, stage);
             self.receiver.report(now, ticket, stage, net);
         }
         self.receiver.set_refusal(self.refusal(now));
+        let sent = net.transmits.len();
         let receiving = self.receiver.poll(now, net);
+        self.tally.on_sent(&net.transmits[sent..]);
         for (tag, disk, job) in self.jobs.drain_new() {
             self.disks.submit(now, tag, disk, job);
         }

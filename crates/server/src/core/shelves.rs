@@ -55,6 +55,10 @@ impl Shelves {
         self.disks.values().all(DiskHealth::is_broken)
     }
 
+    pub fn working(&self) -> usize {
+        self.disks.values().filter(|disk| !disk.is_broken()).count()
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
         self.disks.values().all(|disk| disk.is_full(now))
     }

@@ -1,6 +1,7 @@
 //! `server.toml`: what is particular to one server.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use chunkcast_net::ClusterFile;
@@ -41,6 +42,8 @@ pub struct ServerFile {
     pub heal_mb_s: Option<u64>,
     /// How fast the server verifies its copies as a routine. 8 by default.
     pub scrub_mb_s: Option<u64>,
+    /// Where to answer `/metrics`, `/live` and `/ready`, in plain HTTP. Nowhere by default.
+    pub metrics: Option<SocketAddr>,
     /// An operator's word that the voter folder is not an old copy, for when too few voters are left
     /// to confirm it. It is never read from the file, so that it lasts for one start only.
     #[serde(skip)]
@@ -61,6 +64,7 @@ impl ServerFile {
             link_mbit: None,
             heal_mb_s: None,
             scrub_mb_s: None,
+            metrics: None,
             trust_disk: false,
         }
     }

@@ -4,6 +4,7 @@
 //! the voter as seats come and go.
 
 mod file;
+mod monitor;
 mod seat;
 
 use std::io;
@@ -21,6 +22,7 @@ use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
 
 pub use self::file::ServerFile;
+use self::monitor::Monitored;
 use self::seat::SeatHost;
 use crate::{JobDone, ServerCore, ServerEffect};
 
@@ -45,6 +47,8 @@ pub enum ServerError {
     NotNew(PathBuf),
     #[error("cannot use the folder {}: {error}", path.display())]
     Folder { path: PathBuf, error: io::Error },
+    #[error("cannot serve metrics on {0}: {1}; set `metrics` to a free port of this machine")]
+    Metrics(std::net::SocketAddr, io::Error),
     #[error("cannot start a thread: {0}; raise the limit on processes")]
     Thread(io::Error),
     #[error(transparent)]
@@ -127,6 +131,7 @@ pub fn run(
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
+    let core = Monitored::start(file, core, driver.handle())?;
     let serving = serve(driver, core, stores, events.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
     spawn("stop", move || drop(stop.recv().map(|()| events.send(Event::Stop(Ok(()))))))?;
@@ -179,7 +184,7 @@ fn is_failed_disk(error: &ServerError) -> bool {
 
 fn serve(
     driver: Driver<JobDone>,
-    core: ServerCore,
+    core: Monitored,
     stores: Vec<Option<Store>>,
     events: mpsc::Sender<Event>,
 ) -> Result<JoinHandle<()>, ServerError> {

@@ -1,0 +1,99 @@
+//! `doctor`: tries what a write needs, from this machine, and says what to change.
+
+mod disks;
+mod network;
+
+use std::fmt::Display;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+
+use crate::connection::{Connection, Patience};
+use crate::examiner::Examiner;
+use crate::output;
+
+const NAMES_SHOWN_MAX: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Run it on each writer's machine, since it tests the paths from here. It stores nothing, and is safe
+under load. It exits with 1 if a check fails, but not for a warning.")]
+pub struct Doctor {
+    /// Also time fsyncs in this folder, with up to 32 MB in a temporary file; repeatable
+    #[arg(long, value_name = "DIR")]
+    data: Vec<PathBuf>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Grade {
+    Ok,
+    Warning,
+    Failed,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    check: &'static str,
+    grade: Grade,
+    found: String,
+    remedy: Option<String>,
+}
+
+impl Finding {
+    fn ok(check: &'static str, found: String) -> Finding {
+        Finding { check, grade: Grade::Ok, found, remedy: None }
+    }
+
+    fn warning(check: &'static str, found: String, remedy: impl Into<String>) -> Finding {
+        Finding { check, grade: Grade::Warning, found, remedy: Some(remedy.into()) }
+    }
+
+    fn failed(check: &'static str, found: String, remedy: impl Into<String>) -> Finding {
+        Finding { grade: Grade::Failed, ..Finding::warning(check, found, remedy) }
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let grade = match self.grade {
+            Grade::Ok => "ok",
+            Grade::Warning => "WARNING",
+            Grade::Failed => "FAILED",
+        };
+        write!(f, "{grade:8} {:10} {}", self.check, self.found)?;
+        self.remedy.iter().try_for_each(|remedy| write!(f, "\n{:19} {remedy}", ""))
+    }
+}
+
+impl Doctor {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let file = connection.file()?;
+        let mut examiner = Examiner::connect(connection, &file)?;
+        let map = examiner.map(self.patience.timeout)?;
+        let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
+        findings.extend(disks::of_servers(&vitals));
+        findings.extend(self.data.iter().map(|folder| disks::of_folder(folder)));
+        match json {
+            true => output::json(&findings)?,
+            false => findings.iter().try_for_each(output::line)?,
+        }
+        let failed = findings.iter().filter(|it| it.grade == Grade::Failed).map(|it| it.check);
+        let failed = output::list(failed);
+        ensure!(failed.is_empty(), "these checks failed: {failed}");
+        Ok(())
+    }
+}
+
+/// `a, b and 7 more`, or nothing if there are none.
+fn some_of(items: impl IntoIterator<Item = impl Display>) -> Option<String> {
+    let mut items = items.into_iter();
+    let first = output::list(items.by_ref().take(NAMES_SHOWN_MAX));
+    match items.count() {
+        0 => Some(first).filter(|first| !first.is_empty()),
+        more => Some(format!("{first} and {more} more")),
+    }
+}

@@ -1,0 +1,182 @@
+//! Asking servers for their vitals, by the same sealed datagrams and sockets that writes use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use chunkcast_client::{ConnectError, Error};
+use chunkcast_links::{Attachment, Heard};
+use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_wire::{
+    Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, KeyId, NetOut, Outbox, ServerId, Source,
+    StreamEvent, StreamId, Time, Vitals, codec,
+};
+
+use crate::connection::Connection;
+
+/// Answers that are awaited at once. The default receive buffer holds about 160.
+const WINDOW: usize = 64;
+/// The window moves on after this long with no answer, so that dead servers do not hold it.
+const WINDOW_PATIENCE: Duration = Duration::from_millis(10);
+const NEWS_MAX: usize = 4096;
+
+/// An address, and the servers that should hear what is sent to it.
+#[derive(Clone)]
+pub struct Target {
+    pub to: Addr,
+    pub members: BTreeSet<ServerId>,
+}
+
+#[derive(Default)]
+pub struct Answers {
+    pub vitals: BTreeMap<ServerId, Vitals>,
+    /// The targets with members that never answered, and those members.
+    pub silent: Vec<Target>,
+}
+
+/// A target is asked so many times, this far apart, until all its members have answered.
+#[derive(Clone, Copy)]
+pub struct Persistence {
+    pub tries: u32,
+    pub wait: Duration,
+}
+
+pub struct Examiner {
+    handle: Handle<(Addr, Control)>,
+    news: mpsc::Receiver<News>,
+    map: Option<ClusterMap>,
+    next_token: u64,
+}
+
+enum News {
+    Map(ClusterMap),
+    Answer(u64, Box<Vitals>),
+}
+
+impl Examiner {
+    pub fn connect(connection: &Connection, file: &ClusterFile) -> Result<Examiner> {
+        let credential = Credential::load(connection.key(file)).map_err(ConnectError::from)?;
+        let place = connection.enter(file)?;
+        let config = EndpointConfig { datagrams: true, place, ..EndpointConfig::default() };
+        let endpoint = Endpoint::bind(file, &credential, config).map_err(ConnectError::from)?;
+        let (driver, (tell, news)) = (Driver::new(endpoint), mpsc::sync_channel(NEWS_MAX));
+        let (handle, spread) = (driver.handle(), rand::random::<u16>().into());
+        let attachment = Attachment::new(file.seed_map(), None, spread, chunkcast_net::now());
+        let core = Messenger { attachment, answers: Vec::new() };
+        std::thread::spawn(move || driver.run(core, |news| drop(tell.try_send(news))).map(drop));
+        Ok(Examiner { handle, news, map: None, next_token: 0 })
+    }
+
+    /// The newest map that has come from a voter, or the first to come.
+    pub fn map(&mut self, timeout: Duration) -> Result<ClusterMap> {
+        let deadline = Instant::now() + timeout;
+        while self.map.is_none() && self.hear(deadline).is_some() {}
+        self.map.clone().ok_or(Error::Unavailable).context("no voter has sent the cluster's map")
+    }
+
+    /// Sends IP packets of `packet_bytes`, or the smallest possible.
+    pub fn ask(&mut self, targets: &[Target], packet_bytes: usize, how: Persistence) -> Answers {
+        let first = self.next_token;
+        self.next_token += targets.len() as u64;
+        let mut answers = Answers { silent: targets.into(), ..Answers::default() };
+        for _ in 0..how.tries {
+            let mut awaited = 0;
+            for (n, token) in (0..targets.len()).zip(first..) {
+                let Target { to, members } = &answers.silent[n];
+                if !members.is_empty() {
+                    self.handle.send((*to, examine(token, packet_bytes)));
+                    awaited += members.len();
+                }
+                if awaited >= WINDOW {
+                    self.gather(first, &mut answers, std::mem::take(&mut awaited), WINDOW_PATIENCE);
+                }
+            }
+            let awaited = answers.silent.iter().map(|target| target.members.len()).sum();
+            self.gather(first, &mut answers, awaited, how.wait);
+        }
+        answers.silent.retain(|target| !target.members.is_empty());
+        answers
+    }
+
+    fn gather(&mut self, first: u64, answers: &mut Answers, mut awaited: usize, wait: Duration) {
+        let deadline = Instant::now() + wait;
+        while awaited > 0
+            && let Some(heard) = self.hear(deadline)
+        {
+            if let Some((token, vitals)) = heard
+                && let Some(target) = answers.silent.get_mut(token.wrapping_sub(first) as usize)
+                && target.members.remove(&vitals.server)
+            {
+                answers.vitals.insert(vitals.server, vitals);
+                awaited -= 1;
+            }
+        }
+    }
+
+    /// Takes one piece of news, which may be an answer, unless the deadline comes first.
+    fn hear(&mut self, deadline: Instant) -> Option<Option<(u64, Vitals)>> {
+        match self.news.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()? {
+            News::Answer(token, vitals) => return Some(Some((token, *vitals))),
+            News::Map(map) => self.map = Some(map),
+        }
+        Some(None)
+    }
+}
+
+impl Drop for Examiner {
+    fn drop(&mut self) {
+        self.handle.stop();
+    }
+}
+
+fn examine(token: u64, packet_bytes: usize) -> Control {
+    let padded = |len| Control::Examine { token, padding: vec![0; len].into() };
+    let room = packet_bytes.saturating_sub(DATA_OVERHEAD_BYTES);
+    let excess = codec::encode(&padded(room)).len() - room;
+    padded(room.saturating_sub(excess))
+}
+
+/// Sends what it is given, and passes on what comes back.
+struct Messenger {
+    attachment: Attachment,
+    answers: Vec<News>,
+}
+
+impl Core for Messenger {
+    type Input = (Addr, Control);
+    type Effect = News;
+
+    fn on_input(&mut self, _: Time, (to, control): (Addr, Control), out: &mut Outbox<News>) {
+        out.net.control(to, KeyId::default(), control);
+    }
+
+    fn on_stream(&mut self, now: Time, id: StreamId, event: StreamEvent, out: &mut Outbox<News>) {
+        let _: Heard = self.attachment.on_stream(now, id, event, &mut out.net);
+    }
+
+    fn on_control(&mut self, _: Time, _: Source, control: Control, _: &mut NetOut) {
+        if let Control::Examined { token, vitals } = control {
+            self.answers.push(News::Answer(token, vitals));
+        }
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
+        let map = self.attachment.take_new_map().filter(|map| map.version > 0);
+        out.effects.extend(map.cloned().map(News::Map));
+        out.effects.append(&mut self.answers);
+        self.attachment.poll(now, false, &mut out.net)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_padded_packet_is_as_large_as_a_data_packet() {
+        for mtu in [1280, 1500, 9000, 65_535] {
+            assert_eq!(codec::encode(&examine(300, mtu)).len() + DATA_OVERHEAD_BYTES, mtu);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What an operator sees: metrics, health checks, alerts, the status page and `doctor`.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+use crate::lab::{Lab, eventually, finish, frame, has_namespaces, has_program};
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const RUNBOOKS: &str = include_str!("../../../../docs/runbooks.md");
+
+/// A command that runs until its test ends.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Starts the status page, and gives its address.
+fn status_page(lab: &Lab) -> (Running, String) {
+    let mut command = lab.command("status --listen 127.0.0.1:0 --key keys/reader.key");
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let url = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (Running(child), url.trim_start_matches("http://").trim_end_matches('/').into())
+}
+
+/// The whole response, or nothing.
+fn get(addr: &str, path: &str) -> String {
+    let mut response = String::new();
+    let _ = TcpStream::connect(addr).and_then(|mut stream| {
+        stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: {addr}\r\n\r\n").as_bytes())?;
+        stream.read_to_string(&mut response)
+    });
+    response
+}
+
+fn metric(addr: &str, series: &str) -> Option<f64> {
+    let text = get(addr, "/metrics");
+    text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+}
+
+#[test]
+fn metrics_and_health_follow_a_write_and_the_loss_of_the_majority() {
+    let lab = Lab::up("--servers 6");
+    let (_page, cluster) = status_page(&lab);
+    let servers = lab.servers();
+    let addr = |server: &Value| server["metrics"].as_str().unwrap().to_owned();
+    let holder = lab.put("secret/1", &frame(1, 100_000)).remove(0);
+    let holder = addr(servers.iter().find(|it| it["name"] == holder).unwrap());
+    eventually("the write was counted", || {
+        metric(&holder, "chunkcast_kept_bytes_total") >= Some(100_000.0)
+            && metric(&holder, "chunkcast_decided_seconds_bucket{le=\"+Inf\"}") >= Some(1.0)
+            && metric(&cluster, "chunkcast_cluster_bytes") == Some(100_000.0)
+    });
+    eventually("it was ready", || get(&holder, "/ready").starts_with("HTTP/1.1 200"));
+    eventually("every metric that an alert uses was served, and no ID", || {
+        let served = get(&holder, "/metrics") + &get(&cluster, "/metrics");
+        let words = ALERTS.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        let is_served =
+            |name| [' ', '{'].iter().any(|end| served.contains(&format!("\n{name}{end}")));
+        words.filter(|it| it.starts_with("chunkcast_")).all(is_served) && !served.contains("secret")
+    });
+
+    let (voters, others): (Vec<_>, Vec<_>) = servers.iter().partition(|it| it["voter"] == true);
+    voters[..3].iter().for_each(|voter| lab.kill(voter["name"].as_str().unwrap()));
+    eventually("the loss showed", || {
+        let ready = get(&addr(others[0]), "/ready");
+        ready.starts_with("HTTP/1.1 503")
+            && ready.contains("majority")
+            && get(&addr(others[0]), "/live").starts_with("HTTP/1.1 200")
+            && metric(&cluster, "chunkcast_cluster_has_leader") == Some(0.0)
+    });
+    assert_eq!(metric(&cluster, "chunkcast_cluster_bytes"), None);
+
+    let config = voters[0]["config"].as_str().unwrap();
+    let mut command = lab.command(&format!("server {config} --json"));
+    let mut again = Running(command.stderr(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(again.0.stderr.take().unwrap()).lines();
+    let mut logged = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    assert!(logged.any(|it| it["message"] == "serving" && it["server"] == voters[0]["name"]));
+}
+
+#[test]
+fn the_alerts_pass_promtool_and_name_real_runbooks() {
+    for heading in ALERTS.lines().filter_map(|line| line.trim().strip_prefix("runbook: ")) {
+        assert!(RUNBOOKS.contains(&format!("\n## {heading}\n")), "{heading}");
+    }
+    if has_program("promtool") {
+        let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy");
+        for line in ["check config prometheus.yml", "test rules alerts-test.yml"] {
+            finish(Command::new("promtool").args(line.split(' ')).current_dir(&deploy), &[]).ok();
+        }
+    }
+}
+
+#[test]
+fn a_browser_shows_the_chunks_the_racks_and_a_dead_server() {
+    if !has_program("chromium") {
+        return;
+    }
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    let (_page, addr) = status_page(&lab);
+    lab.put("run/1", &frame(1, 2_500_000));
+    lab.kill("server:5");
+    let mut browser = Command::new("chromium");
+    let flags = "--headless --disable-gpu --disable-quic --no-first-run --disable-sync --dump-dom \
+                 --disable-background-networking --disable-component-update --virtual-time-budget=900";
+    browser
+        .args(flags.split(' '))
+        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", lab.dir().join("browser").display()));
+    browser.arg(format!("http://{addr}/"));
+    eventually("the server was missed", || get(&addr, "/status.json").contains("\"down\""));
+    eventually("the page showed it all", || {
+        let page = finish(&mut browser, &[]).ok().text();
+        let shown = [">degraded<", "1 chunks, 2.5 MB", "5 up, 1 down", ">rack 5<", "<td>server:5<"];
+        shown.iter().all(|words| page.contains(words))
+    });
+}
+
+/// The checks that failed, each with what it found and its remedy.
+fn failures(lab: &Lab) -> Vec<String> {
+    let ran = lab.run("doctor --json --data . --timeout 60 --host writer:0");
+    let findings = ran.json();
+    let failed = findings.as_array().unwrap().iter().filter(|it| it["grade"] == "failed");
+    let words =
+        |it: &Value| ["check", "found", "remedy"].map(|key| it[key].as_str().unwrap()).join(": ");
+    let failed: Vec<_> = failed.map(words).collect();
+    ran.exits(i32::from(!failed.is_empty()));
+    failed
+}
+
+#[test]
+fn the_doctor_passes_a_sound_cluster_and_names_a_server_that_is_cut_off() {
+    let lab = Lab::up("--servers 7 --repair-after 600");
+    eventually("all was well", || failures(&lab).is_empty());
+    lab.run("dev fault . partition server:6").ok();
+    assert!(failures(&lab)[0].starts_with("servers: no answer from server:6: "));
+}
+
+#[test]
+fn the_doctor_finds_a_port_without_multicast_and_one_with_a_small_mtu() {
+    if !has_namespaces() {
+        return;
+    }
+    let lab = Lab::up("--servers 7 --fabric multicast --repair-after 600");
+    eventually("all was well", || failures(&lab).is_empty());
+    let bridge = chunkcast_testbed::Cluster::open(lab.dir()).unwrap().bridge().unwrap();
+    bridge
+        .configure(
+            "link set side type bridge mcast_snooping 0\n\
+             link set server-6 type bridge_slave mcast_flood off\n\
+             link set server-5 mtu 1420",
+        )
+        .unwrap();
+    let [multicast, mtu] = failures(&lab).try_into().unwrap();
+    assert!(multicast.starts_with("multicast: server:6 did not hear 239."), "{multicast}");
+    assert!(mtu.contains("do not reach server:5: ") && mtu.contains("mtu = 1400"), "{mtu}");
+}

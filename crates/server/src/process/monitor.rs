@@ -1,0 +1,177 @@
+//! Metrics and health checks over HTTP.
+//!
+//! The core's thread pins up a copy of its vitals a few times a second, and the HTTP thread reads
+//! only that. So a scrape never waits for the core, nor the core for a scrape.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use chunkcast_net::{Handle, NetCounters};
+use chunkcast_watch::{Response, Sheet};
+use chunkcast_wire::{
+    Control, Core, Data, NetOut, Outbox, Refusal, Source, StreamEvent, StreamId, Time, Vitals,
+};
+
+use super::{ServerError, ServerFile, spawn};
+use crate::{JobDone, ServerCore, ServerEffect};
+
+const PIN_EVERY: Duration = Duration::from_millis(200);
+/// The core runs four times a second even when idle, so after this long it is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+type Board = Arc<Mutex<(Time, Vitals)>>;
+
+/// The core, pinning up its vitals.
+pub struct Monitored {
+    core: ServerCore,
+    board: Board,
+    pin_at: Time,
+}
+
+impl Monitored {
+    /// Starts the HTTP thread, if the server's file asks for it.
+    pub fn start(
+        file: &ServerFile,
+        core: ServerCore,
+        driver: Handle<JobDone>,
+    ) -> Result<Monitored, ServerError> {
+        let now = chunkcast_net::now();
+        let board = Arc::new(Mutex::new((now, core.vitals(now))));
+        if let Some(addr) = file.metrics {
+            let folders = [&file.data].into_iter().chain(&file.more_data).cloned().collect();
+            Monitor { board: board.clone(), driver, folders }.listen(addr)?;
+        }
+        Ok(Monitored { core, board, pin_at: now })
+    }
+}
+
+impl Core for Monitored {
+    type Input = JobDone;
+    type Effect = ServerEffect;
+
+    fn on_input(&mut self, now: Time, done: JobDone, out: &mut Outbox<ServerEffect>) {
+        self.core.on_input(now, done, out);
+    }
+
+    fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        out: &mut Outbox<ServerEffect>,
+    ) {
+        self.core.on_stream(now, stream, event, out);
+    }
+
+    fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+        self.core.on_control(now, from, control, net);
+    }
+
+    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
+        self.core.on_data(now, from, data, net);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
+        let wake = self.core.poll(now, out);
+        if now >= self.pin_at
+            && let Ok(mut board) = self.board.try_lock()
+        {
+            (*board, self.pin_at) = ((now, self.core.vitals(now)), now + PIN_EVERY);
+        }
+        wake
+    }
+
+    fn gather_for(&self) -> Duration {
+        self.core.gather_for()
+    }
+}
+
+struct Monitor {
+    board: Board,
+    driver: Handle<JobDone>,
+    folders: Vec<PathBuf>,
+}
+
+impl Monitor {
+    fn listen(self, addr: SocketAddr) -> Result<(), ServerError> {
+        let listener = TcpListener::bind(addr).map_err(|it| ServerError::Metrics(addr, it))?;
+        spawn("metrics", move || chunkcast_watch::serve(listener, |path| self.respond(path)))?;
+        Ok(())
+    }
+
+    fn respond(&self, path: &str) -> Response {
+        let (pinned, vitals) = *self.board.lock().unwrap_or_else(PoisonError::into_inner);
+        let stuck = (chunkcast_net::now() - pinned > STUCK_AFTER).then_some("the core is stuck");
+        let unready = stuck.or(match vitals.refusal {
+            // Being busy is back-pressure at work, and passes in milliseconds.
+            None | Some(Refusal::Busy) => None,
+            Some(Refusal::NoMajority) => Some("not in touch with a majority of the voters"),
+            Some(Refusal::NoSpace) => Some("every disk is full or has failed"),
+            Some(_) => Some("not registered with the log yet"),
+        });
+        match path {
+            "/live" => Response::verdict(stuck),
+            "/ready" => Response::verdict(unready),
+            "/metrics" => {
+                let mut sheet = Sheet::default();
+                sheet.gauge("ready", "Whether /ready says so", unready.is_none());
+                add_state(&mut sheet, &vitals);
+                add_ingest(&mut sheet, &vitals);
+                add_network(&mut sheet, self.driver.counters());
+                self.add_disks(&mut sheet);
+                sheet.finish()
+            }
+            _ => Response::not_found("/metrics, /live or /ready"),
+        }
+    }
+
+    fn add_disks(&self, sheet: &mut Sheet) {
+        sheet.gauge("disks_configured", "Data folders", self.folders.len() as u64);
+        let stats = self.folders.iter().map(rustix::fs::statvfs).enumerate();
+        let stats: Vec<_> = stats.filter_map(|(disk, it)| Some((disk, it.ok()?))).collect();
+        let free = stats.iter().map(|(disk, it)| (disk, it.f_bavail * it.f_frsize));
+        sheet.gauges("disk_free_bytes", "Free space; disk 0 is data, then more_data", "disk", free);
+        let size = stats.iter().map(|(disk, it)| (disk, it.f_blocks * it.f_frsize));
+        sheet.gauges("disk_size_bytes", "Size of the file system", "disk", size);
+    }
+}
+
+fn add_state(sheet: &mut Sheet, vitals: &Vitals) {
+    let reasons = [
+        ("busy", Refusal::Busy),
+        ("no-majority", Refusal::NoMajority),
+        ("no-space", Refusal::NoSpace),
+        ("unavailable", Refusal::Unavailable),
+    ];
+    let refusing = reasons.map(|(name, reason)| (name, (vitals.refusal == Some(reason)).into()));
+    sheet.gauges("refusing", "Whether new writes are refused", "reason", refusing);
+    sheet.gauge("catching_up", "Whether it is claiming its copies again", vitals.catching_up);
+    sheet.gauge("voter", "Whether it has a seat on the log", vitals.has_seat);
+    sheet.gauge("leader_term", "The leader's term, or 0", vitals.leader_term.unwrap_or(0));
+    sheet.gauge("disks_working", "Disks in use", vitals.working_disks);
+    sheet.gauge("socket_buffer_bytes", "The receive buffer", vitals.socket_bytes);
+    sheet.gauge("held_bytes", "Memory in chunks on their way in", vitals.held_bytes);
+    sheet.gauge("copies_in_progress", "Waiting for disk or log", vitals.copies_in_progress);
+    sheet.counter("damaged_copies", "Copies that failed their check", vitals.damage_found);
+}
+
+fn add_ingest(sheet: &mut Sheet, Vitals { ingest, .. }: &Vitals) {
+    sheet.counter("kept_bytes", "Chunk bytes received in full, to be stored", ingest.kept_bytes);
+    sheet.counter("pieces", "Data packets received", ingest.pieces);
+    sheet.counter("repairs", "Data packets received that were sent again", ingest.repairs);
+    sheet.counter("nacks", "Requests for lost packets", ingest.nacks);
+    sheet.histogram("stored_seconds", "From last packet to fsynced.", ingest.until_stored);
+    sheet.histogram("decided_seconds", "From last packet to verdict noted.", ingest.until_decided);
+}
+
+fn add_network(sheet: &mut Sheet, net: NetCounters) {
+    sheet.counter("datagrams_received", "Genuine datagrams", net.datagrams_received);
+    sheet.counter("datagrams_sent", "Datagrams sent", net.datagrams_sent);
+    sheet.counter("socket_drops", "Dropped by the kernel for a full buffer", net.socket_drops);
+    sheet.counter("send_drops", "Datagrams that could not be sent", net.send_drops);
+    sheet.counter("bad_datagrams", "Corrupted, forged or of another version", net.bad_datagrams);
+    sheet.counter("replayed_datagrams", "Seen before, or too old to tell", net.replays);
+    sheet.counter("streams_denied", "Connections ended over a key", net.streams_denied);
+}

@@ -1,0 +1,80 @@
+//! Metrics that are filled in when Prometheus asks, so that counting them needs no atomics.
+
+use std::fmt;
+
+use chunkcast_wire::Waits;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use crate::Response;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// One scrape's metrics. Every name gets the prefix `chunkcast_`.
+pub struct Sheet(Registry);
+
+impl Default for Sheet {
+    fn default() -> Sheet {
+        Sheet(Registry::with_prefix("chunkcast"))
+    }
+}
+
+impl Sheet {
+    /// Its name gets `_total`.
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.0.register(name, help, ConstCounter::new(value));
+    }
+
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
+        self.0.register(name, help, ConstGauge::new(value.into() as i64));
+    }
+
+    /// A gauge for each value of one label.
+    pub fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (impl ToString, u64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Gauge>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key.to_string())]).set(value as i64);
+        }
+        self.0.register(name, help, family);
+    }
+
+    /// In seconds.
+    pub fn histogram(&mut self, name: &'static str, help: &'static str, waits: Waits) {
+        self.0.register_collector(Box::new(Histogram { name, help, waits }));
+    }
+
+    pub fn finish(self) -> Response {
+        let mut body = String::new();
+        text::encode(&mut body, &self.0).expect("a string takes any text");
+        Response::ok(OPEN_METRICS, body)
+    }
+}
+
+#[derive(Debug)]
+struct Histogram {
+    name: &'static str,
+    help: &'static str,
+    waits: Waits,
+}
+
+impl Collector for Histogram {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let bounds = Waits::BOUNDS_MS.into_iter().map(|ms| ms as f64 / 1e3).chain([f64::INFINITY]);
+        let buckets: Vec<_> = bounds.zip(self.waits.counts).collect();
+        let (sum, count) = (self.waits.sum_us as f64 / 1e6, self.waits.count());
+        encoder
+            .encode_descriptor(self.name, self.help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}

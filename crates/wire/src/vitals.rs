@@ -1,0 +1,97 @@
+//! What a server tells an operator about itself. No protocol depends on any of it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Refusal, ServerId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub server: ServerId,
+    /// What a new write would be told.
+    pub refusal: Option<Refusal>,
+    /// It was fenced or lost a disk, and has not yet verified and claimed all its copies again.
+    pub catching_up: bool,
+    pub leader_term: Option<u64>,
+    pub has_seat: bool,
+    pub working_disks: u64,
+    /// The receive buffer that its datagram socket really has.
+    pub socket_bytes: u64,
+    /// Memory taken by chunks that are arriving or waiting for the disk.
+    pub held_bytes: u64,
+    pub copies_in_progress: u64,
+    pub damage_found: u64,
+    pub ingest: Ingest,
+}
+
+/// Counts since the server started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ingest {
+    /// Received in full as a keeper.
+    pub kept_bytes: u64,
+    pub pieces: u64,
+    /// Those of the pieces that were sent again, for this server or another of the group.
+    pub repairs: u64,
+    pub nacks: u64,
+    /// From a chunk's last piece until it is verified and fsynced.
+    pub until_stored: Waits,
+    /// From its last piece until the log's verdict is noted.
+    pub until_decided: Waits,
+}
+
+/// A histogram.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// By the first bound that the wait does not exceed. The last has no bound.
+    pub counts: [u64; Waits::BOUNDS_MS.len() + 1],
+    pub sum_us: u64,
+}
+
+impl Waits {
+    pub const BOUNDS_MS: [u64; 12] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000];
+
+    pub fn record(&mut self, wait: Duration) {
+        let micros = wait.as_micros() as u64;
+        self.counts[Self::BOUNDS_MS.partition_point(|&ms| ms * 1000 < micros)] += 1;
+        self.sum_us += micros;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
+    /// Adds what was recorded between `before` and `after`.
+    pub fn add_change(&mut self, before: &Waits, after: &Waits) {
+        for (n, count) in self.counts.iter_mut().enumerate() {
+            *count += after.counts[n].saturating_sub(before.counts[n]);
+        }
+        self.sum_us += after.sum_us.saturating_sub(before.sum_us);
+    }
+
+    /// An estimate, which takes each bucket to be evenly filled. It stops at the last bound.
+    pub fn quantile_ms(&self, fraction: f64) -> Option<f64> {
+        let (mut rank, mut low) = (self.count() as f64 * fraction, 0.0);
+        for (&count, high) in self.counts.iter().zip(Self::BOUNDS_MS.map(|ms| ms as f64)) {
+            if count > 0 && rank <= count as f64 {
+                return Some(low + (high - low) * rank / count as f64);
+            }
+            (rank, low) = (rank - count as f64, high);
+        }
+        (self.count() > 0).then_some(low)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_fall_in_their_buckets() {
+        let mut waits = Waits::default();
+        assert_eq!(waits.quantile_ms(0.5), None);
+        [10, 11, 20, 60_000].into_iter().for_each(|ms| waits.record(Duration::from_millis(ms)));
+        let quantiles = [0.25, 0.5, 1.0].map(|fraction| waits.quantile_ms(fraction).unwrap());
+        assert_eq!(quantiles, [10.0, 15.0, 5000.0]);
+    }
+}

@@ -1,0 +1,125 @@
+# Alert rules for Prometheus. Each `runbook` is a heading of docs/runbooks.md.
+groups:
+  - name: chunkcast-cluster # from `chunkcast status --listen`
+    rules:
+      - alert: ChunkcastNoMajority
+        expr: max(chunkcast_cluster_has_leader) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No leader answers, so nothing can be written.
+          runbook: The majority is lost
+      - alert: ChunkcastChunksUnavailable
+        expr: max(chunkcast_cluster_short_chunks{copies="0"}) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} chunks have no sound copy. Wipe nothing."
+          runbook: A server is dead
+      - alert: ChunkcastChunksOnLastCopy
+        expr: max(chunkcast_cluster_short_chunks{copies="1"}) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} chunks have one copy left."
+          runbook: A server is dead
+      - alert: ChunkcastHealingStalled
+        expr: >
+          max(sum without (copies) (chunkcast_cluster_short_chunks)) > 0
+          and max(increase(chunkcast_cluster_rebuilt_copies_total[10m])) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Chunks are short of copies, and none is being rebuilt.
+          runbook: Disks are full
+      - alert: ChunkcastServersDown
+        expr: max(chunkcast_cluster_servers{state="down"}) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} servers are down, and will be fenced unless they return."
+          runbook: A server is dead
+      - alert: ChunkcastVotersAbsent
+        expr: max(chunkcast_cluster_absent_voters) >= 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Two voters are absent. Restart no other.
+          runbook: The majority is lost
+      - alert: ChunkcastLeaderFlapping
+        expr: max(increase(chunkcast_cluster_leaders_total[10m])) > 6
+        labels: { severity: ticket }
+        annotations:
+          summary: The log keeps changing its leader.
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastUnwatched
+        expr: absent(chunkcast_cluster_has_leader)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Start chunkcast-status. Without it, no alert about the whole cluster can fire.
+
+  - name: chunkcast-servers # from each server's `metrics` address
+    rules:
+      - alert: ChunkcastServerNotReady
+        expr: chunkcast_ready == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} takes no writes. Its /ready says why."
+          runbook: A server is dead
+      - alert: ChunkcastDiskFailed
+        expr: chunkcast_disks_working < chunkcast_disks_configured
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has lost a disk."
+          runbook: A disk is dead
+      - alert: ChunkcastDiskFilling
+        expr: chunkcast_disk_free_bytes / chunkcast_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Disk {{ $labels.disk }} of {{ $labels.instance }} is over 90% full."
+          runbook: Disks are full
+      - alert: ChunkcastClusterFilling
+        expr: >
+          sum(chunkcast_disk_free_bytes) / sum(chunkcast_disk_size_bytes) < 0.3
+          and sum(predict_linear(chunkcast_disk_free_bytes[30m], 2 * 3600)) < 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: At this rate the cluster is full within two hours.
+          runbook: Disks are full
+      - alert: ChunkcastRot
+        expr: increase(chunkcast_damaged_copies_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged copies."
+          runbook: Copies have rotted
+      - alert: ChunkcastSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(chunkcast_decided_seconds_bucket[2m]))) > 0.5
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: One write in a hundred waits over half a second for its disk and the log.
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastBusy
+        expr: avg(avg_over_time(chunkcast_refusing{reason="busy"}[2m])) > 0.25
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The log cannot keep up, and servers are refusing writes.
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastPacketLoss
+        expr: rate(chunkcast_repairs_total[5m]) / rate(chunkcast_pieces_total[5m]) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over a tenth of what {{ $labels.instance }} receives is repairs."
+          runbook: Multicast is not arriving
+      - alert: ChunkcastSocketOverflow
+        expr: rate(chunkcast_socket_drops_total[5m]) > 10
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The kernel of {{ $labels.instance }} drops datagrams for want of buffer."
+          runbook: Acknowledgements are slow

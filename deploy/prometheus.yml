@@ -1,0 +1,12 @@
+# The least that Prometheus needs. Put your own machines in.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: chunkcast-cluster
+    static_configs:
+      - targets: ["127.0.0.1:7390"]
+  - job_name: chunkcast-servers
+    static_configs:
+      - targets: ["10.0.0.1:7391", "10.0.0.2:7391"]
