@@ -302,7 +302,11 @@ impl Attachment {
     }
 
     fn dial(&mut self, now: Time, net: &mut NetOut) {
-        self.dial_at = now + DIAL_EVERY;
+        // Lines are redialled after a second. If that is for want of time at the voters, hundreds
+        // of servers must not keep up the pace.
+        let in_vain = self.leaderless_for(now) >= REDIAL_AFTER;
+        let slowdown = if in_vain { slowdown(&self.map, self.own_server) } else { 1 };
+        self.dial_at = now + DIAL_EVERY * slowdown;
         for _ in 0..self.map.seats.len() {
             let voter = self.map.seats[self.next_seat % self.map.seats.len()].server;
             self.next_seat += 1;
@@ -321,7 +325,7 @@ impl Attachment {
                 });
                 let only_silence = self.refusals == 0
                     && self.lines.iter().all(|it| it.pulse.is_none_or(|p| p.leader_term.is_some()));
-                if only_silence && self.lines.len() < PROMPT_LINES {
+                if only_silence && slowdown == 1 && self.lines.len() < PROMPT_LINES {
                     self.dial_at = self.dial_at.min(now + self.patience.span());
                 }
                 return;

@@ -6,7 +6,7 @@
 mod buffers;
 
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use chunkcast_check::Outcome;
@@ -76,10 +76,15 @@ impl Runner {
         let life = runner.be_born()?;
         // Any answer from the log shows that the client has found a voter and has the map.
         let probe = ChunkId::new("attach/probe")?;
-        match block_on(life.client.with_timeout(ATTACH_PATIENCE).locate(probe)) {
-            Ok(_) | Err(Error::NotFound) => runner.life = Some(life),
-            Err(error) => return Err(error.into()),
+        let began = Instant::now();
+        loop {
+            match block_on(life.client.with_timeout(ATTACH_PATIENCE).locate(probe.clone())) {
+                Ok(_) | Err(Error::NotFound) => break,
+                Err(error) if error.is_transient() && began.elapsed() < ATTACH_PATIENCE => {}
+                Err(error) => return Err(error.into()),
+            }
         }
+        runner.life = Some(life);
         Ok(runner)
     }
 

@@ -1,6 +1,7 @@
 //! A client's protocol, with no I/O. [`Client`](crate::Client) and the simulator drive it.
 
 mod call;
+mod canvass;
 mod put;
 mod question;
 mod read;
@@ -17,6 +18,7 @@ use chunkcast_wire::{
 };
 
 pub use self::call::*;
+use self::canvass::Sweeps;
 use self::put::Put;
 use self::question::Errand;
 use self::read::Read;
@@ -43,6 +45,7 @@ pub struct ClientCore {
     attachment: Attachment,
     sender: Sender,
     fetcher: Fetcher,
+    sweeps: Sweeps,
     calls: BTreeMap<u64, Open>,
     by_id: BTreeSet<(ChunkId, u64)>,
     /// Calls to look at, and when. Looking at one too often does no harm.
@@ -78,6 +81,7 @@ struct Means<'a> {
     attachment: &'a Attachment,
     sender: &'a mut Sender,
     fetcher: &'a mut Fetcher,
+    sweeps: &'a mut Sweeps,
     net: &'a mut NetOut,
 }
 
@@ -113,6 +117,7 @@ impl ClientCore {
             attachment: Attachment::new(map, None, seed as u16 as usize, now),
             sender: Sender::new(config.sender),
             fetcher: Fetcher::new(seed),
+            sweeps: Sweeps::default(),
             calls: BTreeMap::new(),
             by_id: BTreeSet::new(),
             agenda: BTreeSet::new(),
@@ -146,7 +151,7 @@ impl ClientCore {
         for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
             match self.stir(token) {
                 Some(Task::Put(put)) => put.on_answer(server, &holding),
-                Some(Task::Read(read)) => read.on_answer(&holding),
+                Some(Task::Read(read)) => read.on_answer(server, &holding),
                 _ => {}
             }
         }
@@ -174,7 +179,8 @@ impl ClientCore {
             && now - open.started_at >= MIN_WAIT_FOR_MAJORITY;
         let turn = &Turn { now, token, deadline: open.deadline, majority_lost };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
-        let means = &mut Means { attachment: &self.attachment, sender, fetcher, net };
+        let (attachment, sweeps) = (&self.attachment, &mut self.sweeps);
+        let means = &mut Means { attachment, sender, fetcher, sweeps, net };
         let retired = &self.attachment.map().retired;
         let is_retired = open.task.id().is_some_and(|id| retired.covers(id.as_str()));
         let ending = match &mut open.task {

@@ -3,17 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_wire::{ChunkId, Holding, Record, Reply, Request, Time};
+use chunkcast_wire::{ChunkId, Holding, Record, Reply, Request, ServerId, Time};
 
+use super::canvass::{Canvass, ROUND_EVERY};
 use super::question::Question;
 use super::{Answer, Ending, Located, Means, Turn, Unverified};
 use crate::Error;
 
 /// With no leader for this long, servers are asked directly. An election is shorter.
 const CANVASS_AFTER: Duration = Duration::from_millis(700);
-const CANVASS_EVERY: Duration = Duration::from_millis(100);
-/// With no majority, a read gives up after asking every server this often.
-const CANVASS_ROUNDS: u8 = 6;
 /// When no holder served the chunk, its placement is looked up again after a growing pause.
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(320);
@@ -26,7 +24,7 @@ pub struct Read {
     question: Question,
     /// The newest record that a holder has told of.
     hearsay: Option<Record>,
-    rounds: u8,
+    canvass: Canvass,
     canvass_at: Time,
     pause: Duration,
     state: State,
@@ -46,7 +44,7 @@ impl Read {
             id,
             wants_bytes,
             hearsay: None,
-            rounds: 0,
+            canvass: Canvass::default(),
             canvass_at: Time::ZERO,
             pause: FIRST_PAUSE,
             state: State::Locating,
@@ -61,7 +59,10 @@ impl Read {
         }
     }
 
-    pub fn on_answer(&mut self, holding: &Holding) {
+    pub fn on_answer(&mut self, server: ServerId, holding: &Holding) {
+        if let Holding::Nothing = holding {
+            self.canvass.rule_out(server);
+        }
         let known = self.hearsay.as_ref().map(|record| record.placement.generation);
         if let Holding::Noted(record) = holding
             && record.chunk.id == self.id
@@ -112,11 +113,13 @@ impl Read {
             return Ending::NotBefore(repeat_at);
         }
         if now >= self.canvass_at {
-            if turn.majority_lost && (self.rounds >= CANVASS_ROUNDS || self.hearsay.is_some()) {
+            if turn.majority_lost && (self.canvass.is_exhausted() || self.hearsay.is_some()) {
                 return self.give_up();
             }
-            (self.rounds, self.canvass_at) = (self.rounds.saturating_add(1), now + CANVASS_EVERY);
-            let servers: Vec<_> = means.attachment.map().members.keys().copied().collect();
+            self.canvass_at = now + ROUND_EVERY;
+            let likely = means.sender.likely_holders(&self.id);
+            let all = means.attachment.map().members.keys().copied();
+            let servers = self.canvass.round(now, likely, all, means.sweeps);
             servers.into_iter().for_each(|server| means.ask(now, server, &self.id));
         }
         Ending::NotBefore(repeat_at.min(self.canvass_at))
@@ -131,7 +134,7 @@ impl Read {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, Holder, Placement, ServerId};
+    use chunkcast_wire::{Chunk, Holder, Placement};
 
     use super::*;
 
@@ -141,7 +144,7 @@ mod tests {
         let chunk = Chunk::of(ChunkId::new("run/2").unwrap(), b"").unwrap();
         let record = Record { chunk, placement: Placement { generation: 1, holders } };
         let mut read = Read::new(ChunkId::new("run/1").unwrap(), true);
-        read.on_answer(&Holding::Noted(record));
+        read.on_answer(ServerId(0), &Holding::Noted(record));
         assert_eq!(read.hearsay, None);
     }
 }

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Addr, Chunk, ClusterMap, Control, DATA_OVERHEAD_BYTES, NetOut, Refusal, Report, ServerId,
-    Source, Time, TransferId, Verdict,
+    Addr, Chunk, ChunkId, ClusterMap, Control, DATA_OVERHEAD_BYTES, NetOut, Refusal, Report,
+    ServerId, Source, Time, TransferId, Verdict,
 };
 
 use self::route::Router;
@@ -193,6 +193,11 @@ impl Sender {
 
     pub fn next_event(&mut self) -> Option<SenderEvent> {
         self.shared.events.pop_front()
+    }
+
+    /// Where a write of `id` goes unless something is amiss. A server may be named twice.
+    pub fn likely_holders(&self, id: &ChunkId) -> impl Iterator<Item = ServerId> {
+        self.shared.router.likely_holders(id)
     }
 
     pub fn counters(&self) -> SenderCounters {

@@ -62,10 +62,15 @@ impl Router {
         Router { groups: groups.collect(), servers: map.members.keys().copied().collect() }
     }
 
+    /// The members of the groups that `id` ranks first.
+    pub fn likely_holders(&self, id: &ChunkId) -> impl Iterator<Item = ServerId> {
+        let groups = first_few(hash_of(id), self.groups.iter());
+        groups.into_iter().flat_map(|group| group.members.iter().copied())
+    }
+
     /// The idlest usable group of those that `id` ranks first.
     pub fn group(&self, id: &ChunkId, may_narrow: bool, outlook: &mut Outlook) -> Option<Route> {
-        let hash = Digest::of(id.as_str().as_bytes());
-        let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.0[at]));
+        let hash = hash_of(id);
         let (low, high) = NARROWING_LOADS;
         let narrow = may_narrow && outlook.peers.load > outlook.rng.random_range(low..high);
         outlook.idlest(&first_few(hash, self.groups.iter()), narrow).or_else(|| {
@@ -203,6 +208,11 @@ impl Outlook<'_> {
         });
         costed.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, route)| route)
     }
+}
+
+fn hash_of(id: &ChunkId) -> u64 {
+    let digest = Digest::of(id.as_str().as_bytes());
+    u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
 }
 
 /// Rendezvous hashing: a retry from any writer finds the groups that may hold the chunk already.

@@ -19,6 +19,10 @@ use super::{SenderConfig, SenderCounters, SenderEvent, Transport};
 use crate::MIN_PIECE_BYTES;
 
 const MAX_PROBES_AT_ONCE: usize = 32;
+/// A writer that passes over a whole large cluster, as when all refuse, must not probe all of it
+/// again and again. After a burst, which is as long as this span allows, probes are this far apart.
+const PROBE_GAP: Duration = Duration::from_millis(1);
+const PROBE_BURST: Duration = Duration::from_millis(512);
 const SWEEP_PROBES: usize = 128;
 /// The pause after each part of a sweep, and after one that has been round the whole map.
 const SWEEP_GAPS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(100));
@@ -45,6 +49,8 @@ pub struct Shared {
     pub due: Time,
     classes: [SizeClass; SizeClass::COUNT],
     last_transfer: u64,
+    /// When the probes sent so far would have been sent at their steady rate.
+    probes_paid_at: Time,
     next_sweep: Time,
     swept: usize,
     rng: SmallRng,
@@ -70,6 +76,7 @@ impl Shared {
             due: Time::ZERO,
             classes: [SizeClass::NEW; SizeClass::COUNT],
             last_transfer: rng.random::<u64>() >> 2,
+            probes_paid_at: Time::ZERO,
             next_sweep: Time::ZERO,
             swept: 0,
             rng,
@@ -107,8 +114,11 @@ impl Shared {
         let (peers, bound, rng) = (&self.peers, self.outlet.rate(), &mut self.rng);
         let mut outlook = Outlook { now, peers, bound, engaged, rng, passed_over: Vec::new() };
         let chosen = choice(&self.router, &mut outlook);
+        self.probes_paid_at = self.probes_paid_at.max(now);
+        let allowed = (now + PROBE_BURST - self.probes_paid_at).div_duration_f64(PROBE_GAP);
         let due = outlook.passed_over.into_iter().filter(|&id| self.peers[id].take_probe(now));
-        for server in due.take(MAX_PROBES_AT_ONCE).collect::<Vec<_>>() {
+        for server in due.take(MAX_PROBES_AT_ONCE.min(allowed as usize)).collect::<Vec<_>>() {
+            self.probes_paid_at = self.probes_paid_at + PROBE_GAP;
             self.probe(now, server, net);
         }
         chosen
@@ -127,7 +137,8 @@ impl Shared {
         self.swept += SWEEP_PROBES;
         self.next_sweep = now + SWEEP_GAPS.0;
         if self.swept >= self.router.servers.len() {
-            (self.swept, self.next_sweep) = (0, now + SWEEP_GAPS.1);
+            let rest = SWEEP_GAPS.1.max(PROBE_GAP * self.router.servers.len() as u32);
+            (self.swept, self.next_sweep) = (0, now + rest);
         }
     }
 
