@@ -33,7 +33,13 @@ median against Rust's:
 | Frames | Rust | Python, `bytes` | Python, NumPy |
 |---|---|---|---|
 | 4 MB, 16 in flight | 520, 580, 639 | 556, 602, 649 (104%) | 495, 511, 546 (88%) |
+| the same, four minutes later | 628, 590, 826 | 816, 843, 791 (130%) | 540, 528, 641 (86%) |
 | 16 kB, 256 in flight | 142, 123, 243 | 144, 124, 170 (102%) | 151, 144, 218 (106%) |
+| the same, four minutes later | 188, 184, 240 | 164, 222, 243 (118%) | 173, 227, 257 (120%) |
 
-Figures above 100% are noise: Rust's own runs differ by up to a factor of two, and in the third round of small frames
-`bytes` got 70% of Rust's best. Large arrays were slower in every round; they differ from `bytes` only by the copy.
+The medians meet the target, but read them with care. Figures above 100% are probably noise: Rust's own runs differ by
+up to a factor of two. The worst single rounds were 70% (small `bytes`) and 78% (large arrays).
+
+**Open.** Large arrays were the slowest in all six rounds, and in the second set got only 66% of what `bytes` got.
+A warm copy is too quick to explain that. Two guesses, neither tested: page faults on each new copy, which a pool of
+buffers would cure; or that Rust and `bytes` send one frame over and over from the processor's cache, which flatters them.
