@@ -206,3 +206,10 @@ Each with how it showed, its cause and its fix.
   when all had failed, which a frozen one does after 1.5 s.
 - **Fix:** while only a silent holder is left, the others are asked again;
   `holders_that_refused_are_asked_again_while_the_last_is_silent`.
+
+## Retiring a run crashed the voters of a debug build
+
+- **Showed:** in the whole test suite, as `no-majority` in every test that came after a retirement.
+- **Cause:** two changes that each passed alone. One measured a voter's load as the growth in the count of chunks, and the
+  other let that count fall. Both were tested in release builds only, where the subtraction wraps.
+- **Fix:** the load is the growth in the count of commits, which never falls.

@@ -194,9 +194,9 @@ impl VoterCore {
         self.pass_on_commands(now, &mut out.net);
         let mut wake = self.replica.poll(now).min(self.next_tick);
         self.follow_leadership(now, &mut out.net);
-        let decided = self.machine.ledger.counters().chunks;
+        let decided = self.machine.ledger.counters().commits;
         let mut unfinished = self.apply_committed(now, &mut out.net)?;
-        self.bustle.count(now, self.machine.ledger.counters().chunks - decided);
+        self.bustle.count(now, self.machine.ledger.counters().commits - decided);
         self.carry_out_outputs(now, out);
         unfinished |= self.queries.answer(now, &self.machine, &mut self.intake, &mut out.net)?;
         // A commit may just have made room for the next batch.
