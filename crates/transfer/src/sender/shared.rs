@@ -118,7 +118,7 @@ impl Shared {
         let allowed = (now + PROBE_BURST - self.probes_paid_at).div_duration_f64(PROBE_GAP);
         let due = outlook.passed_over.into_iter().filter(|&id| self.peers[id].take_probe(now));
         for server in due.take(MAX_PROBES_AT_ONCE.min(allowed as usize)).collect::<Vec<_>>() {
-            self.probes_paid_at = self.probes_paid_at + PROBE_GAP;
+            self.probes_paid_at += PROBE_GAP;
             self.probe(now, server, net);
         }
         chosen
