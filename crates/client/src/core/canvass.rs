@@ -85,7 +85,7 @@ mod tests {
                 asked.extend(servers);
             }
             assert!(questions <= 600 + 20 * 24);
-            now = now + ROUND_EVERY;
+            now += ROUND_EVERY;
         }
         assert!(reads.iter().all(|(_, asked)| asked.len() == 600));
     }

@@ -1,0 +1,60 @@
+# The journal
+
+One file for each key decision: the problem and how it showed, the options with their numbers, the choice,
+and what failed on the way. Figures are as they were on the day; [docs/](../docs) has the newest.
+
+## The whole
+
+- [The baseline](baseline.md)
+- [Five trade-offs, each built both ways](trade-offs.md)
+- [Bugs found](bugs-found.md)
+- [Checking the promises from outside](outside-checks.md)
+
+## Moving a chunk
+
+- [Choosing the candidate groups](candidate-groups.md)
+- [Credit: a limit and a pace](credit.md)
+- [Credit against an advertised rate with loss-driven windows](rate-against-credit.md)
+- [Rate control outside its own harness](rate-control-under-noise.md)
+- [Who asks for repairs, and by which path](nack-path.md)
+- [Resending against Reed-Solomon parity](parity.md)
+- [When a spare is promoted](hedging.md)
+- [Narrowing against always six wide](narrowing.md)
+- [Receivers nap while data is dense](napping-receivers.md)
+- [Sealing datagrams, and refusing replays without trusting clocks](datagram-replays.md)
+
+## Deciding who holds it
+
+- [One way to become a holder, and one way to lose a copy](one-path-to-the-log.md)
+- [The placement rule, and what the model says of it](placement-rule.md)
+- [The holders tell the writer, by datagram](who-tells-the-writer.md)
+- [Batching claims without a timer](claim-batching.md)
+- [Offering the log more than it can commit](log-overload.md)
+- [Keeping 288 million records](placement-table.md)
+- [Driving raft-rs without its Ready loop](driving-raft.md)
+- [A voter on an old disk](old-disks.md)
+- [Finding what a dead server held](healing-and-fencing.md)
+- [Retiring a run, and following one](retire-and-follow.md)
+
+## Keeping it
+
+- [A journal apart from the segments](store-journal.md)
+- [How the store writes](store-writes.md)
+- [Several disks in one server](several-disks.md)
+
+## Speed and scale
+
+- [Following the bottleneck of flat-out ingest](ingest-bottlenecks.md)
+- [Where the slowest requests came from](slow-requests.md)
+- [Ten thousand small writes a second](small-writes.md)
+
+## The laboratory
+
+- [A switch model fast enough for Larkspur](switch-model.md)
+- [The relay: many threads, one model](relay-threads.md)
+- [Judging a history](judging-histories.md)
+- [Clusters on one machine](local-clusters.md)
+
+## For users and operators
+
+- [The Python binding](python-binding.md)
