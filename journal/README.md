@@ -58,3 +58,4 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## For users and operators
 
 - [The Python binding](python-binding.md)
+- [Watching a cluster](watching-a-cluster.md)

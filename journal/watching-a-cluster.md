@@ -39,12 +39,12 @@ process used under a second of CPU in 40.
 | | 8 kB | 113; 118; 125; 127 | 116; 120; 120; 122 |
 
 The first series lost all six pairs, so it was repeated in balanced order. There small chunks lost 1% and took 3% more CPU, and
-large ones varied more between runs than between binaries. A cost of a few percent is not ruled out.
+large ones varied more between runs than between binaries (time cut off the last run). A cost of a few percent is not ruled out.
 
 ## What it found
 
 - Our first histograms had no `+Inf` bucket, which Prometheus needs for quantiles: the library's way to name it had changed.
 - `status` said `degraded` for ever once a drained server was switched off.
-- **Open:** with 600 servers on one relay, verdicts stalled for 1.9 and 1.0 s, in two runs of two, as a dead rack was fenced and some
+- **Open:** with 600 servers on one relay, the p99 wait for verdicts leapt to about 1.9 and 1.0 s, in two runs of two, as a dead rack was fenced and some
   580 copies were rebuilt. Fsyncs were as quick as before, and the leader stayed. The cause is not known. It is the peak in
   [the screenshot](../docs/status.png).
