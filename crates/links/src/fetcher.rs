@@ -26,6 +26,9 @@ const MAX_IDLE_STREAMS: usize = 256;
 const FIRST_NANOS_PER_BYTE: f64 = 8.0;
 /// Smaller replies measure the round trip, not the link.
 const TELLING_REPLY_BYTES: u32 = 256 << 10;
+/// Large fetches wait their turn while holders that are not silent owe this much. More would only
+/// share the same link, until each took so long that it was given up.
+const WINDOW_BYTES: u64 = 64 << 20;
 /// While only a silent holder is left, those that refused are asked again, up to this seldom.
 const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 const CHECK_EVERY: Duration = Duration::from_millis(10);
@@ -50,6 +53,8 @@ pub struct Fetcher {
     suspect_until: BTreeMap<ServerId, Time>,
     /// Fetches that need another holder.
     stalled: Vec<u64>,
+    /// Large fetches that have not begun, oldest first.
+    queued: VecDeque<u64>,
     finished: VecDeque<Fetched>,
     requests_sent: u64,
     nanos_per_byte: f64,
@@ -87,6 +92,7 @@ struct Line {
     active_at: Time,
     /// When the unanswered ping left.
     pinged_at: Option<Time>,
+    silent: bool,
 }
 
 impl Line {
@@ -102,6 +108,7 @@ impl Fetcher {
             lines: BTreeMap::new(),
             suspect_until: BTreeMap::new(),
             stalled: Vec::new(),
+            queued: VecDeque::new(),
             finished: VecDeque::new(),
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
@@ -117,14 +124,16 @@ impl Fetcher {
         let mut untried = record.placement.servers().to_vec();
         untried.retain(|&server| Some(server) != except);
         let (open, refused) = Default::default();
+        let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let fetch =
             Fetch { record, untried, open, refused, pause: CHECK_EVERY, ask_again_at: Time::ZERO };
         self.fetches.insert(token, fetch);
-        self.stalled.push(token);
+        if large { self.queued.push_back(token) } else { self.stalled.push(token) }
     }
 
     pub fn cancel(&mut self, token: u64) {
         self.fetches.remove(&token);
+        self.queued.retain(|&queued| queued != token);
     }
 
     pub fn next_fetched(&mut self) -> Option<Fetched> {
@@ -161,6 +170,7 @@ impl Fetcher {
     fn on_reply(&mut self, now: Time, server: ServerId, number: u64, reply: Reply) {
         let Some(line) = self.lines.get_mut(&server) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
+        line.silent = false;
         let took = now - std::mem::replace(&mut line.active_at, now);
         let Reply::Bytes(bytes) = reply else {
             if let Some(fetch) = self.fetches.get_mut(&token)
@@ -186,7 +196,17 @@ impl Fetcher {
         while let Some(token) = self.stalled.pop() {
             self.ask_next(now, token, map, net);
         }
+        while !self.queued.is_empty()
+            && self.bytes_on_their_way() < WINDOW_BYTES
+            && let Some(token) = self.queued.pop_front()
+        {
+            self.ask_next(now, token, map, net);
+        }
         self.check_at
+    }
+
+    fn bytes_on_their_way(&self) -> u64 {
+        self.lines.values().filter(|line| !line.silent).map(Line::owed_bytes).sum()
     }
 
     fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
@@ -214,6 +234,7 @@ impl Fetcher {
             requests: BTreeMap::new(),
             active_at: now,
             pinged_at: None,
+            silent: false,
         });
         if line.requests.is_empty() {
             line.active_at = now;
@@ -237,7 +258,8 @@ impl Fetcher {
         let idle_life =
             if self.lines.len() > MAX_IDLE_STREAMS { Duration::ZERO } else { IDLE_STREAM_LIFE };
         let mut unwanted = Vec::new();
-        for (&server, line) in &self.lines {
+        let on_their_way = self.bytes_on_their_way();
+        for (&server, line) in &mut self.lines {
             let quiet = now - line.active_at;
             let Some(largest) = line.requests.values().map(|&(_, size)| size).max() else {
                 if quiet >= idle_life {
@@ -248,14 +270,19 @@ impl Fetcher {
             };
             self.check_at = self.check_at.min(now + CHECK_EVERY);
             let usual = Duration::from_nanos((self.nanos_per_byte * f64::from(largest)) as u64);
-            let frozen = line.pinged_at.is_some_and(|at| now - at >= self.patience.span());
+            // Other holders' replies may fill our own link, and a hedge would only add to them.
+            let others = on_their_way.saturating_sub(line.owed_bytes()) as f64;
+            let crowd = self.nanos_per_byte.min(FIRST_NANOS_PER_BYTE) * others;
+            let crowd = Duration::from_nanos(crowd as u64);
+            let frozen = line.pinged_at.is_some_and(|at| now - at >= self.patience.span() + crowd);
             if quiet >= HANG_UP_AFTER + usual * 8 {
                 // The link may be slower than we think, and must get longer next time.
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
                 }
                 unwanted.push(server);
-            } else if frozen || quiet >= PATIENCE_MIN + usual * 2 {
+            } else if frozen || quiet >= PATIENCE_MIN + usual * 2 + crowd {
+                line.silent = true;
                 self.suspect_until.insert(server, now + SUSPECT_FOR);
                 let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
                     let last = self.fetches.get(token).and_then(|fetch| fetch.open.last());
@@ -317,6 +344,25 @@ mod tests {
 
     fn reply(number: u64, reply: Reply) -> StreamEvent {
         StreamEvent::Message(Message::Reply { number, reply })
+    }
+
+    #[test]
+    fn many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other() {
+        let (mut fetcher, net) = (Fetcher::new(1), &mut NetOut::default());
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
+        for token in 0..64 {
+            let holders =
+                [0, 1, 2].map(|n| Holder { server: ServerId(3 * token + n), incarnation: 1 });
+            let (chunk, placement) =
+                (Chunk { size: 4 << 20, ..chunk.clone() }, Placement { generation: 1, holders });
+            fetcher.start(token.into(), Record { chunk, placement }, None);
+        }
+        let mut requests_by = |at| {
+            fetcher.poll(ms(at), &map_of(192), net);
+            fetcher.requests_sent
+        };
+        assert_eq!([0, 400].map(&mut requests_by), [16, 16]);
+        assert!(requests_by(700) >= 32, "silent holders must hold nothing up");
     }
 
     #[test]
