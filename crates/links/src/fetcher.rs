@@ -20,8 +20,9 @@ const HANG_UP_AFTER: Duration = Duration::from_millis(1500);
 /// For this long, a holder that was silent is asked last.
 const SUSPECT_FOR: Duration = Duration::from_secs(2);
 const IDLE_STREAM_LIFE: Duration = Duration::from_secs(30);
-/// Beyond this many streams, each is closed as soon as it is idle.
-const MAX_IDLE_STREAMS: usize = 256;
+/// Beyond this many streams, each is closed as soon as it is idle. It must exceed the number of
+/// servers, or most reads pay for a handshake and leave a port in TIME-WAIT.
+const MAX_IDLE_STREAMS: usize = 2048;
 /// What a byte is assumed to take before anything is measured: a gigabit link.
 const FIRST_NANOS_PER_BYTE: f64 = 8.0;
 /// Smaller replies measure the round trip, not the link.
