@@ -213,3 +213,9 @@ Each with how it showed, its cause and its fix.
 - **Cause:** two changes that each passed alone. One measured a voter's load as the growth in the count of chunks, and the
   other let that count fall. Both were tested in release builds only, where the subtraction wraps.
 - **Fix:** the load is the growth in the count of commits, which never falls.
+
+## Reads timed out in a healthy cluster of 600 servers
+
+- **Showed:** in the read-back on 192 virtual machines, twice.
+- **Causes:** large reads that shared the reader's link were all hedged; and a reader closed its streams beyond 256, until it had no port left.
+- **Fix:** a window, and 2,048 streams; `many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other`. See [scale.md](scale.md).
