@@ -19,6 +19,9 @@ pub use sender::{Sender, SenderConfig, SenderCounters, SenderEvent, Transport};
 const MIN_PIECE_BYTES: usize = 256;
 /// How far a burst's stamp may lie ahead of the writer's clock.
 const MOST_STAMP_LEAD: Duration = Duration::from_millis(2);
+/// However slow the pace, small packets go a jumbo frame's worth at a time: each burst costs a
+/// system call at the writer, and a wake-up at every member.
+const LEAST_BURST_BYTES: f64 = 9000.0;
 
 /// A rate in bytes a second as a [`Report`](chunkcast_wire::Report) carries it. Casts saturate, so
 /// infinity becomes "no limit".

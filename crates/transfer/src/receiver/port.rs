@@ -129,6 +129,7 @@ impl Port {
         sample.last = now;
         sample.packets += 1;
         sample.bytes += wire_bytes;
+        sample.largest_bytes = sample.largest_bytes.max(wire_bytes);
         sample.lost = sample.lost.saturating_add(lost);
         if let Some(delay_us) = delay_us.filter(|&delay_us| delay_us < LONGEST_SWITCH_DELAY_US) {
             sample.timed += 1;
@@ -192,8 +193,9 @@ impl Port {
         let seconds = (now - sample.began).as_secs_f64();
         let rate = sample.bytes as f64 / seconds;
         let busy_rate = if self.link.is_finite() { 0.65 * self.link } else { 0.5 * self.most_seen };
+        let line_rate = self.most_seen.max(FIRST_RATE).min(self.link);
         let Signs { fullness, guessed, overflowing } =
-            self.baseline.judge(seconds, busy_rate, &sample);
+            self.baseline.judge(seconds, busy_rate, line_rate, &sample);
         self.learn_capacity(seconds, rate, fullness, guessed);
         self.book(rate, sample.most_bytes_of_one as f64 / seconds);
         if overflowing {
@@ -315,6 +317,19 @@ mod tests {
             port.on_packet(Time(at_us * 1000), 9000, Some(delay_us), 0);
             port.note_lateness(delay_us);
             assert!(n < 2000 || port.share() > 100e6, "{} at {n}", port.share());
+        }
+    }
+
+    #[test]
+    fn chance_loss_in_bursts_that_queue_behind_themselves_is_no_overflow() {
+        let mut port = Port::new(Some(100_000_000));
+        port.set_writers(1);
+        // Six small packets every 20 ms. One in 17 is lost.
+        for n in (0..3000u64).filter(|n| n % 17 != 0) {
+            let delay_us = 400 + n % 6 * 120;
+            let at = Time((n / 6 * 20_000 + delay_us) * 1000);
+            port.on_packet(at, 1500, Some(delay_us as u32), u32::from(n % 17 == 1));
+            assert!(port.share() > 3e6, "{} at {n}", port.share());
         }
     }
 

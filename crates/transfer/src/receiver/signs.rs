@@ -2,6 +2,8 @@
 
 use chunkcast_wire::Time;
 
+use crate::LEAST_BURST_BYTES;
+
 /// A queue is too long if even the luckiest packet of a sample waited for this many bytes, plus
 /// this much time. A switch with 512 KiB for eight busy ports starts to drop at about twice that.
 const QUEUE_BYTES: f64 = 20_000.0;
@@ -24,6 +26,8 @@ pub struct Sample {
     pub last: Time,
     pub packets: u32,
     pub bytes: usize,
+    /// Of any one packet.
+    pub largest_bytes: usize,
     pub most_bytes_of_one: usize,
     pub lost: u32,
     /// Packets that could not have shown a loss, as no gap can come before them.
@@ -72,8 +76,15 @@ pub struct Baseline {
 }
 
 impl Baseline {
-    /// Above `busy_rate`, the port itself is the likely place of any queue.
-    pub fn judge(&mut self, seconds: f64, busy_rate: f64, sample: &Sample) -> Signs {
+    /// Above `busy_rate`, the port itself is the likely place of any queue. A burst crosses the path
+    /// at about `line_rate`.
+    pub fn judge(
+        &mut self,
+        seconds: f64,
+        busy_rate: f64,
+        line_rate: f64,
+        sample: &Sample,
+    ) -> Signs {
         let rate = sample.bytes as f64 / seconds;
         let packets = f64::from(sample.packets - sample.blind);
         let loss = f64::from(sample.lost) / packets.max(LEAST_LOSS_PACKETS);
@@ -91,7 +102,7 @@ impl Baseline {
         self.delay = (self.delay + step * (least - self.delay)).min(longest);
         let fullness = (least - self.delay) / longest;
 
-        let queued = self.is_queued(sample, rate > busy_rate);
+        let queued = self.is_queued(sample, rate > busy_rate, line_rate);
         self.note_loss(loss.min(MOST_LOSS), packets.min(LOSS_PACKETS / 10.0), queued);
         let overflowing = queued && loss > 0.0 && self.queued_loss > 2.0 * self.loss + EXCESS_LOSS;
         Signs { fullness: fullness.max(least_fullness), guessed: fullness <= 1.0, overflowing }
@@ -100,14 +111,17 @@ impl Baseline {
     /// Whether the sample's losses could be overflow. A busy port always has some queue, so there
     /// the ebbs stand in for no queue: a buffer overflows only at its peaks. Upstream that does not
     /// hold, as we see too few of its packets to tell when those are.
-    fn is_queued(&mut self, sample: &Sample, port_is_busy: bool) -> bool {
+    fn is_queued(&mut self, sample: &Sample, port_is_busy: bool, line_rate: f64) -> bool {
         let mean = sample.total_delay_us as f64 * 1e-6 / f64::from(sample.timed);
         let peak = f64::from(sample.most_delay_us) * 1e-6 - self.delay;
         // A loss shows only when its transfer's next packet comes, which may be a sample later.
         let peak = peak.max(std::mem::replace(&mut self.last_peak, peak));
         self.usual_peak += (peak - self.usual_peak) / 16.0;
         let ebb = port_is_busy && peak < 0.9 * self.usual_peak;
-        mean > 1.15 * self.delay + QUEUE_SECONDS && !ebb
+        // Small packets wait for the rest of their own burst, which no cut makes shorter. Were that
+        // a queue, no sample would be without one, and chance loss would cut the rate to the floor.
+        let own_burst = (LEAST_BURST_BYTES - sample.largest_bytes as f64).max(0.0) / line_rate;
+        mean > 1.15 * self.delay + QUEUE_SECONDS + own_burst && !ebb
     }
 
     fn note_loss(&mut self, loss: f64, packets: f64, queued: bool) {

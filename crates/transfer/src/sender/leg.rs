@@ -11,9 +11,9 @@ use chunkcast_wire::{
 
 use super::Shared;
 use super::member::{Member, Question, Step};
-use super::outlet::LEAST_BURST_BYTES;
 use super::peers::Peers;
 use super::repairs::Repairs;
+use crate::LEAST_BURST_BYTES;
 
 /// Members drop a transfer whose writer is silent for six times this.
 const KEEPALIVE: Duration = Duration::from_millis(500);

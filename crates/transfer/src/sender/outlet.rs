@@ -7,11 +7,8 @@ use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, codec,
 };
 
-use crate::MOST_STAMP_LEAD;
+use crate::{LEAST_BURST_BYTES, MOST_STAMP_LEAD};
 
-/// However slow the pace, small packets go a jumbo frame's worth at a time: each burst costs a
-/// system call here, and a wake-up at every member.
-pub const LEAST_BURST_BYTES: f64 = 9000.0;
 /// Depth and debt together stay under the promised 256 KiB.
 const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
 /// Control packets borrow this much, so that they do not wait behind data.
