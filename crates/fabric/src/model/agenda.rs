@@ -28,6 +28,12 @@ impl<E> Agenda<E> {
         self.heap.push(Reverse((u128::from(at.0) << 64 | u128::from(self.scheduled), slot)));
     }
 
+    /// Gives each event a new time. Those that come to share one keep the order that they had.
+    pub fn reschedule(&mut self, new_time: impl Fn(Time, &E) -> Time) {
+        let all: Vec<_> = std::iter::from_fn(|| self.pop_due(Time::NEVER)).collect();
+        all.into_iter().for_each(|(at, event)| self.schedule(new_time(at, &event), event));
+    }
+
     pub fn next_at(&self) -> Time {
         self.heap.peek().map_or(Time::NEVER, |Reverse((key, _))| Time((key >> 64) as u64))
     }

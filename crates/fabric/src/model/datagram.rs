@@ -23,7 +23,13 @@ const REORDER_NS: u64 = 500_000;
 pub(super) struct Hop<P> {
     flight: Arc<Flight<P>>,
     packets: Range<u32>,
-    switch: SwitchIndex,
+    pub switch: SwitchIndex,
+}
+
+impl<P> Hop<P> {
+    pub fn source(&self) -> HostIndex {
+        self.flight.source
+    }
 }
 
 /// Where a switch's port leads.

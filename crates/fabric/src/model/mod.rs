@@ -22,8 +22,9 @@ use self::datagram::Hop;
 pub use self::pipe::PipeId;
 use self::pipe::{Pipe, Segment};
 pub use self::port::Class;
+use self::port::Stretch;
 pub use self::run::{Arrival, Delivery, Run};
-use self::topology::{HostIndex, SwitchIndex, Topology};
+use self::topology::{Host, HostIndex, SwitchIndex, Topology};
 use crate::counters::Meter;
 use crate::{Counters, FabricConfig, Fault, FaultId};
 
@@ -169,9 +170,31 @@ impl<P, S> Fabric<P, S> {
                 Fault::SlowLink { factor, .. } if active.targets(host) => Some(factor),
                 _ => None,
             });
-            self.topology.set_speed(host, factors.reduce(f64::min));
+            if let Some(queues) = self.topology.set_speed(self.now, host, factors.reduce(f64::min))
+            {
+                self.move_departures(host, queues);
+            }
         }
         self.resume_pipes();
+    }
+
+    /// Moves what waits at either end of a host's link, whose speed has changed.
+    fn move_departures(&mut self, host: HostIndex, (outward, inward): (Stretch, Stretch)) {
+        let flight_ns = (self.config.delay_us + self.config.jitter_us) * 1000;
+        let Host { switch, last_arrival, .. } = &mut self.topology.hosts[host];
+        *last_arrival = last_arrival.map(|at| inward.apply(at, flight_ns));
+        self.agenda.reschedule(|at, event| match event {
+            Event::AtSwitch(hop) if hop.source() == host && hop.switch == *switch => {
+                outward.apply(at, 0)
+            }
+            Event::SegmentAtSwitch(first, segment) if segment.from == host && first == switch => {
+                outward.apply(at, 0)
+            }
+            Event::AtHost(to, _) | Event::SegmentAtHost(Segment { to, .. }) if *to == host => {
+                inward.apply(at, flight_ns)
+            }
+            _ => at,
+        });
     }
 
     /// The fault, if any, that stops packets from one host to another.

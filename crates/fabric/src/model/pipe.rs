@@ -41,7 +41,8 @@ pub(super) struct Pipe<S> {
 #[derive(Clone, Copy)]
 pub(super) struct Segment {
     pipe: PipeId,
-    to: HostIndex,
+    pub from: HostIndex,
+    pub to: HostIndex,
     class: Class,
     bytes: u64,
     wire_bytes: u64,
@@ -95,7 +96,8 @@ impl<P, S> Fabric<P, S> {
             if let Place::Writer(writer) = host.place {
                 self.meter.writer_streamed(self.now, writer, wire_bytes);
             }
-            let segment = Segment { pipe: id, to: pipe.to, class: pipe.class, bytes, wire_bytes };
+            let (from, to, class) = (pipe.from, pipe.to, pipe.class);
+            let segment = Segment { pipe: id, from, to, class, bytes, wire_bytes };
             if pipe.from == pipe.to {
                 self.agenda.schedule(self.now, Event::SegmentAtHost(segment));
             } else {

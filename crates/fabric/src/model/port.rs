@@ -37,7 +37,22 @@ impl Pace {
     }
 }
 
-/// Drains evenly until `empty_at`, even if the port's pace changes meanwhile.
+/// What a change of pace does to the departures of all that a port holds.
+#[derive(Clone, Copy)]
+pub struct Stretch {
+    from: Time,
+    ratio: f64,
+}
+
+impl Stretch {
+    /// For something that happens `after_ns` after a departure. It keeps the order of times.
+    pub fn apply(self, at: Time, after_ns: u64) -> Time {
+        let wait_ns = at.0.saturating_sub(self.from.0 + after_ns);
+        Time(at.0 - wait_ns + (wait_ns as f64 * self.ratio) as u64)
+    }
+}
+
+/// Drains evenly until `empty_at`.
 #[derive(Clone, Copy, Default)]
 struct Queue {
     empty_at: Time,
@@ -66,6 +81,21 @@ pub struct Port {
 impl Port {
     pub fn new(pace: Pace) -> Port {
         Port { pace, ..Port::default() }
+    }
+
+    /// What is queued leaves at the new pace too. The caller moves the departures that it was given.
+    pub fn set_pace(&mut self, now: Time, pace: Pace) -> Option<Stretch> {
+        let old = std::mem::replace(&mut self.pace, pace);
+        if old == pace || old == Pace::default() {
+            return None;
+        }
+        let stretch = Stretch { from: now, ratio: pace.ns_per_byte / old.ns_per_byte };
+        for queue in &mut self.queues {
+            let (bytes, empty_at) = (queue.backlog(now), stretch.apply(queue.empty_at, 0));
+            *queue = Queue::default();
+            queue.extend(now, bytes, empty_at);
+        }
+        Some(stretch)
     }
 
     pub fn backlog(&self, now: Time, class: Class) -> u64 {
@@ -157,7 +187,7 @@ mod tests {
     fn a_faster_pace_does_not_inflate_what_is_queued() {
         let mut port = Port::new(Pace::of_mbit(BYTE_A_NS));
         port.transmit(Time(0), Class::Bulk, 10_000, 1000);
-        port.pace = Pace::of_mbit(BYTE_A_NS * 100.0);
+        port.set_pace(Time(4000), Pace::of_mbit(BYTE_A_NS * 100.0));
         assert_eq!(port.backlog(Time(4000), Class::Bulk), 6000);
     }
 

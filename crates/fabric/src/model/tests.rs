@@ -248,6 +248,21 @@ fn a_slow_link_without_a_limit_takes_a_share_of_the_nominal_rate() {
 }
 
 #[test]
+fn what_a_link_has_queued_leaves_in_order_at_its_new_speed() {
+    for (slow, from, to) in [(0, WRITER, 0), (0, 0, WRITER)] {
+        let mut bench = Bench::new(links());
+        bench.fault(1, &[slow], |targets| Fault::SlowLink { targets, factor: 0.01 });
+        bench.send(0, from, addr(to), Kind::Data, 0..100);
+        let mut heard = bench.until(105_000);
+        assert_eq!(heard.len(), 10);
+        bench.fabric.heal(us(105_000));
+        heard.extend(bench.finish());
+        assert!(heard.iter().map(|it| it.index).eq(0..100));
+        assert!((113_900..114_200).contains(&last_us(&heard)), "{}", last_us(&heard));
+    }
+}
+
+#[test]
 fn one_of_two_models_has_half_of_each_switch_port() {
     let mut bench = Bench::of(Fabric::one_of(2, links(), 7));
     bench.send(0, WRITER, addr(0), Kind::Data, 0..100);

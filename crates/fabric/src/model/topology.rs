@@ -8,7 +8,7 @@ use std::sync::Arc;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, Time};
 
-use super::port::{Pace, Port, Switch};
+use super::port::{Pace, Port, Stretch, Switch};
 use crate::{FabricConfig, NOMINAL_LINK_MBIT};
 
 pub type HostIndex = usize;
@@ -103,12 +103,18 @@ impl Topology {
         let (host, nic, last_arrival) = (self.hosts.len(), Port::default(), [Time::ZERO; 2]);
         self.hosts.push(Host { place, nic, switch, port, last_arrival });
         self.places.insert(place, host);
-        self.set_speed(host, None);
+        self.set_speed(Time::ZERO, host, None);
         host
     }
 
-    /// Runs a host's link at a share of its normal speed, or at that speed.
-    pub fn set_speed(&mut self, host: HostIndex, factor: Option<f64>) {
+    /// Runs a host's link at a share of its normal speed, or at that speed. Returns what that does
+    /// to the queues out of the host and into it.
+    pub fn set_speed(
+        &mut self,
+        now: Time,
+        host: HostIndex,
+        factor: Option<f64>,
+    ) -> Option<(Stretch, Stretch)> {
         let host = &mut self.hosts[host];
         let normal = match host.place {
             Place::Server { .. } => self.config.server_link_mbit,
@@ -119,8 +125,9 @@ impl Topology {
             Some(factor) if normal == 0 => factor * NOMINAL_LINK_MBIT as f64,
             factor => factor.unwrap_or(1.0) * normal as f64,
         };
-        host.nic.pace = Pace::of_mbit(mbit);
-        self.switches[host.switch].ports[host.port].pace = Pace::of_mbit(mbit / self.shares as f64);
+        let port = &mut self.switches[host.switch].ports[host.port];
+        let inward = port.set_pace(now, Pace::of_mbit(mbit / self.shares as f64));
+        host.nic.set_pace(now, Pace::of_mbit(mbit)).zip(inward)
     }
 
     /// The pace of the slowest link on the way.
