@@ -217,6 +217,16 @@ mod tests {
     }
 
     #[test]
+    fn a_real_burst_shows_in_full_however_late_it_is_counted() {
+        let mut meter = Meter::default();
+        meter.writer_streamed(ms(900), 0, 7);
+        (0..50).for_each(|at| meter.writer_sent(ms(at), 0, 10_000));
+        meter.writer_sent(ms(10), 1, 3000);
+        meter.writer_streamed(ms(60), 1, 4000);
+        assert_eq!([0, 1].map(|it| meter.counters.writers[&it].peak_bytes), [500_007, 7000]);
+    }
+
+    #[test]
     fn merging_adds_counts_and_keeps_the_higher_peak() {
         let (mut a, mut b) = (Meter::default(), Meter::default());
         a.writer_sent(ms(0), 0, 10);
