@@ -82,12 +82,14 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
     })
 }
 
-/// A server that stays away has its copies rebuilt elsewhere, and frees them once it is back.
+/// A server that stays away, or is drained, has its copies rebuilt elsewhere, and frees them once it
+/// is back.
 fn may_have_freed(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
     let Span { to: end, .. } = blow.held();
     let away = end.saturating_add(blow.fault.slack_ns).saturating_sub(blow.fault.start_ns);
     let is_back = end <= read.outer().to || !blow.is_partition();
-    blow.disturbs(holder) && is_back && away.saturating_add(RETURN_WITHIN) >= faults.repair_after
+    let fenced = away.saturating_add(RETURN_WITHIN) >= faults.repair_after;
+    blow.disturbs(holder) && is_back && (fenced || blow.fault.drained.contains(&holder))
 }
 
 /// With no majority, or no good copy in reach, `unavailable` is the only honest answer.

@@ -35,7 +35,16 @@ fn locate(ms: (u64, u64), placement: Placement, confirmed: bool) -> Op {
 /// Lasts from 10 s to 30 s. Servers 0 to 4 vote.
 fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
     let (start_ns, end_ns, targets) = (10 * SECOND, Some(30 * SECOND), targets.to_vec());
-    Fault { kind, targets, start_ns, end_ns, slack_ns: 0, one_way: false, voters: (0..5).collect() }
+    Fault {
+        kind,
+        targets,
+        start_ns,
+        end_ns,
+        slack_ns: 0,
+        one_way: false,
+        voters: (0..5).collect(),
+        drained: Vec::new(),
+    }
 }
 
 fn history(ops: &[Op], faults: &[Fault]) -> History {
@@ -181,6 +190,18 @@ fn a_minority_serves_what_it_holds() {
     let ops = [acked(), get((25_000, 25_100), Unavailable)];
     assert_eq!(cut(&[Reader(0), Server(6)], &ops), [Rule::HolderServes]);
     assert_eq!(cut(&[Reader(0), Server(8)], &ops), []);
+}
+
+#[test]
+fn a_short_drain_excuses_only_the_drained_holder() {
+    let ops = [acked(), get((25_000, 25_100), Unavailable)];
+    let after_drain_of = |drained| {
+        let brief = Fault { end_ns: Some(11 * SECOND), ..fault(FaultKind::DiskFull, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        rules(&history(&ops, &[Fault { drained, ..brief }, Fault { start_ns: 20 * SECOND, ..cut }]))
+    };
+    assert_eq!(after_drain_of(vec![Server(6)]), []);
+    assert_eq!(after_drain_of(Vec::new()), [Rule::HolderServes]);
 }
 
 #[test]

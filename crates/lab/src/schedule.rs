@@ -142,6 +142,7 @@ impl Schedule {
             slack_ns: 0,
             one_way,
             voters: council.voters.clone(),
+            drained: Vec::new(),
         });
         let step = Step { number, apply: true, kind, targets, for_ns, factor, one_way };
         if lasts {

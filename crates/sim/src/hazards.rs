@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use chunkcast_client::core::Call;
-use chunkcast_lab::{FaultKind, Host, SECOND, Step, nanos};
+use chunkcast_lab::{FaultKind, Host, Step};
 use chunkcast_wire::{Request, ServerId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -45,6 +45,8 @@ pub struct Ailments {
     /// The work that a hung disk would have finished by now, by process and lane.
     pub hung: Option<Vec<(Pid, usize)>>,
     pub drain_wanted: bool,
+    /// The numbers of the faults that a drain stood in for.
+    pub drained_in: Vec<usize>,
 }
 
 impl World {
@@ -52,9 +54,6 @@ impl World {
     pub fn begin_hazard(&mut self, number: u16, step: &Step) -> bool {
         let (hazards, picked) = (self.hazards, self.hazard_rng.random_bool(0.7));
         let chance = *[0.002, 0.02, 0.2, 1.0].choose(&mut self.hazard_rng).expect("four to choose");
-        // The checker lets copies move only off a server that may have been fenced.
-        let repair_after = nanos(self.workload.cluster.repair_after_s);
-        let may_move_copies = step.for_ns.is_none_or(|lasts| lasts + SECOND >= repair_after);
         let struck = self.folders_to_strike(number);
         let machine = self.machine(number);
         let name = match step.kind {
@@ -69,7 +68,8 @@ impl World {
                 machine.ailments.hung.get_or_insert_default();
                 "a hung disk"
             }
-            FaultKind::DiskFull if hazards.drains && may_move_copies => {
+            FaultKind::DiskFull if hazards.drains => {
+                machine.ailments.drained_in.push(step.number);
                 machine.ailments.drain_wanted = true;
                 "a drain"
             }
@@ -101,6 +101,15 @@ impl World {
                 self.stop(Host::Server(number), crash);
             }
             _ => {}
+        }
+    }
+
+    /// Tells the checker of drains, as even a short one moves copies.
+    pub fn record_drains(&mut self) {
+        for (number, machine) in (0..).zip(&self.machines) {
+            for &fault in &machine.ailments.drained_in {
+                self.history.faults[fault].drained.push(Host::Server(number));
+            }
         }
     }
 

@@ -76,6 +76,7 @@ mod tests {
             slack_ns: 0,
             one_way: false,
             voters: Vec::new(),
+            drained: Vec::new(),
         };
         let history = History { faults: vec![fault], ..History::default() };
         let samples = vec![Sample { at_ns: SECOND, nack_packets: 7, ..Sample::default() }];
