@@ -134,7 +134,9 @@ impl Port {
         if let Some(delay_us) = delay_us.filter(|&delay_us| delay_us < LONGEST_SWITCH_DELAY_US) {
             sample.timed += 1;
             sample.total_delay_us += u64::from(delay_us);
-            sample.least_delay_us = sample.least_delay_us.min(delay_us);
+            if delay_us < sample.least_delay_us {
+                (sample.least_delay_us, sample.luckiest_bytes) = (delay_us, wire_bytes);
+            }
         }
         sample.most_delay_us = sample.most_delay_us.max(delay_us.unwrap_or(0));
     }
@@ -329,6 +331,17 @@ mod tests {
             let delay_us = 400 + n % 6 * 120;
             let at = Time((n / 6 * 20_000 + delay_us) * 1000);
             port.on_packet(at, 1500, Some(delay_us as u32), u32::from(n % 17 == 1));
+            assert!(port.share() > 3e6, "{} at {n}", port.share());
+        }
+    }
+
+    #[test]
+    fn chance_loss_among_packets_of_mixed_sizes_is_no_overflow() {
+        let mut port = Port::new(Some(100_000_000));
+        port.set_writers(1);
+        for n in (0..3000u64).filter(|n| n % 17 != 0) {
+            let (bytes, delay_us) = if n % 3 == 0 { (1000, 160) } else { (9000, 1440) };
+            port.on_packet(Time(n * 5_000_000), bytes, Some(delay_us), u32::from(n % 17 == 1));
             assert!(port.share() > 3e6, "{} at {n}", port.share());
         }
     }

@@ -36,6 +36,8 @@ pub struct Sample {
     pub timed: u32,
     pub total_delay_us: u64,
     pub least_delay_us: u32,
+    /// The size of the packet that had the least delay.
+    pub luckiest_bytes: usize,
     pub most_delay_us: u32,
     /// The longest that a packet took, its time in the two hosts included.
     pub most_lateness_us: u32,
@@ -64,6 +66,8 @@ pub struct Signs {
 pub struct Baseline {
     /// Such as the time that a packet takes on each link.
     delay: f64,
+    /// The size of the packets that have that delay.
+    packet_bytes: f64,
     /// Loss in samples that met no queue. Slowing down would not cure it.
     loss: f64,
     unqueued_packets: f64,
@@ -100,6 +104,7 @@ impl Baseline {
         let step = if least < self.delay { 0.1 } else { (seconds / BASELINE_SECONDS).min(0.1) };
         let longest = QUEUE_BYTES / rate + QUEUE_SECONDS;
         self.delay = (self.delay + step * (least - self.delay)).min(longest);
+        self.packet_bytes += step * (sample.luckiest_bytes as f64 - self.packet_bytes);
         let fullness = (least - self.delay) / longest;
 
         let queued = self.is_queued(sample, rate > busy_rate, line_rate);
@@ -118,10 +123,16 @@ impl Baseline {
         let peak = peak.max(std::mem::replace(&mut self.last_peak, peak));
         self.usual_peak += (peak - self.usual_peak) / 16.0;
         let ebb = port_is_busy && peak < 0.9 * self.usual_peak;
-        // Small packets wait for the rest of their own burst, which no cut makes shorter. Were that
-        // a queue, no sample would be without one, and chance loss would cut the rate to the floor.
-        let own_burst = (LEAST_BURST_BYTES - sample.largest_bytes as f64).max(0.0) / line_rate;
-        mean > 1.15 * self.delay + QUEUE_SECONDS + own_burst && !ebb
+        mean > 1.15 * self.delay + QUEUE_SECONDS + self.own_wait_bytes(sample) / line_rate && !ebb
+    }
+
+    /// What a packet waits for that no cut would shorten. Were it taken for a queue, no sample would
+    /// be without one, and chance loss would cut the rate to the floor.
+    fn own_wait_bytes(&self, sample: &Sample) -> f64 {
+        let largest = sample.largest_bytes as f64;
+        let rest_of_burst = (LEAST_BURST_BYTES - largest).max(0.0);
+        // Where small chunks set the path's delay, full packets take longer on each of two links.
+        rest_of_burst + 2.0 * (largest - 2.0 * self.packet_bytes).max(0.0)
     }
 
     fn note_loss(&mut self, loss: f64, packets: f64, queued: bool) {
