@@ -96,8 +96,8 @@ Each with how it showed, its cause and its fix.
   kept in round trips; `a_wait_that_began_under_a_stretched_round_trip_shrinks_with_it`.
 - **Second cause** (4937, 8615): offers overtook the data queued for a member's slow link, so it asked for all of it again
   and again, until that queue was 10 s long. It now waits while the writer's older data trickles in;
-  `nothing_is_asked_for_while_older_data_still_drains_from_a_queue`. The switch model drains such a queue at the old rate
-  even after the fault, which a real switch would not. We left that, as a link that stays slow does the same.
+  `nothing_is_asked_for_while_older_data_still_drains_from_a_queue`. The switch model then drained such a queue at the
+  old rate even after the fault, but a link that stays slow does the same.
 - **Third cause** (502, brought out by the second fix): such a member, once promoted, stayed in the pace set and gave no
   credit. Lateness was judged only against keepers that had finished. A keeper that starves for 1.5 s is now replaced.
   At first two such members replaced each other in turn beside a healthy spare (5690, 5939), or rejoined the pace set.
@@ -125,13 +125,6 @@ Each with how it showed, its cause and its fix.
   writes lose some packet, it grew to the keepalive. Besides, a port's capacity was cut on chance loss, and came back slowly.
 - **Fix:** a polled write counts for at most 9/8 of the usual time (`waiting_out_lost_packets_does_not_feed_on_itself`), and a rate
   carried for 50 ms with no queue is believed. With the rate control of [credit.md](credit.md), all 60 seeds pass without the excuse.
-
-## Open: three servers can still stall after a slow link
-
-- **Shows:** in 2 of 10,000 simulated seeds, as `majority-writes`. Both have three servers, so there is no spare. Nothing is lost.
-- **8531** (4.0 s): after 50 ms of slow links, all three ports' capacities stay near 100 kB/s for 9 s. Why is not known.
-- **8948** (7.5 s): data sent in 300 ms of a slow link is still arriving seconds later. The switch model drains a queue at
-  the rate at which it was filled, and a real switch would not; but writers should not have queued so much.
 
 ## Four loose ends, by reading
 
@@ -219,3 +212,31 @@ Each with how it showed, its cause and its fix.
 - **Showed:** in the read-back on 192 virtual machines, twice.
 - **Causes:** large reads that shared the reader's link were all hedged; and a reader closed its streams beyond 256, until it had no port left.
 - **Fix:** a window, and 2,048 streams; `many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other`. See [scale.md](scale.md).
+
+## Chance loss cut a slow port to 64 kB/s
+
+- **Showed:** in 2 of 10,000 simulated seeds at 862948b (3461, 8531), as `majority-writes`. Both have links of 100 Mb/s, an MTU of 1,500,
+  5% loss and 5% reordering. We first blamed 8531's slow link and its three servers. A trace of the port showed the fall begin before that fault.
+- **Cause:** loss is overflow if samples with a queue have more than those without. A burst of 9 kB waits behind itself for up to
+  0.7 ms at any pace, so all but 14 packets in 15 s counted as queued. The path's own loss was never learnt, and each loss cut an eighth.
+- **Second cause,** from varying that workload: with jumbo frames, small chunks set the path's delay, and full packets looked queued.
+- **Fix:** neither wait counts as a queue; `chance_loss_in_bursts_that_queue_behind_themselves_is_no_overflow` and the test after it.
+
+| 8531's workload at 30 chunks a second; p99 in ms, three seeds | Before | After |
+|---|---|---|
+| MTU 1,500 | 27,420 to 31,508 | 124 to 129 |
+| MTU 9,000 | 590 to 4,398 | 132 to 380 |
+| MTU 9,000, 2 ms of delay and 2 ms of jitter | 962 to 3,078 | 644 to 907 |
+
+In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. The second changed nothing in collapse, full-uplink or slow-receiver.
+**Open:** jitter of milliseconds can still pass for a queue, as the last row suggests.
+
+## The switch model kept a mended link slow
+
+- **Showed:** seed 8948, as 7.5 s with no write settled after 300 ms of a slow link. A later change of timing hid it, but its
+  workload still failed under 8 of 60 seeds.
+- **Cause:** a packet's departure was fixed when it joined a queue. What a link took in at 2% of its speed left at that speed,
+  with all that came later behind it. A real port sends what it holds at the speed that it has now.
+- **Fix,** in the model: a change of speed moves every waiting departure, later as well as sooner;
+  `what_a_link_has_queued_leaves_in_order_at_its_new_speed`. With the fixes above, none of the 60 fails, and the longest stall fell from 6.8 to 0.3 s.
+  Writers still queue more at a link that has just slowed than it can soon carry. Links that stay slow for 6 s or for good are still drawn.

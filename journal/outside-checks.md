@@ -38,4 +38,14 @@ to start, and leaders changed every few seconds with no fault. We did not separa
 `add_and_drain` was itself wrong once. It wanted a drained server's disk to be empty, which nothing promises. It now wipes one
 drained server and puts the other back, and makes the same demand after that.
 
+## Changed tests, checked by someone who did not change them
+
+| Change | Needed? | As strict? |
+|---|---|---|
+| Repeated kills of voters are not drawn with two lost disks (seed 5551) | Yes. Two wiped voters and a third killed 50 ms later never recover in the simulator: the price that [consensus.md](../docs/consensus.md) states. With a pause instead, every promise held. | Yes, for what is promised. Those seeds get pauses, and kills are still drawn with one lost disk. |
+| Drains replaced only faults long enough for a fence (seed 9097) | No. The checker did not know of drains, and the draw was narrowed to suit it. | **No.** It dropped 14 of the 24 pairs of length and `repair_after`, and with them most drains that are called off midway. **Restored:** all are drawn, and the history names the drained server, which alone is excused for freeing its copies. |
+| The hung voter's fault repeats | Yes. A `slow_disk` hangs only seven times in ten, so the test hung on one draw. | Yes. The assertion and its time are the same, and the hang can only begin later. |
+| The relay's meter keeps datagrams and streams apart (36cb3fe) | Yes. One window put late datagrams at a ping's time. | Nearly. Datagrams, which carry all data, are counted in full however late; `a_real_burst_shows_in_full_however_late_it_is_counted`. A late one can miss the writer's stream bytes that have left the window meanwhile: pings and requests. In the simulator nothing is late. |
+| `add_and_drain` wipes one drained server and puts the other back | Yes. [The promises](../docs/promises.md) say that a drained server keeps its copies. | Yes, for what is promised. No record may name a drained server, and the disks must still match the records exactly. It now also shows that a server put back frees its surplus. That a drain frees no space is a limit of the system. |
+
 The runs on separate machines are in [docs/many-machines.md](../docs/many-machines.md).

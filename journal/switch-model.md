@@ -30,6 +30,7 @@ relay can then send a run with one system call.
   200 µs, so a run is cut wherever it would take over 250 µs. Slow links thus go packet by packet, and they have few.
 - Data that is already queued keeps its departure time when a control packet passes it. The data behind pays instead,
   so capacity is exact and a data packet can be early by the control bytes that passed it.
+- When a link changes speed, the departures of all that it holds are worked out again. That takes a pass over every event, but is rare.
 - Streams are lossless, yet must not own the buffer: 32 reads into one host with windows of 2.5 MB would fill an 8 MiB spine
   and starve every datagram (arithmetic). A segment that finds its queue over half of its threshold waits 1 ms outside
   the buffer, much as TCP backs off.
