@@ -1,6 +1,5 @@
 //! The datagram half of an endpoint: from a core's [`Transmit`]s to the wire, and back.
 
-mod courier;
 mod gate;
 mod outflow;
 mod relays;
@@ -13,11 +12,10 @@ use std::time::{Duration, SystemTime};
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
 use chunkcast_wire::relay::{Notice, Place};
-use chunkcast_wire::{Addr, Body, Core, Data, Held, NetOut, Source, Time, Transmit, codec};
+use chunkcast_wire::{Addr, Body, Core, Data, Held, NetOut, Source, Stamp, Time, Transmit, codec};
 use mio::Registry;
 use socket2::InterfaceIndexOrAddress;
 
-use self::courier::Courier;
 use self::gate::{Admission, Gate};
 use self::outflow::Outflow;
 use self::relays::Relays;
@@ -50,7 +48,6 @@ pub struct Datagrams {
     gate: Gate,
     sealer: Sealer,
     outflow: Outflow,
-    courier: Courier,
     /// Groups that the kernel has not let us join yet, and when to try again.
     pending_joins: Option<(Vec<Addr>, Time)>,
     /// Chunk bytes received so far.
@@ -92,7 +89,6 @@ impl Datagrams {
             gate: Gate::new(keys.clone(), addr, stamp),
             sealer: Sealer::new(keys.clone()),
             outflow: Outflow::new(sockets.own()),
-            courier: Courier::default(),
             sockets,
             pending_joins: None,
             bulk_bytes: 0,
@@ -201,33 +197,21 @@ impl Datagrams {
         self.pending_joins.as_ref().map_or(Time::NEVER, |(_, due)| *due)
     }
 
-    /// Says what this turn is about to send.
-    pub fn expect(&mut self, transmits: &[Transmit]) {
-        let bulk_bytes = transmits.iter().map(|transmit| match &transmit.body {
-            Body::Burst(burst) => burst.payload.len(),
-            Body::Control(_) => 0,
-        });
-        self.courier.start_turn(bulk_bytes.sum(), self.sockets.own());
-    }
-
-    /// Numbers and queues. [`Datagrams::flush`] sends the last of it.
+    /// Seals and queues. [`Datagrams::flush`] sends the last of it.
     pub fn send(&mut self, transmit: Transmit, counters: &mut NetCounters) -> Result<(), NetError> {
         let Transmit { to, key, body } = transmit;
         if to.ip().is_multicast() && matches!(self.route, Route::Unicast) {
             return Err(NetError::NoMulticast);
         }
-        let (stamp, hop) = (clock::stamp(clock::now()), self.route.hop(to));
+        let now = clock::now();
+        let (stamp, hop) = (clock::stamp(now), self.route.hop(to));
         let header = Header { key, stamp, ..Header::new(Kind::Control, to, self.addr) };
         let mut push = |header: Header, follows, payload: &[u8]| {
             if self.outflow.is_full(HEADER_BYTES + payload.len() + SEAL_BYTES) {
-                self.courier.send(&mut self.outflow, self.sockets.own(), counters);
+                self.outflow.send(self.sockets.own(), counters);
             }
-            if header.kind.is_bulk() {
-                self.outflow.push_data(hop, follows, self.sealer.number(header), payload);
-            } else {
-                let write = |out: &mut _| self.sealer.seal(header, payload, out);
-                self.outflow.push(hop, CONTROL_TOS, follows, write);
-            }
+            let tos = if header.kind.is_bulk() { 0 } else { CONTROL_TOS };
+            self.outflow.push(hop, tos, follows, |out| self.sealer.seal(header, payload, out));
         };
         match body {
             Body::Control(control) => {
@@ -235,9 +219,10 @@ impl Datagrams {
                 push(Header { kind, ..header }, false, &codec::encode(&control));
             }
             Body::Burst(burst) => {
+                let late_us = Stamp::of(now).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
                 for Data { transfer, index, repair, stamp: sent, payload, .. } in burst.pieces() {
                     let kind = Kind::of_data(repair);
-                    let header = Header { kind, transfer, index, sent, ..header };
+                    let header = Header { kind, transfer, index, sent, late_us, ..header };
                     push(header, index != burst.first_index, payload);
                 }
             }
@@ -245,10 +230,8 @@ impl Datagrams {
         Ok(())
     }
 
-    /// Returns when to do so again at the latest.
-    pub fn flush(&mut self, counters: &mut NetCounters) -> Time {
-        self.courier.send(&mut self.outflow, self.sockets.own(), counters);
-        self.courier.deadline(clock::now())
+    pub fn flush(&mut self, counters: &mut NetCounters) {
+        self.outflow.send(self.sockets.own(), counters);
     }
 }
 

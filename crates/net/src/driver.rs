@@ -199,7 +199,6 @@ impl<I> Driver<I> {
             datagrams.set_joins(joins);
         }
         let deadline = datagrams.poll(now(), self.endpoint.poll.registry());
-        datagrams.expect(&out.net.transmits);
         for transmit in out.net.transmits.drain(..) {
             match (datagrams.send(transmit, &mut self.counters), self.endpoint.role) {
                 // A server only answers, and no client's mistake may stop it.
@@ -207,7 +206,8 @@ impl<I> Driver<I> {
                 (result, _) => result?,
             }
         }
-        Ok(deadline.min(datagrams.flush(&mut self.counters)))
+        datagrams.flush(&mut self.counters);
+        Ok(deadline)
     }
 
     /// Waits until there is something to do.

@@ -1,14 +1,12 @@
-//! Datagrams on their way to the kernel, in as few system calls as it allows.
+//! Sealed datagrams on their way to the kernel, in as few system calls as it allows.
 
 use std::io;
 use std::net::UdpSocket;
-use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::frame::IP_UDP_BYTES;
-use chunkcast_wire::{Addr, Stamp, Time};
+use chunkcast_wire::{Addr, Time};
 
-use super::seal::Numbered;
 use crate::sys::{self, Outgoing};
 use crate::{NetCounters, now};
 
@@ -21,21 +19,11 @@ const BUFFER_BYTES: usize = 128 << 10;
 const PATIENCE: Duration = Duration::from_millis(20);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
-/// Datagrams taken out of one [`Outflow`] to be sent by another.
-#[derive(Default)]
-pub struct Batch {
-    buffer: Vec<u8>,
-    runs: Vec<Outgoing>,
-    unsealed: Vec<(Range<usize>, Numbered)>,
-}
-
 pub struct Outflow {
     buffer: Vec<u8>,
     runs: Vec<Outgoing>,
-    /// Data is sealed only as it leaves, since the seal covers how late it is.
-    unsealed: Vec<(Range<usize>, Numbered)>,
     /// Whether the kernel and the device take runs (GSO).
-    pub offload: bool,
+    offload: bool,
     patience: Duration,
     next_complaint: Time,
 }
@@ -44,8 +32,8 @@ impl Outflow {
     pub fn new(socket: &UdpSocket) -> Outflow {
         // A kernel without GSO would ignore the request, and send a run as one large datagram.
         let offload = sys::set_option(socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
-        let Batch { buffer, runs, unsealed } = Batch::default();
-        Outflow { buffer, runs, unsealed, offload, patience: PATIENCE, next_complaint: Time::ZERO }
+        let (buffer, runs) = (Vec::new(), Vec::new());
+        Outflow { buffer, runs, offload, patience: PATIENCE, next_complaint: Time::ZERO }
     }
 
     /// Queues the datagram that `write` appends. If it `follows` the last one, to the same address
@@ -62,28 +50,10 @@ impl Outflow {
         }
     }
 
-    /// Queues a piece of a chunk, as [`Outflow::push`] does.
-    pub fn push_data(&mut self, to: Addr, follows: bool, numbered: Numbered, payload: &[u8]) {
-        let start = self.buffer.len();
-        self.push(to, 0, follows, |out| Numbered::lay_out(payload, out));
-        self.unsealed.push((start..self.buffer.len(), numbered));
-    }
-
     /// Whether to send now, given that more datagrams of `next_bytes` are coming.
     pub fn is_full(&self, next_bytes: usize) -> bool {
         let extends = |run| self.offload && has_room(run, next_bytes);
         self.buffer.len() >= BUFFER_BYTES && !self.runs.last().is_some_and(extends)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
-    }
-
-    /// Exchanges what is queued for `batch`.
-    pub fn swap(&mut self, batch: &mut Batch) {
-        std::mem::swap(&mut self.buffer, &mut batch.buffer);
-        std::mem::swap(&mut self.runs, &mut batch.runs);
-        std::mem::swap(&mut self.unsealed, &mut batch.unsealed);
     }
 
     pub fn start_turn(&mut self) {
@@ -91,12 +61,6 @@ impl Outflow {
     }
 
     pub fn send(&mut self, socket: &UdpSocket, counters: &mut NetCounters) {
-        if !self.unsealed.is_empty() {
-            let leaves = Stamp::of(now());
-            for (datagram, numbered) in self.unsealed.drain(..) {
-                numbered.late_as_of(leaves).seal(&mut self.buffer[datagram]);
-            }
-        }
         let mut done = 0;
         while done < self.runs.len() {
             match sys::send_batch(socket, &self.buffer, &self.runs[done..]) {

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use aegis::aegis128x2::{Aegis128X2Mac, Key, Nonce};
-use chunkcast_wire::frame::{self, HEADER_BYTES, Header, SEAL_BYTES, SealerId};
-use chunkcast_wire::{Addr, KeyId, Stamp};
+use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
+use chunkcast_wire::{Addr, KeyId};
 
 use crate::keys::{self, DatagramKeys};
 
@@ -15,7 +15,6 @@ const BULK_COUNTS: u64 = 1 << 47;
 
 /// The key that one sealer uses for one client key. No two processes share one, so each need only
 /// keep its own nonces apart.
-#[derive(Clone)]
 pub struct Subkey(Key);
 
 impl Subkey {
@@ -45,34 +44,6 @@ fn nonce(header: &Header) -> Nonce {
     nonce
 }
 
-/// A datagram's header with a nonce of its own. It cannot be copied and sealing uses it up, so that
-/// nonce seals one datagram, on whichever thread.
-pub struct Numbered {
-    header: Header,
-    subkey: Subkey,
-}
-
-impl Numbered {
-    /// Appends `payload` to `out`, with room for a header and a seal.
-    pub fn lay_out(payload: &[u8], out: &mut Vec<u8>) {
-        out.extend_from_slice(&[0; HEADER_BYTES]);
-        out.extend_from_slice(payload);
-        out.extend_from_slice(&[0; SEAL_BYTES]);
-    }
-
-    pub fn late_as_of(mut self, leaves: Stamp) -> Numbered {
-        self.header.late_us = leaves.since(self.header.sent).clamp(0, u16::MAX.into()) as u16;
-        self
-    }
-
-    /// Fills in what [`Numbered::lay_out`] left open.
-    pub fn seal(self, datagram: &mut [u8]) {
-        let (covered, seal) = datagram.split_at_mut(datagram.len() - SEAL_BYTES);
-        covered[..HEADER_BYTES].copy_from_slice(&self.header.encode());
-        seal.copy_from_slice(&self.subkey.mac(&self.header, covered).finalize());
-    }
-}
-
 /// Numbers and seals all that one endpoint sends.
 pub struct Sealer {
     id: SealerId,
@@ -95,15 +66,8 @@ impl Sealer {
         self.id
     }
 
-    /// Appends the datagram to `out`.
-    pub fn seal(&mut self, header: Header, payload: &[u8], out: &mut Vec<u8>) {
-        let start = out.len();
-        Numbered::lay_out(payload, out);
-        self.number(header).seal(&mut out[start..]);
-    }
-
-    /// Fills in the sealer, the count, and a client's own key.
-    pub fn number(&mut self, mut header: Header) -> Numbered {
+    /// Appends the datagram to `out`. Fills in the sealer, the count, and a client's own key.
+    pub fn seal(&mut self, mut header: Header, payload: &[u8], out: &mut Vec<u8>) {
         if self.total == BULK_COUNTS {
             *self = Sealer::new(self.keys.clone());
         }
@@ -124,7 +88,11 @@ impl Sealer {
         let subkey = self.subkeys.entry(header.key).or_insert_with(|| {
             Subkey::derive(&self.keys, header.key, self.id).expect("the key is ours to use")
         });
-        Numbered { header, subkey: subkey.clone() }
+        let start = out.len();
+        out.extend_from_slice(&header.encode());
+        out.extend_from_slice(payload);
+        let seal = subkey.mac(&header, &out[start..]).finalize();
+        out.extend_from_slice(&seal);
     }
 }
 

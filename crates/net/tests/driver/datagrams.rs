@@ -23,27 +23,6 @@ fn control_and_data_arrive_in_order_and_can_be_answered() {
     assert_eq!(writer.hear(), Heard::Control(Source { addr: to, ..from }, ask("back")));
 }
 
-/// Three bursts make a turn heavy, so a second thread seals and sends them.
-#[test]
-fn a_heavy_turn_arrives_whole_and_in_order() {
-    let cluster = Cluster::new(Fabric::Unicast {});
-    let (server, writer) = (cluster.server(0), cluster.client(Role::Writer));
-    let (to, from) = (server.addr, Source { addr: writer.addr, key: writer.key });
-    let nobody = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let elsewhere = nobody.local_addr().unwrap().to_string().parse().unwrap();
-    writer.order(move |net| {
-        // Only one is for the server, whose socket may be small.
-        net.burst(elsewhere, burst());
-        net.control(to, Default::default(), ask("before"));
-        net.burst(to, burst());
-        net.burst(elsewhere, burst());
-    });
-    writer.order(move |net| net.control(to, Default::default(), ask("after")));
-    assert_eq!(server.hear(), Heard::Control(from, ask("before")));
-    server.hear_burst(&burst());
-    assert_eq!(server.hear(), Heard::Control(from, ask("after")));
-}
-
 #[test]
 fn multicast_on_a_unicast_fabric_is_an_error() {
     let cluster = Cluster::new(Fabric::Unicast {});
