@@ -38,9 +38,34 @@ brought which gain is a reading of the profiles. [docs/performance.md](../docs/p
    Seals fell from 1.2 to 0.26 CPU s/GB at the servers. **Wrong guess:** that all of this would show. CPU on disk fell by about 0.6, on tmpfs
    not at all, and one writer gained 2% where we had reckoned on 17%. The copies, which wait for memory, are what is left.
 
+## A second thread for a writer: built, and removed
+
+Commit 3eff9aa has it, and 3f64c81 removes it. In a turn with more than 256 KiB of data, which a rate bound never releases, the driver numbered
+and copied the packets, and a second thread sealed and sent them in that order, with at most 16 batches waiting. Alternate runs of 2 s on tmpfs,
+on the newer processor (AVX-512), with every core taken by simulations at low priority (load 65 to 85):
+
+| | One thread | Two | Means |
+|---|---|---|---|
+| One writer, MTU 9000, MB/s | 1423 / 1295 / 1325 / 1191 / 1208 | 1365 / 1437 / 1272 / 1264 / 1113 | level |
+| One writer, MTU 1500, MB/s | 1099 / 867 / 965 / 934 / 928 | 1124 / 1169 / 951 / 1091 / 1060 | +13% |
+| Four writers, MB/s | 2017 / 1980 / 2231 / 2044 | 1964 / 1918 / 2022 / 1778 | -7% |
+| Four writers, CPU s/GB | 5.8 / 6.1 / 6.4 / 6.7 | 6.4 / 6.5 / 6.5 / 7.2 | +7% |
+| One write at a time, median ms | 14.8 | 14.3 | one run each |
+
+It still misses 1250 MB/s at MTU 1500, and four writers were slower in every pair, so one thread stays. **It has not run on a quiet machine**,
+where a hand-over need not wait for a core, and it may win there.
+
+- **Wrong guess:** that about half of the thread's work could be taken off it. One thread does everything in about 0.75 s/GB at MTU 9000 (arithmetic from its goodput). Sealing
+  and the system calls alone kept the second thread for 0.59 to 0.69 s/GB. They must stay in order, so this design ends at 1.45 to 1.7 GB/s (arithmetic).
+- **First version:** the driver sealed, and added the last batch's wait to the lateness. At MTU 9000 it gave 850 / 775 against one thread's
+  1269 / 1121. At MTU 1500 it gave 1007 / 1356 against 853 / 847.
+- **Wrong guess:** that a better forecast of the wait would cure that. With one from the bytes ahead, MTU 9000 gave 898 / 747 against 1373.
+  Sealing on the sending thread makes the lateness exact, and gave 886 / 856 against 1037 / 780. All of these had 3 or 4 batches waiting at most.
+  Going from 4 to 16 gave 1009 and 1144, once each. These runs scatter too much to say which change closed the gap.
+
 ## Not tried
 
 - Sealing only headers and leaving payloads to the digest: one flipped bit would cost a whole chunk.
 - Receiving straight into the chunk: the kernel delivers runs with headers in between, for a transfer that is not known until they are read.
-- A second thread for a writer's system calls, and hashing and writing a chunk while it arrives. These are the next steps for the two figures that
-  one writer misses.
+- Sending different transfers from different threads. Receivers and the writer's `Egress` rely on one order for all of a writer's data.
+- Hashing and writing a chunk while it arrives. This is the next step for the wait of one write at a time.
