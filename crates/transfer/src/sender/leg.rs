@@ -126,6 +126,14 @@ impl Leg {
         (self.owed, self.polls) = (Some(Occasion::Poll), 0);
     }
 
+    /// Treats a member as starved from the start. It stays in the offers, so that it goes on
+    /// measuring its port and we go on hearing of it.
+    pub fn do_without(&mut self, now: Time, server: ServerId) {
+        for member in self.members.iter_mut().filter(|member| member.server == server) {
+            (member.lagging, member.starved_at) = (true, Some(now));
+        }
+    }
+
     /// Polls, once in each `gap`, members that we had given up on but cannot replace.
     pub fn ask_the_silent(&mut self, now: Time, gap: Duration) {
         if now - self.offered_at >= gap && self.members.iter().any(|member| member.silent) {

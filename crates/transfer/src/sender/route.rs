@@ -12,6 +12,10 @@ use super::peers::Peers;
 const GROUP_CHOICES: usize = 8;
 /// How many usable servers it chooses from when it sends by unicast.
 const SERVER_CHOICES: usize = 12;
+/// What a member that is slow or unusable adds to its group's cost, in [`Outlook::port_cost`]'s units.
+const FLAW_COST: f64 = 2.0;
+/// What a half must gain in idler ports to be worth a second copy on our own link.
+const STAND_IN_COST: f64 = 0.25;
 const CROWD_SECONDS: f64 = 0.5;
 /// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
 const NARROWING_LOADS: (f64, f64) = (0.5, 0.6);
@@ -21,6 +25,8 @@ pub struct Route {
     pub to: Addr,
     pub servers: Vec<ServerId>,
     pub narrowed: bool,
+    /// The one slow port of a half. A stand-in gets its copy by unicast.
+    pub replaced: Option<ServerId>,
 }
 
 struct Group {
@@ -173,41 +179,62 @@ impl Outlook<'_> {
             self.passed_over.extend(members.filter(|&id| !self.peers[id].is_usable(self.now)));
         }
         let halves = groups.iter().filter(|group| narrow && group.members.len() > REPLICAS);
-        let halves = halves.flat_map(|group| {
-            let (first, second) = group.members.split_at(REPLICAS);
-            let slow = self.peers.slow_among(self.now, &group.members, self.bound);
-            // Narrowing gains nothing unless the ports are what holds us back.
-            let held_back = group
-                .members
-                .iter()
-                .any(|&id| !slow.contains(&id) && self.peers[id].share < 0.75 * self.bound);
-            // A half has no spare, so a disk that crawls there costs a late unicast.
-            let mut slow = slow;
-            slow.extend(self.peers.slow_disks_among(self.now, &group.members));
-            [(group.lanes[1], first), (group.lanes[2], second)]
-                .into_iter()
-                .filter(move |(_, half)| held_back && !half.iter().any(|id| slow.contains(id)))
-        });
-        let wholes = groups.iter().map(|group| (group.lanes[0], &group.members[..]));
-        self.cheapest(halves, true).or_else(|| self.cheapest(wholes, false))
+        let halves = halves.flat_map(|group| self.halves(group));
+        let wholes = groups.iter().filter_map(|group| self.whole(group));
+        cheapest(halves).or_else(|| cheapest(wholes))
     }
 
-    fn cheapest<'a>(
-        &self,
-        lanes: impl Iterator<Item = (Addr, &'a [ServerId])>,
-        narrowed: bool,
-    ) -> Option<Route> {
-        let costed = lanes.filter_map(|(to, members)| {
-            let usable = members.iter().copied().filter(|&id| self.peers[id].is_usable(self.now));
-            let servers: Vec<ServerId> = usable.collect();
-            let slow = self.peers.slow_among(self.now, &servers, self.bound).len();
-            let ports: f64 = servers.iter().map(|&server| self.port_cost(server)).sum();
-            let flaws = 2.0 * (members.len() - servers.len() + slow) as f64;
-            let cost = (ports + flaws) / members.len() as f64;
-            (servers.len() >= REPLICAS).then_some((cost, Route { to, servers, narrowed }))
-        });
-        costed.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, route)| route)
+    fn usable(&self, members: &[ServerId]) -> Vec<ServerId> {
+        members.iter().copied().filter(|&id| self.peers[id].is_usable(self.now)).collect()
     }
+
+    fn ports_cost(&self, servers: &[ServerId]) -> f64 {
+        servers.iter().map(|&server| self.port_cost(server)).sum()
+    }
+
+    fn whole(&self, group: &Group) -> Option<(f64, Route)> {
+        let servers = self.usable(&group.members);
+        let slow = self.peers.slow_among(self.now, &servers, self.bound).len();
+        let flaws = FLAW_COST * (group.members.len() - servers.len() + slow) as f64;
+        let cost = (self.ports_cost(&servers) + flaws) / group.members.len() as f64;
+        let route = Route { to: group.lanes[0], servers, narrowed: false, replaced: None };
+        (route.servers.len() >= REPLICAS).then_some((cost, route))
+    }
+
+    /// The halves of `group` that are worth narrowing to, with their costs.
+    fn halves(&self, group: &Group) -> Vec<(f64, Route)> {
+        let slow = self.peers.slow_among(self.now, &group.members, self.bound);
+        // Narrowing gains nothing unless the ports are what holds us back.
+        let held_back = |id: &ServerId| self.peers[*id].share < 0.75 * self.bound;
+        if !group.members.iter().any(|id| !slow.contains(id) && held_back(id)) {
+            return Vec::new();
+        }
+        // A half has no spare, so a disk that crawls there costs a late unicast.
+        let slow_disks = self.peers.slow_disks_among(self.now, &group.members);
+        let (first, second) = group.members.split_at(REPLICAS);
+        let half = |to, members: &[ServerId]| {
+            let servers = self.usable(members);
+            if servers.len() < REPLICAS || servers.iter().any(|id| slow_disks.contains(id)) {
+                return None;
+            }
+            // To shun the half of a slow port would leave two good ports idle.
+            let (fit, unfit): (Vec<_>, Vec<_>) = servers.iter().partition(|id| !slow.contains(id));
+            let cost = match unfit[..] {
+                [] => self.ports_cost(&fit) / members.len() as f64,
+                [_] => {
+                    (self.ports_cost(&fit) + self.peers.crowd) / members.len() as f64
+                        + STAND_IN_COST
+                }
+                _ => return None,
+            };
+            Some((cost, Route { to, servers, narrowed: true, replaced: unfit.first().copied() }))
+        };
+        [half(group.lanes[1], first), half(group.lanes[2], second)].into_iter().flatten().collect()
+    }
+}
+
+fn cheapest(costed: impl Iterator<Item = (f64, Route)>) -> Option<Route> {
+    costed.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, route)| route)
 }
 
 fn hash_of(id: &ChunkId) -> u64 {

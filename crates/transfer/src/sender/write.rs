@@ -99,9 +99,14 @@ impl Write {
         });
         self.narrowed = routes.as_ref().is_ok_and(|(_, route)| route.narrowed);
         match routes {
-            Ok((keepers, route)) => {
+            Ok((mut keepers, route)) => {
+                keepers.retain(|&server| Some(server) != route.replaced);
                 shared.counters.narrowed += u64::from(route.narrowed);
                 self.add_leg(now, route.to, (&route.servers, &keepers), shared, net);
+                if let Some(slow) = route.replaced {
+                    self.legs.iter_mut().for_each(|leg| leg.do_without(now, slow));
+                    self.add_outsider(now, engaged, shared, net);
+                }
             }
             Err(servers) if servers.len() == REPLICAS => {
                 shared.counters.unicast += 1;
@@ -320,7 +325,7 @@ impl Write {
                 )
             });
             let fit = spare.is_some_and(|(leg, at)| !self.legs[leg].members[at].lagging);
-            if fit || !self.add_outsider(now, shared, net) {
+            if fit || !self.add_outsider(now, &[], shared, net) {
                 let Some((leg, at)) = spare else { return false };
                 self.legs[leg].promote(now, at);
             }
@@ -329,15 +334,22 @@ impl Write {
         true
     }
 
-    fn add_outsider(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+    fn add_outsider(
+        &mut self,
+        now: Time,
+        engaged: &[ServerId],
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> bool {
         // A silent member that answers probes may be deaf to the group, so it is fit for unicast.
         let mut taken: Vec<ServerId> =
             self.members().filter(|m| !m.silent).map(|m| m.server).collect();
         taken.extend(self.short.iter().flat_map(Placement::servers));
         taken.retain(|&server| shared.peers.knows(server));
         let proven = self.strikes > 0;
-        let found = shared
-            .choose(now, &[], net, |router, outlook| router.singles(1, &taken, proven, outlook));
+        let found = shared.choose(now, engaged, net, |router, outlook| {
+            router.singles(1, &taken, proven, outlook)
+        });
         let (Some(&server), true) = (found.first(), self.legs.len() < MAX_LEGS) else {
             return false;
         };
