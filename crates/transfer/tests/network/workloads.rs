@@ -113,6 +113,19 @@ fn one_slow_receiver_throttles_nobody() {
 }
 
 #[test]
+fn a_slow_port_does_not_idle_the_rest_of_its_half() {
+    for stall in STALLS {
+        let mut world = World::new(Setup { stall, writers: 4, ..Setup::slow_receiver() });
+        world.run(ms(1000));
+        world.apply(Fault::SlowLink { targets: world.places([2]), factor: 0.1 }, None);
+        world.run(ms(7000));
+        // One half carries 125 MB/s at most, and five ports 208.
+        let goodput = world.finish().goodput_mb_s();
+        assert!(goodput >= 150.0, "{goodput}");
+    }
+}
+
+#[test]
 fn multicast_nearly_triples_what_a_writer_link_carries() {
     for stall in STALLS {
         let [multicast, fanout] = [Multicast, Fanout]
