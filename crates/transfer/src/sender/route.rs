@@ -179,9 +179,16 @@ impl Outlook<'_> {
             self.passed_over.extend(members.filter(|&id| !self.peers[id].is_usable(self.now)));
         }
         let halves = groups.iter().filter(|group| narrow && group.members.len() > REPLICAS);
-        let halves = halves.flat_map(|group| self.halves(group));
+        let (mut halves, mended): (Vec<_>, Vec<_>) = halves
+            .flat_map(|group| self.halves(group))
+            .partition(|(_, route)| route.replaced.is_none());
+        // A stand-in doubles our bytes, which pays only if all else would pass through one port.
+        let in_all = |id: &ServerId| halves.iter().all(|(_, route)| route.servers.contains(id));
+        if halves.first().is_some_and(|(_, route)| route.servers.iter().any(in_all)) {
+            halves.extend(mended);
+        }
         let wholes = groups.iter().filter_map(|group| self.whole(group));
-        cheapest(halves).or_else(|| cheapest(wholes))
+        cheapest(halves.into_iter()).or_else(|| cheapest(wholes))
     }
 
     fn usable(&self, members: &[ServerId]) -> Vec<ServerId> {
@@ -217,7 +224,6 @@ impl Outlook<'_> {
             if servers.len() < REPLICAS || servers.iter().any(|id| slow_disks.contains(id)) {
                 return None;
             }
-            // To shun the half of a slow port would leave two good ports idle.
             let (fit, unfit): (Vec<_>, Vec<_>) = servers.iter().partition(|id| !slow.contains(id));
             let cost = match unfit[..] {
                 [] => self.ports_cost(&fit) / members.len() as f64,

@@ -113,13 +113,13 @@ fn one_slow_receiver_throttles_nobody() {
 }
 
 #[test]
-fn a_slow_port_does_not_idle_the_rest_of_its_half() {
+fn a_slow_port_does_not_confine_writers_to_one_port() {
     for stall in STALLS {
         let mut world = World::new(Setup { stall, writers: 4, ..Setup::slow_receiver() });
         world.run(ms(1000));
         world.apply(Fault::SlowLink { targets: world.places([2]), factor: 0.1 }, None);
         world.run(ms(7000));
-        // One half carries 125 MB/s at most, and five ports 208.
+        // Halves that share a port carry 125 MB/s at most, and five ports 208.
         let goodput = world.finish().goodput_mb_s();
         assert!(goodput >= 150.0, "{goodput}");
     }
