@@ -58,3 +58,19 @@ throughout, but writers wasted bytes.
 We blamed the fall-back to unicast for the third row, and lengthened the wait twice, to little effect. It was
 the 64 KiB prefix of many refused offers. A longer back-off also hid it, but let the winners keep winning
 (Jain's index 0.88 at 32 ms).
+
+## Hedging on the disks' own reports
+
+Near the disks' peak a slow one holds writes for seconds ([slow-requests.md](slow-requests.md)). We suspected the budget of one copy in
+ten. So we let a keeper be late outside the budget if its disk reports twice the wait of those that have finished. These are
+simulations of failure-at-peak.toml at 163 chunks a second on disks of 100 MB/s, three seeds:
+
+| Rule | Frames lost | Disk bytes per byte |
+|---|---|---|
+| As it is | 4, 0, 0 | 3.01 to 3.02 |
+| Outside the budget, at the usual time | the same, to the digit | the same |
+| And as soon as another keeper is done | 276, 356, 316 | 3.5 |
+| The same at 1.5 times the wait | 1,591, 1,664, 1,912 | 3.7 |
+
+So the budget is not what holds those writes, and it must stay: busy disks differ twofold by chance, and each hedge lengthens the
+queues. None of this was kept. A wait cannot tell a slow disk from a long queue; a report of the disk's *rate* might.

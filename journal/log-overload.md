@@ -53,6 +53,21 @@ We guessed that heartbeats wait behind large appends, so we cut entries from 512
 of life. The leader still resigned after 1.3 s. The small entries stayed and the rest was dropped. Our next suspect is
 the writers' polls, which share the links and the priority of the voters' streams.
 
+We then counted the simulator's messages by kind. With 2,000 writes a second offered, the log keeps up on those links. With 10,000,
+three things grow, and all have the voters' priority. A voter's link carries 500 kB in 200 ms; the counts are the whole cluster's.
+
+| In 200 ms | Calm | Starved |
+|---|---|---|
+| Offers and statuses, as writers poll for verdicts | 8,000 | 44,000, 5.0 MB |
+| Roll-call questions, repeated every 15 ms | 0 | 6,800, and 22,000 once polls are off |
+| Probes of servers that say `busy` | 0 | 4,900 |
+
+Full entries also have no window, so heartbeats can wait behind them. Without the polls, `no-majority` refusals fell from 39,546 to 1,427;
+with a window of four entries of 8 KiB, to none. But of 40,000 writes, about 10,000 of them before the fault, 10,890 were acknowledged as
+things are, 11,885 without polls, 10,586 with the window, and 12,707 with both and slower retries. So the lost majority and the lost rate
+have different causes, and none of these was kept. A cure probably needs a window that follows the link's rate, and one budget per writer
+for polls, roll calls and probes together.
+
 ## One log or several (trade-off 6)
 
 Not built. A voter's thread spends 7 to 9 µs on a decision, nearly all in applying it, and every voter applies every

@@ -30,3 +30,24 @@ Its price is real: freezes cost a narrowed cluster 16% of its goodput, and a wid
 freezes expecting wide to win their tail, at least at a load that it can carry. It did not, as sharing each port with twice
 the traffic delays a write more than starting again does. Wide is ahead only on lightly loaded networks, by
 about as much as the seeds differ.
+
+## One slow port of six
+
+With four writers on slow-receiver.toml, the fault took the simulator from 237 to 118.4 MB/s, exactly one port's worth. We took
+it that one half was left. In fact six servers have three groups, but one server was in every half that avoided the slow one.
+Five ports allow 83% of the calm figure (arithmetic). So a writer may now narrow to a half with one slow port, and send the third
+copy to a stand-in by unicast.
+
+| Four writers | MB/s | What else |
+|---|---|---|
+| Avoid such halves | 118.4 | `fanout` gets 129.6 |
+| Stand-in, with the slow server left out of the offers | 173 to 181 | writes of up to 3.7 s, probably as writers forgot that it was slow |
+| The slow server stays in the offers, outside the pace set | 183, 185 | with four slow links, collapse.toml lost 1 to 3% and writer-bound.toml up to 4%; the first-light test sent too many bytes |
+| Only if a single other half is left | 118.4 | never engaged, which showed our mistake |
+| **Only if one server is in every other half** | 185, 183, 186 | those two workloads as before, to the digit |
+
+Two writers went from 118 to 156 to 158 MB/s, and eight from 120 to 125 to about 190. A stand-in must beat the other halves by a margin:
+with four writers, 0.5 gave 180 and 170 where 0.25 gave 185 and 183, and at 1 one seed never used it.
+
+The price is 1.4 to 1.6 writer bytes per byte while the fault lasts, and less even waits: with four writers the median fell from 1,079 ms
+to about 650, but the longest rose from 1,081 to 1,190 to 1,430, and one seed of three lost 3 frames where it had lost none. After later changes to rate control, another lost 1.

@@ -48,7 +48,8 @@ Where ports are the bottleneck there was another cause: writers narrowed to a ha
 unicast. Leaving such halves out took the p99 near the peak from 651 and 500 ms to 238 and 374 (*sim*, two seeds).
 
 **Not cured:** with the disks themselves at over 90% of their peak, a slow one still holds single writes for 2.6 to 5.8 s (*sim*).
-A keeper is late only after twice the usual wait, and that is already half a second.
+A keeper is late only after twice the usual wait, and that is already half a second. Hedging sooner lost hundreds of frames
+([hedging.md](hedging.md#hedging-on-the-disks-own-reports)).
 
 ## Rebuilding did not yield
 
