@@ -240,3 +240,17 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
 - **Fix,** in the model: a change of speed moves every waiting departure, later as well as sooner;
   `what_a_link_has_queued_leaves_in_order_at_its_new_speed`. With the fixes above, none of the 60 fails, and the longest stall fell from 6.8 to 0.3 s.
   Writers still queue more at a link that has just slowed than it can soon carry. Links that stay slow for 6 s or for good are still drawn.
+
+## A server with several disks kept a released copy on the full one
+
+- **Showed:** in review, and then in `a_release_fails_if_any_disk_refuses_it`.
+- **Cause:** a release goes to every disk, and the best outcome stood for all. Disks that lack the copy succeed, which hid the
+  refusal of the full disk that had it. So the retry never ran, and a retired run could keep its space until the next start.
+- **Fix:** a release fails if any disk refuses it.
+
+## A long freeze of the process could cost a server a healthy disk
+
+- **Showed:** in review, and then in `a_disk_is_dropped_for_hanging_but_not_because_the_process_was_frozen`.
+- **Cause:** a job that was open before and after a freeze of a minute made its disk count as hung. With one disk that passes
+  when the job ends. With several, the disk is dropped until the next start, and all its copies are rebuilt.
+- **Fix:** each tick adds at most a second to a job's age.

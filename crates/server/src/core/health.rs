@@ -9,14 +9,17 @@ use chunkcast_wire::Time;
 const REST_FULL_DISK_FOR: Duration = Duration::from_millis(500);
 /// A disk that has not finished its oldest job in this time is more than slow.
 const HUNG_AFTER: Duration = Duration::from_secs(60);
+/// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
+const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct DiskHealth {
     full_until: Time,
     failed: bool,
     hung: bool,
-    /// The oldest open job, and since when it has been that.
-    oldest: Option<(u64, Time)>,
+    /// The oldest open job, and for how long it has been that.
+    oldest: Option<(u64, Duration)>,
+    ticked_at: Time,
 }
 
 impl DiskHealth {
@@ -34,10 +37,12 @@ impl DiskHealth {
     }
 
     pub fn on_tick(&mut self, now: Time, oldest_job: Option<u64>) {
-        if self.oldest.map(|(tag, _)| tag) != oldest_job {
-            self.oldest = oldest_job.map(|tag| (tag, now));
+        let gap = LONGEST_TICK.min(now - std::mem::replace(&mut self.ticked_at, now));
+        match &mut self.oldest {
+            Some((tag, waited)) if Some(*tag) == oldest_job => *waited += gap,
+            oldest => *oldest = oldest_job.map(|tag| (tag, Duration::ZERO)),
         }
-        let hung = self.oldest.is_some_and(|(_, since)| now - since >= HUNG_AFTER);
+        let hung = self.oldest.is_some_and(|(_, waited)| waited >= HUNG_AFTER);
         if hung && !self.hung {
             tracing::error!("the disk has stopped answering; check it, or its copies are rebuilt");
         }

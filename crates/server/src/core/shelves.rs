@@ -194,6 +194,9 @@ fn combine(
             all.truncate(limit);
             (disk, Ok(Done::Listed(all)))
         }
+        // The disks that lack the copy succeed too, so only a failure tells anything.
+        (Job::Free(_), (_, Ok(_)), later) => later,
+        (Job::Free(_), earlier, _) => earlier,
         (_, earlier, later) if worth(&later.1) > worth(&earlier.1) => later,
         (_, earlier, _) => earlier,
     }
@@ -247,6 +250,26 @@ mod tests {
         let (asked, outcome) = run(&mut shelves, keep(), |_| Err(Failure::Failed("no".into())));
         assert_eq!(shelves.dropped, asked[..2]);
         assert!(shelves.is_broken() && matches!(outcome, Err(Failure::Failed(_))));
+    }
+
+    #[test]
+    fn a_release_fails_if_any_disk_refuses_it() {
+        for full in 0..3 {
+            let disk = |disk| if disk == full { Err(Failure::Full) } else { Ok(Done::Saved) };
+            let (_, outcome) = run(&mut Shelves::new(0..3), Job::Free(chunk(1)), disk);
+            assert_eq!(outcome, Err(Failure::Full));
+        }
+    }
+
+    #[test]
+    fn a_disk_is_dropped_for_hanging_but_not_because_the_process_was_frozen() {
+        let mut shelves = Shelves::new(0..2);
+        shelves.submit(Time::ZERO, 1, None, keep());
+        let mut dropped_after = |seconds: std::ops::Range<u64>| {
+            seconds.for_each(|at| shelves.on_tick(Time(at * 1_000_000_000)));
+            shelves.dropped.len()
+        };
+        assert_eq!([0..1, 600..601, 601..661].map(&mut dropped_after), [0, 0, 1]);
     }
 
     #[test]
