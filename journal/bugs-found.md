@@ -254,3 +254,11 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
 - **Cause:** a job that was open before and after a freeze of a minute made its disk count as hung. With one disk that passes
   when the job ends. With several, the disk is dropped until the next start, and all its copies are rebuilt.
 - **Fix:** each tick adds at most a second to a job's age.
+
+## A snapshot gathered the whole feed for one write
+
+- **Showed:** in review, and then in `large_rows_do_not_pile_up_for_one_long_write`.
+- **Cause:** two changes that each passed alone. One wrote a snapshot's rows 262,144 at a time, taking them for records. The other
+  added up to 8,192 rows of 1,024 IDs each. By arithmetic that is 150 MB to 2 GB in memory and in one write, and both ends abandon
+  a transfer that stalls for 5 s, so a new voter might never have joined. We did not reproduce the stall itself.
+- **Fix:** rows are also written once they reach 24 MiB.

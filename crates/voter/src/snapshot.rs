@@ -19,6 +19,8 @@ const PAGE_BYTES: usize = 512 << 10;
 const MAX_PAGES_IN_FLIGHT: u64 = 4;
 /// Rows go to the disk this many at a time, as one finished file.
 pub(crate) const ROWS_PER_LOAD: usize = 1 << 18;
+/// Or sooner, if they are large, as the feed's are. Both ends give up on a write that takes too long.
+const BYTES_PER_LOAD: usize = 24 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 fn append_row(page: &mut Vec<u8>, key: &[u8], value: &[u8]) {

@@ -9,7 +9,7 @@ use chunkcast_consensus::Position;
 use chunkcast_disk::{Changes, Disk, Table};
 use chunkcast_wire::{ServerId, Time};
 
-use super::{MAX_PAGES_IN_FLIGHT, ROWS_PER_LOAD, STALLED_AFTER, read_rows};
+use super::{BYTES_PER_LOAD, MAX_PAGES_IN_FLIGHT, ROWS_PER_LOAD, STALLED_AFTER, read_rows};
 use crate::Out;
 use crate::council::Council;
 use crate::folder::Slot;
@@ -46,7 +46,9 @@ impl Step {
                 let Some(rows) = read_rows(&rows) else { return Ok(Stepped::Discarded) };
                 let table = table.map_or_else(|| slot.create(disk), Ok)?;
                 gathered.extend(rows);
-                if last || gathered.len() >= ROWS_PER_LOAD {
+                let values = gathered.iter().filter_map(|(_, value)| value.as_ref());
+                let bytes: usize = values.map(Vec::len).sum();
+                if last || gathered.len() >= ROWS_PER_LOAD || bytes >= BYTES_PER_LOAD {
                     table.load(std::mem::take(&mut gathered))?;
                 }
                 if !last {
@@ -201,5 +203,28 @@ impl Inbound {
     fn submit(&mut self, step: Step, out: &mut Out) {
         self.step_out = true;
         Job::Receive(step).submit(out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+
+    use super::super::append_row;
+    use super::*;
+
+    #[test]
+    fn large_rows_do_not_pile_up_for_one_long_write() {
+        let disk = SimDisk::new(1).shared();
+        let (mut table, mut gathered) = (None, Changes::new());
+        for number in 1..=64 {
+            let mut page = Vec::new();
+            append_row(&mut page, &[number], &vec![0; 1 << 19]);
+            let step =
+                Step::Store { slot: Slot::A, table, gathered, rows: page.into(), last: false };
+            let Ok(Stepped::Stored(stored, left)) = step.run(&*disk) else { panic!("not stored") };
+            (table, gathered) = (Some(stored), left);
+        }
+        assert!(gathered.len() < 64 && table.unwrap().get(&[1]).unwrap().is_some());
     }
 }
