@@ -88,3 +88,6 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
