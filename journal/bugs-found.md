@@ -262,3 +262,9 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
   added up to 8,192 rows of 1,024 IDs each. By arithmetic that is 150 MB to 2 GB in memory and in one write, and both ends abandon
   a transfer that stalls for 5 s, so a new voter might never have joined. We did not reproduce the stall itself.
 - **Fix:** rows are also written once they reach 24 MiB.
+
+## The S3 gateway's range of an empty object ended at 2^64 - 1
+
+- **Showed:** in review, and then with boto3: `Range: bytes=-5` was answered with `Content-Range: bytes 0-18446744073709551615/0`.
+- **Cause:** the last byte of an empty range was computed by a subtraction, which wraps in a release build.
+- **Fix:** an empty object is sent whole.

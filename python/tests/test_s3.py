@@ -74,6 +74,8 @@ def test_an_object_is_a_chunk_and_is_written_once(s3, cluster, run):
     assert s3.get_object(**at, Range="bytes=10-19")["Body"].read() == frame[10:20]
     assert s3.get_object(**at, Range="bytes=-5")["Body"].read() == frame[-5:]
     assert refusal(s3.get_object, **at, Range="bytes=300000-") == (416, "InvalidRange")
+    s3.put_object(Bucket=run, Key="empty", Body=b"")
+    assert "ContentRange" not in s3.get_object(Bucket=run, Key="empty", Range="bytes=-5")
     assert refusal(s3.get_object, Bucket=run, Key="absent") == (404, "NoSuchKey")
     assert refusal(s3.delete_object, **at) == (501, "NotImplemented")
     assert refusal(s3.get_object_acl, **at) == (501, "NotImplemented")

@@ -101,6 +101,8 @@ impl S3 for Gateway {
         check_conditions(&chunk, [input.if_match, input.if_none_match])?;
         let size = u64::from(chunk.size);
         let range = input.range.map(|range| range.check(size)).transpose()?;
+        // The last bytes of an empty object have no position to name, so it is sent whole.
+        let range = range.filter(|range| !range.is_empty());
         let room = self.memory.reserve(size as usize).await?;
         // Only a whole chunk can be verified, so a range is cut from one.
         let whole = room.fill(self.client.get(chunk.id).await.map_err(to_s3)?);
