@@ -39,6 +39,20 @@ Waits pass 400 ms in the first half second, before any flood, and we do not know
 every server dial another voter; a roll call asks every 15 ms whatever the round trip; and streams share the relay's one lock with datagrams. At 1,000 a second, a third of the
 processor time went to voters and their relayed streams, with 1.3 decisions a batch and, it seems, a ping for nearly each claim. The same load at 10,000 a second lost no frame on 192 machines.
 
+## What moved it: servers that leave a slow voter too soon
+
+One of those leads was right. The 20 ms in which a frozen voter is noticed suit 24 servers. At 600, one late moment makes a fifth of them start a TLS
+handshake with the next voter, which then is late too. A server's patience and its pings now stretch with the size of the cluster, as its redials already did: ten
+times at 600 servers, and not at all up to 64. The same load, shortened to 4 s, alternately on a busy machine:
+
+| | Frames lost of 12,000 | p99, ms | Violations |
+|---|---|---|---|
+| Before | 7,189 / 6,313 / 4,108 | 2,983 / 2,946 / 2,676 | 4 / 3 / 0 |
+| After | 0 / 0 / 0 | 18 / 30 / 92 | 0 |
+
+It cost `larkspur-failures` nothing in the simulator (p99 32.4 ms both ways, longest wait 154 and 157 ms), because writers hedge round a frozen voter's servers.
+It only moves the cliff: at 4,000 a second, at a load average of 100, both still collapsed.
+
 ## Large reads hedged each other
 
 In the read-back each of 32 clients had 64 reads of 4 MB open, nearly all at different holders. They shared the client's link, so each holder looked silent, and each read went to all three.

@@ -264,7 +264,11 @@ impl Attachment {
     pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
         self.hang_up(net, |line| line.asked_at.is_some_and(|at| now - at >= REDIAL_AFTER));
         let hurried = waiting && self.route().is_some();
-        let ping_after = if hurried { PING_WHILE_WAITING } else { PING_WHILE_IDLE };
+        let ping_after = if hurried {
+            (PING_WHILE_WAITING * self.slowdown()).min(PING_WHILE_IDLE)
+        } else {
+            PING_WHILE_IDLE
+        };
         let mut wake = Time::NEVER;
         for line in &mut self.lines {
             let ping_at = line.ping_by.min(line.heard_at + ping_after);
@@ -280,7 +284,7 @@ impl Attachment {
         }
         let only_has_file = self.map.version == 0 && self.current.is_none();
         let doubt_after = if only_has_file { DOUBT_FILE_AFTER } else { DOUBT_MAP_AFTER };
-        if self.leaderless_for(now) >= doubt_after * slowdown(&self.map, self.own_server) {
+        if self.leaderless_for(now) >= doubt_after * self.slowdown() {
             wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
         } else {
             self.seeker.stop(net);
@@ -288,10 +292,20 @@ impl Attachment {
         wake.min(search_at.max(self.dial_at))
     }
 
+    /// A server of a large cluster pings less and waits longer. When a voter is merely slow, all its
+    /// guests dial at once, and their handshakes make the next one slow. Meanwhile writers get round
+    /// a frozen voter by hedging to servers that are attached to others.
+    fn slowdown(&self) -> u32 {
+        slowdown(&self.map, self.own_server)
+    }
+
     fn search_at(&self) -> Time {
         let Some(line) = self.current_line() else { return Time::ZERO };
         match self.route() {
-            Some(_) => line.asked_at.map_or(Time::NEVER, |at| at + self.patience.span()),
+            Some(_) => {
+                let patience = (self.patience.span() * self.slowdown()).min(PATIENCE_MAX);
+                line.asked_at.map_or(Time::NEVER, |at| at + patience)
+            }
             None => self.overdue_at(line).min(self.leader_seen_at + LEADERLESS_PATIENCE),
         }
     }
@@ -305,7 +319,7 @@ impl Attachment {
         // Lines are redialled after a second. If that is for want of time at the voters, hundreds
         // of servers must not keep up the pace.
         let in_vain = self.leaderless_for(now) >= REDIAL_AFTER;
-        let slowdown = if in_vain { slowdown(&self.map, self.own_server) } else { 1 };
+        let slowdown = if in_vain { self.slowdown() } else { 1 };
         self.dial_at = now + DIAL_EVERY * slowdown;
         for _ in 0..self.map.seats.len() {
             let voter = self.map.seats[self.next_seat % self.map.seats.len()].server;
