@@ -268,3 +268,7 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
 - **Showed:** in review, and then with boto3: `Range: bytes=-5` was answered with `Content-Range: bytes 0-18446744073709551615/0`.
 - **Cause:** the last byte of an empty range was computed by a subtraction, which wraps in a release build.
 - **Fix:** an empty object is sent whole.
+
+## Not explained: a writer that waited 4 s
+
+Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any change of timing deals the seeds anew, and nobody found the cause.

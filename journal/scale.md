@@ -53,6 +53,10 @@ times at 600 servers, and not at all up to 64. The same load, shortened to 4 s, 
 It cost `larkspur-failures` nothing in the simulator (p99 32.4 ms both ways, longest wait 154 and 157 ms), because writers hedge round a frozen voter's servers.
 It only moves the cliff: at 4,000 a second, at a load average of 100, both still collapsed.
 
+A profile past the cliff (6,000 a second) shows what is left. Writers, servers and relay spend their time on control datagrams and on the lookups
+that answer `Ask`, and voters have 2% of the machine. Every open write polls on timers of its own, so a backlog makes the traffic that prolongs it. The
+next step is one budget for all of a writer's polls and roll calls, or a window of open writes that follows the rate of acknowledgements.
+
 ## Large reads hedged each other
 
 In the read-back each of 32 clients had 64 reads of 4 MB open, nearly all at different holders. They shared the client's link, so each holder looked silent, and each read went to all three.
