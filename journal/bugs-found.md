@@ -272,3 +272,9 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
 ## Not explained: a writer that waited 4 s
 
 Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any change of timing deals the seeds anew, and nobody found the cause.
+
+## `audit` saw only a server's first disk
+
+- **Showed:** the new outside scenario `several_disks` found 219 records whose copies the audit did not list. Every chunk was read back.
+- **Cause:** the command was older than `more_data`, and nothing ran the two together. No data was at risk, but rot on the other disks went unreported by it.
+- **Fix:** it audits every folder. The scenario is unchanged.

@@ -159,7 +159,10 @@ pub struct Audit {
 impl Audit {
     pub fn run(self) -> Result<()> {
         let (file, record) = (ServerFile::load(self.config.path())?, self.recording.open()?);
-        let copies = aftermath::copies(file.id.0, &file.data)?;
+        let mut copies = Vec::new();
+        for folder in [&file.data].into_iter().chain(&file.more_data) {
+            copies.extend(aftermath::copies(file.id.0, folder)?);
+        }
         let damaged = copies.iter().filter(|copy| !copy.good).count();
         output::note(format_args!("{} has {} copies, {damaged} damaged", file.id, copies.len()));
         let audit =
