@@ -241,6 +241,8 @@ In the simulator, the first fix took nack-burst.toml from 186.5 to 185.5 MB/s. T
   `what_a_link_has_queued_leaves_in_order_at_its_new_speed`. With the fixes above, none of the 60 fails, and the longest stall fell from 6.8 to 0.3 s.
   Writers still queue more at a link that has just slowed than it can soon carry. Links that stay slow for 6 s or for good are still drawn.
 
+With these fixes, all 10,000 seeds passed at 80c6b40, e1d40f8 and fd40fc4.
+
 ## A server with several disks kept a released copy on the full one
 
 - **Showed:** in review, and then in `a_release_fails_if_any_disk_refuses_it`.
