@@ -280,3 +280,11 @@ Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any chang
 - **Showed:** the new outside scenario `several_disks` found 219 records whose copies the audit did not list. Every chunk was read back.
 - **Cause:** the command was older than `more_data`, and nothing ran the two together. No data was at risk, but rot on the other disks went unreported by it.
 - **Fix:** it audits every folder. The scenario is unchanged.
+
+## The checker expected a rolled-back server to keep its old copies
+
+- **Showed:** `overlapping-faults.toml` in the simulator with seed 108, as three `holder-serves`. Server 10 was rolled back at 42 s and cut off at 58 s.
+- **Cause,** from the trace: it came back as a new incarnation, the three chunks were rebuilt elsewhere, and it freed them at 44 s, as the
+  log told it to. So `unavailable` was true. The checker knew that of a fence and a drain, but not of a rollback.
+- **Fix,** in the checker: such a holder is excused if a later placement leaves it out;
+  `a_holder_that_was_rolled_back_is_excused_only_if_it_was_replaced`. The workload is unchanged.

@@ -75,7 +75,17 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
             FaultKind::DiskFull | FaultKind::BitRot => false,
             _ => blow.aims_at(holder) || blow.aims_at(read.host),
         };
-        !faults.felt(ack.outer()).any(disconnects)
+        // An old disk is a new incarnation, so even the copies that it kept may be rebuilt elsewhere
+        // and freed. That counts only if a later placement shows it.
+        let rolls_back =
+            |blow: &Blow| blow.fault.kind == FaultKind::Rollback && blow.aims_at(holder);
+        let replaced = story.placements.iter().any(|later| {
+            ack.placement().is_some_and(|acked| later.generation > acked.generation)
+                && !later.holders.contains(&number)
+        });
+        let released = replaced && faults.felt(since_ack).any(rolls_back);
+        !released
+            && !faults.felt(ack.outer()).any(disconnects)
             && !faults.felt(read.outer()).any(hides)
             && !faults.harmed(number, story, read.outer().to)
             && !faults.felt(since_ack).any(|blow| may_have_freed(blow, holder, read, faults))

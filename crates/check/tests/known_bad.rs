@@ -205,6 +205,20 @@ fn a_short_drain_excuses_only_the_drained_holder() {
 }
 
 #[test]
+fn a_holder_that_was_rolled_back_is_excused_only_if_it_was_replaced() {
+    let judge = |kind, holders| {
+        let later = locate((40_000, 40_001), at(2, holders), true);
+        let brief = Fault { end_ns: Some(11 * SECOND), ..fault(kind, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        let ops = [acked(), get((25_000, 25_100), Unavailable), later];
+        rules(&history(&ops, &[brief, Fault { start_ns: 20 * SECOND, ..cut }]))
+    };
+    assert_eq!(judge(FaultKind::Rollback, [5, 8, 7]), []);
+    assert_eq!(judge(FaultKind::Rollback, [5, 6, 7]), [Rule::HolderServes]);
+    assert_eq!(judge(FaultKind::Kill, [5, 8, 7]), [Rule::HolderServes]);
+}
+
+#[test]
 fn unavailable_needs_a_cause() {
     let killed = |servers: &[u16], ops: &[Op]| {
         let targets: Vec<Host> = servers.iter().copied().map(Server).collect();
