@@ -49,3 +49,9 @@ drained server and puts the other back, and makes the same demand after that.
 | `add_and_drain` wipes one drained server and puts the other back | Yes. [The promises](../docs/promises.md) say that a drained server keeps its copies. | Yes, for what is promised. No record may name a drained server, and the disks must still match the records exactly. It now also shows that a server put back frees its surplus. That a drain frees no space is a limit of the system. |
 
 The runs on separate machines are in [docs/many-machines.md](../docs/many-machines.md).
+
+## Two excuses of the checker that were too wide
+
+Someone who wrote neither reviewed the checker's new excuses for a rolled-back holder and a drained one. Both were needed, and both also let off a holder
+that was cut off throughout, which no release could have reached. Each now needs the fault to have ended, a later placement without the holder, and a
+moment with the majority in between: `a_holder_that_no_release_could_reach_is_not_excused`. The same reviewer accepted that the switch model drains a queue at the link's present speed.

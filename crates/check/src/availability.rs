@@ -75,15 +75,12 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
             FaultKind::DiskFull | FaultKind::BitRot => false,
             _ => blow.aims_at(holder) || blow.aims_at(read.host),
         };
-        // An old disk is a new incarnation, so even the copies that it kept may be rebuilt elsewhere
-        // and freed. That counts only if a later placement shows it.
-        let rolls_back =
-            |blow: &Blow| blow.fault.kind == FaultKind::Rollback && blow.aims_at(holder);
         let replaced = story.placements.iter().any(|later| {
             ack.placement().is_some_and(|acked| later.generation > acked.generation)
                 && !later.holders.contains(&number)
         });
-        let released = replaced && faults.felt(since_ack).any(rolls_back);
+        let released =
+            replaced && faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults));
         !released
             && !faults.felt(ack.outer()).any(disconnects)
             && !faults.felt(read.outer()).any(hides)
@@ -92,14 +89,23 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
     })
 }
 
-/// A server that stays away, or is drained, has its copies rebuilt elsewhere, and frees them once it
-/// is back.
+/// The copies of a drained server, and even those that an old disk kept, are rebuilt elsewhere. It
+/// frees them afterwards, but only on the word of a majority.
+fn may_release(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
+    let rolled_back = blow.fault.kind == FaultKind::Rollback && blow.aims_at(holder);
+    let afterwards = Span { from: blow.held().to, to: read.outer().to };
+    (rolled_back || blow.fault.drained.contains(&holder))
+        && afterwards.from <= afterwards.to
+        && !faults.cutting_off(holder).any(|cut| cut.held().contains(afterwards))
+}
+
+/// A server that stays away has its copies rebuilt elsewhere, and frees them once it is back.
 fn may_have_freed(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
     let Span { to: end, .. } = blow.held();
     let away = end.saturating_add(blow.fault.slack_ns).saturating_sub(blow.fault.start_ns);
     let is_back = end <= read.outer().to || !blow.is_partition();
     let fenced = away.saturating_add(RETURN_WITHIN) >= faults.repair_after;
-    blow.disturbs(holder) && is_back && (fenced || blow.fault.drained.contains(&holder))
+    blow.disturbs(holder) && is_back && fenced
 }
 
 /// With no majority, or no good copy in reach, `unavailable` is the only honest answer.

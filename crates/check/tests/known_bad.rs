@@ -194,7 +194,8 @@ fn a_minority_serves_what_it_holds() {
 
 #[test]
 fn a_short_drain_excuses_only_the_drained_holder() {
-    let ops = [acked(), get((25_000, 25_100), Unavailable)];
+    let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
+    let ops = [acked(), get((25_000, 25_100), Unavailable), later];
     let after_drain_of = |drained| {
         let brief = Fault { end_ns: Some(11 * SECOND), ..fault(FaultKind::DiskFull, &[Server(6)]) };
         let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
@@ -310,4 +311,17 @@ fn fuzz_history_files() {
             check(&history);
         }
     });
+}
+
+#[test]
+fn a_holder_that_no_release_could_reach_is_not_excused() {
+    let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
+    let ops = [acked(), get((28_000, 28_100), Unavailable), later];
+    let cut =
+        Fault { start_ns: 20 * SECOND, ..fault(FaultKind::Partition, &[Reader(0), Server(6)]) };
+    for (kind, drained) in [(FaultKind::Rollback, vec![]), (FaultKind::DiskFull, vec![Server(6)])] {
+        let (start_ns, end_ns) = (21 * SECOND, Some(22 * SECOND));
+        let behind_cut = Fault { start_ns, end_ns, drained, ..fault(kind, &[Server(6)]) };
+        assert_eq!(rules(&history(&ops, &[cut.clone(), behind_cut])), [Rule::HolderServes]);
+    }
 }
