@@ -55,3 +55,4 @@ The runs on separate machines are in [docs/many-machines.md](../docs/many-machin
 Someone who wrote neither reviewed the checker's new excuses for a rolled-back holder and a drained one. Both were needed, and both also let off a holder
 that was cut off throughout, which no release could have reached. Each now needs the fault to have ended, a later placement without the holder, and a
 moment with the majority in between: `a_holder_that_no_release_could_reach_is_not_excused`. The same reviewer accepted that the switch model drains a queue at the link's present speed.
+With the narrower excuses, 10,000 seeds pass, and so does `overlapping-faults.toml` with seeds 108, 113 and 114.
