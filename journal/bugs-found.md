@@ -288,3 +288,9 @@ Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any chang
   log told it to. So `unavailable` was true. The checker knew that of a fence and a drain, but not of a rollback.
 - **Fix,** in the checker: such a holder is excused if a later placement leaves it out;
   `a_holder_that_was_rolled_back_is_excused_only_if_it_was_replaced`. The workload is unchanged.
+
+## A wiped voter kept its seat for the whole of `repair_after`
+
+- **Showed:** `a_folder_that_was_removed_by_hand_is_rebuilt` failed once, as `status` never said `healthy` again.
+- **Cause,** from reading: the leader knew of a wipe by the change of incarnation. It missed one that came before it took office, or within 250 ms of the voter's last word.
+- **Fix:** a seat that is silent for 10 s while its server is up is replaced. The test is unchanged.

@@ -12,6 +12,9 @@ use chunkcast_wire::{Incarnation, Seat, SeatId, ServerId, Time, VOTERS};
 
 /// A seat this silent, on a server with a new disk, is not coming back.
 const WIPED_AFTER: Duration = Duration::from_secs(1);
+/// A seat that stays silent this long while its server is up has no voter behind it. This catches a
+/// wipe whose change of incarnation came too soon for this leader to see.
+const DESERTED_AFTER: Duration = Duration::from_secs(10);
 /// A learner has to hear of its seat and make a folder before it can answer.
 const MIN_LEARNER_PATIENCE: Duration = Duration::from_secs(5);
 /// A seat that answers but never catches up, its disk being full perhaps, is given this long, plus
@@ -38,6 +41,7 @@ enum Fitness {
 struct Watch {
     since: Time,
     last_caught_up: Time,
+    server_last_down: Time,
     /// Its server's, when the seat last answered.
     incarnation: Incarnation,
 }
@@ -68,7 +72,7 @@ impl Seating {
         let seats: Vec<_> = map
             .seats
             .iter()
-            .map(|&seat| (self.judge(now, ledger, seat, peer(seat)), seat))
+            .map(|&seat| (self.judge(now, ledger, seat, peer(seat), is_up(seat.server)), seat))
             .collect();
         let remove = |seat: Seat| Move::Change(SeatChange::Remove(seat.id), None);
 
@@ -124,11 +128,16 @@ impl Seating {
         ledger: &Ledger,
         seat: Seat,
         peer: Option<&PeerStatus>,
+        server_is_up: bool,
     ) -> Fitness {
         let Some(member) = ledger.map().members.get(&seat.server) else { return Fitness::Gone };
-        let first =
-            Watch { since: now, last_caught_up: now, incarnation: member.incarnations.first() };
-        let Watch { since, last_caught_up, incarnation } =
+        let first = Watch {
+            since: now,
+            last_caught_up: now,
+            server_last_down: now,
+            incarnation: member.incarnations.first(),
+        };
+        let Watch { since, last_caught_up, server_last_down, incarnation } =
             self.known.entry(seat.id).or_insert(first);
         if peer.is_none_or(|peer| peer.caught_up) {
             *last_caught_up = now;
@@ -143,6 +152,12 @@ impl Seating {
             *incarnation = member.incarnations.first();
         }
         let silence = silence.min(now - *since);
+        if !server_is_up {
+            *server_last_down = now;
+        }
+        if silence.min(now - *server_last_down) >= DESERTED_AFTER {
+            return Fitness::Gone;
+        }
         let patience = match seat.joining {
             Some(chosen) if chosen != member.incarnations.first() || member.fenced => {
                 return Fitness::Gone;
