@@ -294,3 +294,10 @@ Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any chang
 - **Showed:** `a_folder_that_was_removed_by_hand_is_rebuilt` failed once, as `status` never said `healthy` again.
 - **Cause,** from reading: the leader knew of a wipe by the change of incarnation. It missed one that came before it took office, or within 250 ms of the voter's last word.
 - **Fix:** a seat that is silent for 10 s while its server is up is replaced. The test is unchanged.
+
+## `follow` accepted a cursor from the future
+
+- **Showed:** in review. `follow --cursor N`, with N beyond the newest commit, waited quietly and then skipped every chunk up to N.
+- **Cause:** the voter checked the cursor only against the oldest commit that it remembers.
+- **Fix:** it is refused as bad input (exit code 2). A majority confirms each such request first, so a voter that merely lags never
+  refuses a true cursor; `a_cursor_beyond_the_newest_commit_is_refused_by_every_voter`.

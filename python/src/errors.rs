@@ -13,7 +13,9 @@ exceptions!(NoMajority, NoSpace, NotFound, Retired, Unavailable);
 pub fn of_call(error: Error) -> PyErr {
     let words = error.to_string();
     match error {
-        Error::BadChunk(_) | Error::UnknownServer => BadInput::new_err(words),
+        Error::BadChunk(_) | Error::UnknownServer | Error::CursorInFuture { .. } => {
+            BadInput::new_err(words)
+        }
         Error::NotFound => NotFound::new_err(words),
         Error::Unavailable => Unavailable::new_err(words),
         Error::NoMajority => NoMajority::new_err(words),

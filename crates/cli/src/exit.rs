@@ -64,7 +64,7 @@ fn code(error: &anyhow::Error) -> u8 {
 
 fn of_call(error: &Error) -> u8 {
     match error {
-        Error::BadChunk(_) | Error::UnknownServer => BAD_INPUT,
+        Error::BadChunk(_) | Error::UnknownServer | Error::CursorInFuture { .. } => BAD_INPUT,
         Error::NotFound => NOT_FOUND,
         Error::Unavailable => UNAVAILABLE,
         Error::NoMajority => NO_MAJORITY,

@@ -30,6 +30,11 @@ pub enum Error {
          list the run to catch up, and follow from there"
     )]
     CursorTooOld { oldest: u64 },
+    #[error(
+        "the cursor lies beyond this cluster's newest commit, {newest}, so it is mistyped or of \
+         another cluster; list the run to catch up, and follow from there"
+    )]
+    CursorInFuture { newest: u64 },
     #[error("denied: the key is of another cluster, or its role does not allow this")]
     Denied,
     #[error("the cluster has no such server; `status` lists those that it has")]

@@ -36,7 +36,8 @@ impl Follower {
     /// Waits for the next chunk, for as long as it takes. It may be cancelled, or called again
     /// after an error, with nothing lost.
     ///
-    /// [`Error::CursorTooOld`] means that the cluster no longer has the commits that come next.
+    /// [`Error::CursorTooOld`] means that the cluster no longer has the commits that come next,
+    /// and [`Error::CursorInFuture`] that the cursor did not come from this cluster's log.
     pub async fn next(&mut self) -> Result<Commit, Error> {
         loop {
             if let Some(commit) = self.ready.pop_front() {
@@ -60,6 +61,7 @@ impl Follower {
                 Ok(commits)
             }
             Reply::CursorTooOld { oldest } => Err(Error::CursorTooOld { oldest }),
+            Reply::CursorInFuture { newest } => Err(Error::CursorInFuture { newest }),
             _ => Err(Error::Unavailable),
         }
     }

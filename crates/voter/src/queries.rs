@@ -180,6 +180,9 @@ fn follow(machine: &Machine, prefix: &str, from: Cursor, cost: &mut usize) -> io
         Cursor::Oldest => oldest,
         Cursor::Newest => newest,
         Cursor::At(number) if number < oldest => return Ok(Reply::CursorTooOld { oldest }),
+        // A majority has confirmed that this voter has every commit from before the request, so it
+        // is not merely behind. Waiting for the log to reach the cursor would skip chunks.
+        Cursor::At(number) if number > newest => return Ok(Reply::CursorInFuture { newest }),
         Cursor::At(number) => number,
     };
     let (mut commits, mut next) = (Vec::new(), from);

@@ -118,6 +118,10 @@ pub enum Reply {
     Bytes(Bytes),
     Map(MapUpdate),
     Refused(Refusal),
+    /// The cursor lies beyond the `newest` commit, so this log never gave it out.
+    CursorInFuture {
+        newest: u64,
+    },
 }
 
 /// A place in the order of all commits.

@@ -33,6 +33,17 @@ fn every_voter_gives_the_same_placement() {
 }
 
 #[test]
+fn a_cursor_beyond_the_newest_commit_is_refused_by_every_voter() {
+    let mut cluster = Cluster::start(9, 8);
+    cluster.write(0..2, &[5, 6, 7]);
+    let follow = |number| Request::Follow { prefix: String::new(), from: Cursor::At(number) };
+    for voter in 0..5 {
+        assert!(matches!(cluster.ask(voter, follow(2)), Reply::Followed { next: 2, .. }));
+        assert_eq!(cluster.ask(voter, follow(3)), Reply::CursorInFuture { newest: 2 });
+    }
+}
+
+#[test]
 fn a_flood_makes_large_entries_and_says_busy() {
     let mut cluster = Cluster::start(9, 2);
     cluster.write(0..40_000, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
