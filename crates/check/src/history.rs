@@ -62,6 +62,8 @@ pub enum Call {
     Put(Content),
     Get,
     Locate,
+    /// Retires a run. The operation's ID is the run's prefix, with its closing slash.
+    Retire,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub enum Outcome {
     NoMajority,
     Busy,
     Conflict,
+    /// The ID belongs to a retired run. For [`Call::Retire`] this is success.
+    Retired,
     /// Any other error. No workload should meet one.
     Failed(String),
     /// No answer came before the run ended or the host died. A write may still take effect.
@@ -104,7 +108,7 @@ pub enum Outcome {
 impl Outcome {
     /// Whether a write has had its final answer.
     pub fn settles(&self) -> bool {
-        matches!(self, Outcome::Acked(_) | Outcome::Conflict)
+        matches!(self, Outcome::Acked(_) | Outcome::Conflict | Outcome::Retired)
     }
 }
 

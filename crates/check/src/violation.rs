@@ -78,6 +78,7 @@ impl fmt::Display for Op {
             Call::Put(content) => write!(f, "{}'s put of {:?}", self.host, content.digest)?,
             Call::Get => write!(f, "{}'s get", self.host)?,
             Call::Locate => write!(f, "{}'s locate", self.host)?,
+            Call::Retire => write!(f, "{}'s retire", self.host)?,
         }
         let (from, to) = (seconds(self.invoke_ns), seconds(self.return_ns));
         write!(f, " ({from:.6} to {to:.6} s, {:?})", self.outcome)

@@ -51,6 +51,8 @@ pub struct Measured {
     /// Used by writers and servers during the load.
     pub cpu_s: Option<f64>,
     pub server_rss_mib_max: Option<f64>,
+    /// The most that all servers' folders took at once during the load.
+    pub disk_used_bytes_max: Option<u64>,
     /// The fabric's counters about every [`TICK_NS`], in order.
     pub samples: Vec<Sample>,
     /// What a reader of the figures should know, such as that the real disk was used.
@@ -93,6 +95,9 @@ pub struct Report {
     pub reads_refused: u64,
     pub read_ms: Option<Percentiles>,
     pub longest_stall_ms: f64,
+    /// From the end of the last fault, or the start of a load that had none, until no open write
+    /// was ever again more than 500 ms overdue. `None` if the run ended with such a write open.
+    pub catch_up_s: Option<f64>,
     /// Jain's index of the writers' goodput: 1 if all are equal, 1/n if one has it all.
     pub writer_fairness: Option<f64>,
     pub writer_bytes_per_byte: Option<f64>,
@@ -112,7 +117,12 @@ pub struct Report {
     /// While lost copies were being rebuilt during the load, taking each to be of the mean size.
     pub rebuild_mb_s: Option<f64>,
     pub cpu_s_per_gb: Option<f64>,
+    /// Used by writers and servers, for each acknowledgement.
+    pub cpu_us_per_write: Option<f64>,
     pub server_rss_mib_max: Option<f64>,
+    /// The acknowledged payload of the runs that were retired.
+    pub retired_gb: f64,
+    pub disk_used_gb_max: Option<f64>,
     pub readback_mb_s: Option<f64>,
     pub notes: Vec<String>,
     pub timeline: Vec<Tick>,
@@ -156,6 +166,7 @@ impl Report {
             reads_refused: count(gets, &[Outcome::Unavailable, Outcome::NoMajority, Outcome::Busy]),
             read_ms: Percentiles::of(read_waits.map(|op| op.return_ns.saturating_sub(op.due_ns))),
             longest_stall_ms: milliseconds(writes.longest_stall),
+            catch_up_s: writes.catch_up(&history.faults).map(seconds),
             writer_fairness: fairness(workload, counted()),
             writer_bytes_per_byte: per_byte(measured.writer_bytes),
             disk_bytes_per_byte: per_byte(measured.disk_bytes),
@@ -175,7 +186,11 @@ impl Report {
                 ratio(per_s * bytes(frames()) as f64 / 1e6, frames().len() as f64)
             }),
             cpu_s_per_gb: measured.cpu_s.and_then(|cpu_s| ratio(cpu_s, acked_gb)),
+            cpu_us_per_write: (measured.cpu_s)
+                .and_then(|cpu_s| ratio(cpu_s * 1e6, writes.acknowledgements as f64)),
             server_rss_mib_max: measured.server_rss_mib_max,
+            retired_gb: bytes(frames().filter(|frame| frame.acked && frame.retired)) as f64 / 1e9,
+            disk_used_gb_max: measured.disk_used_bytes_max.map(|bytes| bytes as f64 / 1e9),
             readback_mb_s: readback_mb_s(history),
             notes: measured.notes.clone(),
             timeline: timeline::of(workload, &writes.frames, &history.faults, &measured.samples),
@@ -224,7 +239,9 @@ fn fairness<'a>(workload: &Workload, frames: impl Iterator<Item = &'a Frame>) ->
 }
 
 fn readback_mb_s(history: &History) -> Option<f64> {
-    let reads = history.ops.iter().filter(|op| op.host == Host::Conductor).filter_map(|op| {
+    let healed = history.healed_ns?;
+    let is_final = |op: &&Op| op.host == Host::Conductor && op.invoke_ns >= healed;
+    let reads = history.ops.iter().filter(is_final).filter_map(|op| {
         let Outcome::Read(content) = op.outcome else { return None };
         Some((op.invoke_ns, op.return_ns, u64::from(content.size)))
     });

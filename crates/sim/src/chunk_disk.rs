@@ -78,6 +78,14 @@ impl ChunkDisk {
         self.bytes_written + open
     }
 
+    /// The space that the folder takes, or that a real store's would.
+    pub fn used_bytes(&self) -> u64 {
+        match &self.store {
+            Contents::Hollow(store) => store.used_bytes,
+            _ => self.folder.used_bytes(),
+        }
+    }
+
     pub fn set_full(&mut self, full: bool) {
         self.full = full;
         self.folder.set_full(full);

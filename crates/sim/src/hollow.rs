@@ -16,6 +16,10 @@ use chunkcast_wire::{
 /// What the real store rounds a record up to, header included.
 const RECORD_BYTES: u64 = chunkcast_disk::BLOCK_BYTES as u64;
 
+fn record_bytes(chunk: &Chunk) -> u64 {
+    (u64::from(chunk.size) + 1).next_multiple_of(RECORD_BYTES)
+}
+
 pub fn bytes(size: usize) -> Bytes {
     static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
     Bytes::from_static(&ZEROS[..size])
@@ -50,6 +54,7 @@ pub struct Held {
 #[derive(Clone, Default)]
 pub struct HollowStore {
     pub copies: BTreeMap<Chunk, Held>,
+    pub used_bytes: u64,
     identity: Identity,
     writes: u64,
     map: Option<Bytes>,
@@ -70,7 +75,10 @@ impl HollowStore {
             }
             Job::Keep { .. } | Job::SaveMap(_) if full => Err(Failure::Full),
             Job::Keep { chunk, .. } => {
-                *bytes_written += (u64::from(chunk.size) + 1).next_multiple_of(RECORD_BYTES);
+                *bytes_written += record_bytes(&chunk);
+                if !self.copies.contains_key(&chunk) {
+                    self.used_bytes += record_bytes(&chunk);
+                }
                 self.writes += 1;
                 self.copies.entry(chunk).or_default().rotten = false;
                 Ok(Done::Kept { mark: self.mark() })
@@ -82,7 +90,9 @@ impl HollowStore {
                 Ok(Done::Saved)
             }
             Job::Free(chunk) => {
-                self.copies.remove(&chunk);
+                if self.copies.remove(&chunk).is_some() {
+                    self.used_bytes -= record_bytes(&chunk);
+                }
                 Ok(Done::Saved)
             }
             Job::Read(chunk) => {

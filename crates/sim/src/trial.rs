@@ -104,7 +104,9 @@ impl World {
         }
         let mut schedule = Schedule::new(&self.workload);
         let mut rebuilds = Rebuilds::default();
+        let mut most_used_bytes = 0;
         while !self.loads_are_done() {
+            most_used_bytes = self.used_bytes().max(most_used_bytes);
             let rebuilt = self.voters().map(|(_, core)| core.ledger().counters().rebuilt).max();
             rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
             let fault_at = schedule.next_at().map_or(Time::NEVER, |at| Time(self.origin.0 + at));
@@ -114,7 +116,11 @@ impl World {
                 self.carry_out(&step);
             }
         }
-        let measured = Measured { rebuilds, ..self.measure(before) };
+        let measured = Measured {
+            rebuilds,
+            disk_used_bytes_max: Some(most_used_bytes),
+            ..self.measure(before)
+        };
         for host in self.workload.clients() {
             if let Some(load) = self.client(host).load.take() {
                 let ops = load.finish_with(self.elapsed(), |payload| self.content(payload));
@@ -147,6 +153,12 @@ impl World {
             .flat_map(|machine| &machine.chunks)
             .map(|disk| disk.bytes_written())
             .sum()
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let chunks = self.machines.iter().flat_map(|machine| &machine.chunks);
+        let voters = self.machines.iter().map(|machine| machine.voter_folder.used_bytes());
+        chunks.map(|disk| disk.used_bytes()).chain(voters).sum()
     }
 
     fn measure(&mut self, (log_before, disk_before): ([u64; 3], u64)) -> Measured {

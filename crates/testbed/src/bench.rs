@@ -3,6 +3,7 @@
 mod clients;
 mod conductor;
 mod meter;
+mod space;
 
 use std::fs::File;
 use std::path::PathBuf;

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use chunkcast_check::{History, Placement};
+use chunkcast_check::{Fault, FaultKind, History, Placement};
 
 use super::*;
 use crate::{MILLISECOND, Measured, Report};
@@ -125,4 +125,36 @@ fn readers_find_what_was_written_without_being_told() {
             assert!(distinct.len() > 100, "{rate} {pick}");
         }
     }
+}
+
+#[test]
+fn catching_up_counts_from_the_last_fault_until_the_backlog_is_gone() {
+    let workload = workload(&["writers.chunks_per_s=100"]);
+    let catch_up_s = |opens, fault_ends| {
+        let fault = Fault {
+            kind: FaultKind::Pause,
+            targets: vec![Host::Server(0)],
+            start_ns: SECOND,
+            end_ns: fault_ends,
+            slack_ns: 0,
+            one_way: false,
+            voters: Vec::new(),
+            drained: Vec::new(),
+        };
+        let history = History { faults: vec![fault], ..run(&workload, opens) };
+        Report::new(&workload, &history, &Measured::default()).catch_up_s
+    };
+    assert_eq!(catch_up_s(0, Some(2 * SECOND)), Some(0.0));
+    assert!((1.0..1.25).contains(&catch_up_s(3 * SECOND, Some(2 * SECOND)).unwrap()));
+    assert!((2.0..2.25).contains(&catch_up_s(3 * SECOND, None).unwrap()));
+    assert_eq!(catch_up_s(Nanos::MAX, Some(2 * SECOND)), None);
+}
+
+#[test]
+fn a_backlog_of_a_million_writes_waits_as_a_counter() {
+    let workload = workload(&["writers.chunks_per_s=200000", "writers.count=1"]);
+    let mut load = Load::new(&workload, Host::Writer(0));
+    let handed_over = std::iter::from_fn(|| load.next(5 * SECOND)).count();
+    assert_eq!((handed_over, load.open.len(), load.answered.len()), (4096, 4096, 0));
+    assert_eq!(load.finish(5 * SECOND).len(), 1_000_000);
 }

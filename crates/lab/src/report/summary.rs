@@ -60,6 +60,11 @@ impl Report {
         row(rows, "", [bars]);
         let stall = format!("longest stall {:.1} ms", self.longest_stall_ms);
         row(rows, "Write waits", [self.ack_ms.map(|waits| waits.to_string()), Some(stall)]);
+        let catch_up = match self.catch_up_s {
+            Some(span) => (span > 0.0).then(|| format!("gone for good after {span:.2} s")),
+            None => Some("never cleared".into()),
+        };
+        row(rows, "Backlog", [catch_up]);
         let refusals = [
             any(self.refused_busy, "busy"),
             any(self.refused_no_majority, "no-majority"),
@@ -109,7 +114,10 @@ impl Report {
         row(rows, "Healing", [real(self.rebuild_mb_s, "MB/s rebuilt")]);
         let memory =
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
-        row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), memory]);
+        let per_write = real(self.cpu_us_per_write, "µs per write");
+        row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), per_write, memory]);
+        let retired = real(Some(self.retired_gb).filter(|&gb| gb > 0.0), "GB retired");
+        row(rows, "Space", [real(self.disk_used_gb_max, "GB on the disks at most"), retired]);
     }
 
     /// Goodput over time, as one line of bars.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::child::Child;
 use crate::load::Runner;
 use crate::process::Process;
-use crate::{Clock, Cluster, Slot, TransportKind, json_file};
+use crate::{Clock, Cluster, Slot, TransportKind, json_file, parallel};
 
 /// Time for every client to see that the start is set.
 const START_NOTICE: Duration = Duration::from_millis(200);
@@ -126,10 +126,14 @@ impl Clients {
     /// Adds every host's calls to `history`.
     pub fn collect(&self, cluster: &Cluster, history: &mut History) -> Result<Vec<Effort>> {
         cluster.wait_on(&self.slots, "the clients' histories", || self.all_have(HISTORY))?;
-        for slot in &self.slots {
-            let file = File::open(slot.dir.join(HISTORY)).context("a client left no history")?;
-            history.merge(History::read(BufReader::new(file))?);
-        }
+        let parts = parallel::map(&self.slots, |slot| {
+            let path = slot.dir.join(HISTORY);
+            let file = File::open(&path).context("a client left no history")?;
+            // Millions of calls take gigabytes, perhaps of a tmpfs.
+            fs::remove_file(path)?;
+            Ok(History::read(BufReader::new(file))?)
+        })?;
+        parts.into_iter().for_each(|part| history.merge(part));
         self.slots.iter().map(|slot| json_file::load(&slot.dir.join(EFFORT))).collect()
     }
 }

@@ -13,6 +13,7 @@ use chunkcast_wire::relay::Place;
 
 use super::Settings;
 use super::clients::Effort;
+use super::space::SpaceMeter;
 use crate::process::Usage;
 use crate::{Clock, Cluster, FabricKind, lab_disk, status};
 
@@ -44,6 +45,7 @@ pub struct Meter {
     disk_bytes_before: u64,
     bridge_before: BridgeTotals,
     status_before: Option<ClusterStatus>,
+    space: Option<SpaceMeter>,
     measured: Measured,
     peaks: Vec<Peak>,
 }
@@ -55,6 +57,8 @@ impl Meter {
         meter.sample(cluster, &cluster.servers());
         meter.cpu_before = meter.server_cpu();
         meter.disk_bytes_before = disk_bytes(cluster);
+        let folders = (0..cluster.plan.servers_max).map(|server| cluster.data(server));
+        meter.space = Some(SpaceMeter::start(folders.collect()));
         match cluster.plan.fabric {
             FabricKind::Multicast => meter.bridge_before = BridgeTotals::read(cluster)?,
             FabricKind::Relay => {
@@ -86,6 +90,7 @@ impl Meter {
     /// Takes the readings at the end of the load.
     pub fn stop(&mut self, cluster: &Cluster, workload: &Workload) -> Result<()> {
         self.sample(cluster, &cluster.servers());
+        self.measured.disk_used_bytes_max = self.space.take().and_then(SpaceMeter::stop);
         std::thread::sleep(2 * lab_disk::METER_LAG);
         self.measured.disk_bytes = Some(disk_bytes(cluster).saturating_sub(self.disk_bytes_before));
         match cluster.plan.fabric {
