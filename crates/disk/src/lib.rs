@@ -10,7 +10,7 @@ pub mod sim;
 mod table;
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 pub use aligned::{Aligned, is_aligned};
@@ -65,24 +65,51 @@ pub trait File: Send + Sync {
 /// Keys to set, or with `None` to remove. No key is empty.
 pub type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
+/// The keys from `start` on that sort before `end`.
+pub type KeyRange = Range<Vec<u8>>;
+
+/// All the keys that start with `prefix`, which must have a byte other than 0xff.
+pub fn prefix_range(prefix: &[u8]) -> KeyRange {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("the prefix has a successor");
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    prefix.to_vec()..end
+}
+
 /// Is shown keys and values in order, until it breaks.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// Reads of an ordered map from bytes to bytes.
 pub trait View: Send + Sync {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    /// Visits the keys from `from` on that sort before `until`. The bound also ends the walk over
+    /// keys that were removed one by one, which a visitor never sees and so cannot break off.
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()>;
     /// Visits the keys from `from` on.
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()>;
+    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
+        self.scan_range(from, None, visit)
+    }
 }
 
 /// An ordered map on disk, made for checkpoints: few, large, atomic writes.
 pub trait Table: View {
     /// Applies all of `changes` or none, even across a power cut. Durable when it returns.
-    fn commit(&self, changes: Changes) -> io::Result<()>;
+    fn commit(&self, changes: Changes) -> io::Result<()> {
+        self.clear_and_commit(&[], changes)
+    }
+    /// The same, but first removes every key in the `cleared` ranges, in the same atomic write.
+    fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
     /// The same, but quicker for hundreds of thousands of new keys in rising order.
     fn load(&self, changes: Changes) -> io::Result<()> {
         self.commit(changes)
     }
     /// The table as it is now, untouched by later commits.
     fn freeze(&self) -> Arc<dyn View>;
+    /// The space that the table's files take.
+    fn used_bytes(&self) -> u64;
 }

@@ -290,6 +290,22 @@ mod tests {
     }
 
     #[test]
+    fn a_range_is_cleared_before_the_changes_of_the_same_commit() {
+        let folder = tempfile::tempdir().unwrap();
+        let table = RealDisk::open(&folder).unwrap().table("t", 1 << 20).unwrap();
+        let rows = |keys: &[&str]| keys.iter().map(|&key| (key.into(), Some(vec![]))).collect();
+        table.commit(rows(&["a", "b/1", "b/2", "b0", "c"])).unwrap();
+        table.clear_and_commit(&[crate::prefix_range(b"b/")], rows(&["b/2"])).unwrap();
+        let mut keys = Vec::new();
+        let mut visit = |key: &[u8], _: &[u8]| {
+            keys.push(String::from_utf8_lossy(key).into_owned());
+            ControlFlow::Continue(())
+        };
+        table.scan_range(b"", Some(b"c"), &mut visit).unwrap();
+        assert_eq!(keys, ["a", "b/2", "b0"]);
+    }
+
+    #[test]
     fn tables_freeze_reopen_and_go_away() {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(&folder).unwrap();

@@ -1,13 +1,14 @@
 //! An ordered table on fjall, an LSM tree, sized so that hundreds fit on one machine.
 
 use std::io;
+use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable, Snapshot};
 
-use crate::{Changes, Table, View, Visitor};
+use crate::{Changes, KeyRange, Table, View, Visitor};
 
 const MAX_OPEN_FILES: usize = 128;
 /// fjall takes no more writes once it has run out of space, so commits stop this far short.
@@ -63,6 +64,11 @@ impl LsmTable {
     }
 }
 
+fn bounds<'a>(from: &'a [u8], until: Option<&'a [u8]>) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    let start = if from.is_empty() { Bound::Unbounded } else { Bound::Included(from) };
+    (start, until.map_or(Bound::Unbounded, |until| Bound::Excluded(until.max(from))))
+}
+
 fn visit_all(rows: fjall::Iter, visit: &mut Visitor<'_>) -> io::Result<()> {
     for row in rows {
         let (key, value) = row.into_inner().map_err(to_io)?;
@@ -78,17 +84,30 @@ impl View for LsmTable {
         Ok(self.rows.get(key).map_err(to_io)?.map(|value| value.to_vec()))
     }
 
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
-        visit_all(if from.is_empty() { self.rows.iter() } else { self.rows.range(from..) }, visit)
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        visit_all(self.rows.range::<&[u8], _>(bounds(from, until)), visit)
     }
 }
 
 impl Table for LsmTable {
-    fn commit(&self, changes: Changes) -> io::Result<()> {
+    fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         let mut bytes = 0;
+        let mut removals = Changes::new();
+        for range in cleared {
+            self.scan_range(&range.start, Some(&range.end), &mut |key, _| {
+                removals.push((key.to_vec(), None));
+                std::ops::ControlFlow::Continue(())
+            })?;
+        }
         // A batch has one sequence number, so of two changes to a key only the last may go in.
-        let changes: std::collections::BTreeMap<_, _> = changes.into_iter().collect();
+        let changes: std::collections::BTreeMap<_, _> =
+            removals.into_iter().chain(changes).collect();
         for (key, value) in changes {
             bytes += (key.len() + value.as_ref().map_or(0, Vec::len)) as u64;
             match value {
@@ -125,6 +144,10 @@ impl Table for LsmTable {
         let table = self.this.upgrade().expect("tables are only made inside an Arc");
         Arc::new(Frozen { snapshot: self.database.snapshot(), table })
     }
+
+    fn used_bytes(&self) -> u64 {
+        self.rows.disk_space()
+    }
 }
 
 struct Frozen {
@@ -137,11 +160,12 @@ impl View for Frozen {
         Ok(self.snapshot.get(&self.table.rows, key).map_err(to_io)?.map(|value| value.to_vec()))
     }
 
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
-        let rows = match from {
-            [] => self.snapshot.iter(&self.table.rows),
-            _ => self.snapshot.range(&self.table.rows, from..),
-        };
-        visit_all(rows, visit)
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        visit_all(self.snapshot.range::<&[u8], _>(&self.table.rows, bounds(from, until)), visit)
     }
 }

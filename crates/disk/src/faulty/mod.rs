@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use self::file::{FaultyFile, Node};
-use crate::{Access, Changes, Disk, File, Table, View, Visitor};
+use crate::{Access, Changes, Disk, File, KeyRange, Table, View, Visitor};
 
 /// Starts the real name of a file whose own name is not durable yet.
 const UNNAMED: &str = ".unnamed-";
@@ -177,8 +177,13 @@ impl View for FaultyTable {
         self.inner.get(key)
     }
 
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
-        self.inner.scan(from, visit)
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        self.inner.scan_range(from, until, visit)
     }
 }
 
@@ -192,8 +197,8 @@ impl FaultyTable {
 }
 
 impl Table for FaultyTable {
-    fn commit(&self, changes: Changes) -> io::Result<()> {
-        self.write(|| self.inner.commit(changes))
+    fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
+        self.write(|| self.inner.clear_and_commit(cleared, changes))
     }
 
     fn load(&self, changes: Changes) -> io::Result<()> {
@@ -202,6 +207,10 @@ impl Table for FaultyTable {
 
     fn freeze(&self) -> Arc<dyn View> {
         self.inner.freeze()
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.inner.used_bytes()
     }
 }
 

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::SimDisk;
 use super::state::Rows;
-use crate::{Access, BLOCK_BYTES, Changes, File, Table, View, Visitor, is_aligned};
+use crate::{Access, BLOCK_BYTES, Changes, File, KeyRange, Table, View, Visitor, is_aligned};
 
 pub(super) struct SimFile {
     pub disk: SimDisk,
@@ -146,13 +146,18 @@ impl View for SimTable {
         Frozen(self.rows()?).get(key)
     }
 
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
-        Frozen(self.rows()?).scan(from, visit)
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        Frozen(self.rows()?).scan_range(from, until, visit)
     }
 }
 
 impl Table for SimTable {
-    fn commit(&self, changes: Changes) -> io::Result<()> {
+    fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
         let mut state = self.disk.state();
         state.check(self.process)?;
         state.need(1)?;
@@ -161,6 +166,9 @@ impl Table for SimTable {
             let state = &mut *state;
             let rows = state.contents.tables.get_mut(&self.name).ok_or(io::ErrorKind::NotFound)?;
             let rows = Arc::make_mut(rows);
+            for range in cleared.iter().filter(|range| !range.is_empty()) {
+                rows.extract_if(range.clone(), |_, _| true).for_each(drop);
+            }
             for (key, value) in changes {
                 let bytes = key.len() + value.as_ref().map_or(0, Vec::len);
                 state.counters.bytes_written += bytes as u64;
@@ -182,6 +190,11 @@ impl Table for SimTable {
             }
         }
     }
+
+    /// A simulated table takes none of its disk's capacity.
+    fn used_bytes(&self) -> u64 {
+        0
+    }
 }
 
 struct Frozen(Arc<Rows>);
@@ -191,8 +204,14 @@ impl View for Frozen {
         Ok(self.0.get(key).cloned())
     }
 
-    fn scan(&self, from: &[u8], visit: &mut Visitor<'_>) -> io::Result<()> {
-        let mut rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        let rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let mut rows = rows.take_while(|(key, _)| until.is_none_or(|until| &key[..] < until));
         let _ = rows.try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
