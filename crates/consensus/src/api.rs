@@ -37,7 +37,7 @@ impl Config {
             cluster,
             seed,
             trust_disk: false,
-            heartbeat: Duration::from_millis(50),
+            heartbeat: chunkcast_wire::timeouts::RAFT_HEARTBEAT,
             retain_bytes: 64 << 20,
             max_retain_bytes: 1 << 30,
             max_backlog_bytes: 32 << 20,

@@ -17,6 +17,8 @@ pub mod plant;
 pub mod relay;
 mod run;
 mod time;
+pub mod timeouts;
+mod timing;
 mod transfer;
 mod vitals;
 
@@ -30,6 +32,7 @@ pub use packet::*;
 pub use placement::*;
 pub use run::*;
 pub use time::*;
+pub use timing::*;
 pub use transfer::*;
 pub use vitals::{Ingest, Vitals, Waits};
 
