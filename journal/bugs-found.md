@@ -301,3 +301,25 @@ Seed 3461 broke *majority-writes* at 710dfe4. It has passed since, but any chang
 - **Cause:** the voter checked the cursor only against the oldest commit that it remembers.
 - **Fix:** it is refused as bad input (exit code 2). A majority confirms each such request first, so a voter that merely lags never
   refuses a true cursor; `a_cursor_beyond_the_newest_commit_is_refused_by_every_voter`.
+
+## `ls --missing` passed runs that had gaps
+
+- **Showed:** by hand. It said nothing for `lyso_12.4keV_0703.cbf`, for two series in one folder, for `run4` beside `run42` and for a
+  mistyped run, and it exited 0 even when it printed gaps. People run it before `retire`.
+- **Cause:** it took the last number before the first dot for the index, and pooled every ID under the prefix.
+- **Fix:** names are sorted into series by their shape, and every number that varies is checked. Gaps and unknown runs exit 3.
+  We first meant to take the last number before the extension, but `img_0017_300K.tif` then makes each frame a whole series of one.
+  The price of checking every number is a false alarm for names such as `T300_1` and `T310_1`, which `--pattern` settles.
+  Tests: `no_way_of_naming_frames_hides_a_gap`, and `honest_answers.rs`.
+
+## Commands that reported what they had not done
+
+Found by reading every command. The tests are in `honest_answers.rs`, `test_hdf5.py` and `test_client.py`.
+
+- `put` of a folder skipped a file that had a record, even if its holders were dead. It now writes every file, so that three holders confirm it.
+  It also passed over sockets and pipes in silence, and succeeded on an empty folder, such as a mount point with nothing mounted.
+- `scrub` left out the servers that were down, and exited 0.
+- `drain --wait` said that a server could be stopped while it might hold a chunk's last copy, or after the drain was called off.
+- `status` and `doctor` exited 0, whatever they found, if their output went to a reader that had stopped.
+- `get -o` did not sync the folder, so a power cut could undo its rename. This one has no test.
+- Python's `status().short_of_copies` was 0 when nobody had counted, and `export(missing="mark")` of a mistyped run wrote a file of fill values.

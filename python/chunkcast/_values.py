@@ -66,14 +66,17 @@ class Commit:
 
 @dataclass(frozen=True, slots=True)
 class Status:
-    """The cluster in brief. With no `leader`, it is one voter's view, and may be old."""
+    """The cluster in brief. With no `leader`, it is one voter's view, and may be old.
+
+    `short_of_copies` is None while no leader has counted them.
+    """
 
     leader: str | None
     servers_up: list[str]
     servers_down: list[str]
     chunks: int
     bytes: int
-    short_of_copies: int
+    short_of_copies: int | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,7 +9,7 @@ import uuid
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from itertools import pairwise
@@ -21,7 +21,7 @@ import hdf5plugin
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import BadInput, Client, MissingFrames, __version__
+from . import BadInput, Client, MissingFrames, NotFound, __version__
 
 __all__ = ["Exported", "export"]
 
@@ -76,6 +76,7 @@ def export(
 
     Raises:
         MissingFrames: Before anything is written, unless `missing` is "mark".
+        NotFound, Retired: The run has none of the frames, whatever `missing` is.
         BadInput: A frame does not fit the shape, type and encoding.
     """
     run, path = run.removesuffix("/"), Path(path)
@@ -89,6 +90,11 @@ def export(
         raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
 
     ids, left_out = _find(client, run, indices)
+    if not ids:
+        # Only `locate` tells a retired run from one that never was.
+        with suppress(NotFound):
+            client.locate(f"{run}/")
+        raise NotFound(f"{run} has none of these frames; check its name")
     gaps = _gaps(ids, indices)
     if gaps and missing == "raise":
         raise MissingFrames(_describe(run, gaps), gaps)

@@ -19,7 +19,7 @@ use crate::writer::Writer;
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
 type PlacementFields = (u32, (String, String, String));
 type RecordFields = (String, u32, String, u32, (String, String, String), bool);
-type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, u64);
+type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Connection {
@@ -100,7 +100,8 @@ impl Connection {
             alike.map(|it| it.member.location.server.to_string()).collect()
         };
         let leader = status.leader.map(|leader| leader.to_string());
-        let short = status.healing.short.iter().sum();
+        let is_counted = status.leader.is_some() && status.healing.surveyed;
+        let short = is_counted.then(|| status.healing.short.iter().sum());
         Ok((leader, servers(true), servers(false), status.chunks, status.bytes, short))
     }
 

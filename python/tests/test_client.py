@@ -126,3 +126,12 @@ def test_a_forked_child_is_told_to_connect_again(cluster, client, run):
     process.join()
     assert process.exitcode == 0
     assert client.get(f"{run}/0") == b"from the child"
+
+
+def test_status_without_a_leader_does_not_say_that_no_copy_is_missing(own_cluster):
+    with own_cluster.connect() as client:
+        voters = [it["name"] for it in own_cluster.servers() if it["voter"] and not it["leader"]]
+        own_cluster.dev("fault", "kill", ",".join(voters[:3]))
+        while (status := client.status()).leader is not None:
+            pass
+        assert status.short_of_copies is None

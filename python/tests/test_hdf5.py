@@ -92,3 +92,14 @@ def test_a_frame_that_does_not_fit_leaves_no_file(client, run, tmp_path, encodin
     with pytest.raises(chunkcast.BadInput, match=f"{run}/{name}"):
         export(client, run, tmp_path / "x", frames=2, shape=SHAPE, dtype="<u2", encoding=encoding)
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_mistyped_or_retired_run_is_not_exported_as_all_gaps(client, run, tmp_path):
+    form = {"frames": 1, "shape": SHAPE, "dtype": "<u2", "missing": "mark"}
+    with pytest.raises(chunkcast.NotFound):
+        export(client, run, tmp_path / "x", **form)
+    write(client, run, {0: images(1)})
+    client.retire(run)
+    with pytest.raises(chunkcast.Retired):
+        export(client, run, tmp_path / "x", **form)
+    assert list(tmp_path.iterdir()) == []

@@ -3,12 +3,11 @@
 use std::fmt::Write as _;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Bytes, ChunkId, Client, Options, Record, Run};
+use chunkcast_client::{Bytes, ChunkId, Client, Error, Options, Record, Run};
 use chunkcast_testbed::{TransportKind, block_on};
 use chunkcast_wire::{BadChunk, Chunk, MAX_CHUNK_BYTES};
 use serde::Serialize;
@@ -16,7 +15,7 @@ use serde::Serialize;
 use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
 use crate::folders::{self, Parallel};
-use crate::gaps::{self, Indices};
+use crate::gaps::{self, Expectation};
 use crate::output;
 
 /// How `put`, `locate` and `ls` describe a chunk.
@@ -45,7 +44,8 @@ impl Description {
 
 #[derive(clap::Args)]
 pub struct Put {
-    /// Up to 256 bytes, by convention run/index. It keeps its bytes for ever
+    /// Up to 256 bytes, by convention run/index. It keeps its bytes for ever. If it ends with a
+    /// slash, the file's name is added
     id: ChunkId,
     /// Up to 64 MiB; - is standard input. Each file of a folder is written as ID/its/path
     file: PathBuf,
@@ -62,8 +62,13 @@ pub struct Put {
 }
 
 impl Put {
-    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+    pub fn run(mut self, connection: &Connection, json: bool) -> Result<()> {
         let file = connection.file()?;
+        if self.id.as_str().ends_with('/') && !self.file.is_dir() {
+            let name = self.file.file_name().filter(|_| self.file != Path::new("-"));
+            let name = name.ok_or_else(|| bad_input("add a name after the ID's last slash"))?;
+            self.id = folders::id_of(&Run::new(self.id.as_str())?, name.as_ref())?;
+        }
         let bytes = (!self.file.is_dir()).then(|| read_chunk(&self.file)).transpose()?;
         let options = Options {
             timeout: self.patience.timeout,
@@ -138,7 +143,7 @@ impl Get {
     }
 }
 
-/// Writes all of `bytes` to `path`, or leaves it alone.
+/// Writes all of `bytes` to `path` and syncs them, or leaves it alone.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let old = fs::metadata(path).ok();
     if old.as_ref().is_some_and(|old| !old.is_file()) {
@@ -153,7 +158,9 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
         .tempfile_in(path.parent().unwrap_or(&path))?;
     draft.write_all(bytes)?;
     draft.as_file().sync_all()?;
-    draft.persist(&path).map(drop).map_err(|failed| failed.error)
+    draft.persist(&path)?;
+    // The run may be retired next, and until its folder is synced a power cut can undo the rename.
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 #[derive(clap::Args)]
@@ -189,12 +196,12 @@ pub struct Ls {
     /// Show each chunk's size and holders too
     #[arg(short, long)]
     long: bool,
-    /// Show the indices that are missing instead. An ID's index is the last number in it
-    #[arg(long, conflicts_with = "long")]
+    /// Take PREFIX as a run's name, and show the indices that it lacks. Exits with 3 if it lacks
+    /// any, or if there is no such run
+    #[arg(long, conflicts_with = "long", requires = "prefix")]
     missing: bool,
-    /// The indices that should be there [default: from the lowest to the highest]
-    #[arg(long, requires = "missing", value_name = "FIRST-LAST", value_parser = gaps::range)]
-    expect: Option<RangeInclusive<u64>>,
+    #[command(flatten)]
+    expectation: Expectation,
     #[command(flatten)]
     patience: Patience,
 }
@@ -207,7 +214,7 @@ impl Ls {
         }
         let client = connection.connect(self.patience.timeout)?;
         if self.missing {
-            return self.show_gaps(&client, json);
+            return gaps::report(&client, &Run::new(&self.prefix)?, &self.expectation, json);
         }
         let mut separator = "";
         let mut text = String::from(if json { "[" } else { "" });
@@ -227,21 +234,12 @@ impl Ls {
         }
         output::write(if json { "]\n" } else { "" })
     }
+}
 
-    fn show_gaps(self, client: &Client, json: bool) -> Result<()> {
-        let mut indices = Indices::default();
-        for page in pages(client, &self.prefix) {
-            page?.iter().for_each(|record| indices.add(record.chunk.id.as_str()));
-        }
-        let gaps = indices.gaps(self.expect);
-        if json {
-            return output::json(&gaps);
-        }
-        gaps.into_iter().try_for_each(|(first, last)| match first == last {
-            true => output::line(first),
-            false => output::line(format_args!("{first}-{last}")),
-        })
-    }
+/// The error for a run that lists no chunk. `locate` tells a retired run from one that never was.
+pub fn no_such_run(client: &Client, run: &Run) -> anyhow::Error {
+    let why = block_on(client.locate(run.first_id())).err().unwrap_or(Error::NotFound);
+    anyhow::Error::new(why).context(format!("no ID starts with {}", run.prefix()))
 }
 
 /// At least one page. An error is the last item.

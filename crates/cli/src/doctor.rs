@@ -77,14 +77,14 @@ impl Doctor {
         let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
         findings.extend(disks::of_servers(&vitals));
         findings.extend(self.data.iter().map(|folder| disks::of_folder(folder)));
-        match json {
-            true => output::json(&findings)?,
-            false => findings.iter().try_for_each(output::line)?,
-        }
+        let printed = match json {
+            true => output::json(&findings),
+            false => findings.iter().try_for_each(output::line),
+        };
         let failed = findings.iter().filter(|it| it.grade == Grade::Failed).map(|it| it.check);
         let failed = output::list(failed);
         ensure!(failed.is_empty(), "these checks failed: {failed}");
-        Ok(())
+        printed
     }
 }
 

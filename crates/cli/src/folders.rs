@@ -1,21 +1,21 @@
 //! `put` and `get` of whole folders: in parallel, with a progress bar, and resumable.
 //!
 //! A file is a chunk, and its path within the folder follows the run in its ID. Whatever is at the
-//! other end already, with the same digest, is skipped, so the same command again resumes.
+//! other end already, with the same digest, is left as it is, so the same command again resumes.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, Error, Record, Run};
+use chunkcast_client::{ChunkId, Client, Record, Run};
 use chunkcast_testbed::block_on;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use crate::chunks::{pages, read_chunk, replace};
+use crate::chunks::{no_such_run, pages, read_chunk, replace};
 use crate::exit::bad_input;
 use crate::output;
 
@@ -32,9 +32,15 @@ pub struct Parallel {
 pub fn put(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
     let files = || {
         let entries = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
-        entries.filter(|entry| entry.as_ref().map_or(true, |it| it.file_type().is_file())).map(
+        entries.filter(|entry| entry.as_ref().map_or(true, |it| !it.file_type().is_dir())).map(
             |entry| {
                 let entry = entry.map_err(bad_input)?;
+                if !entry.file_type().is_file() {
+                    let path = entry.path().display();
+                    return Err(bad_input(format_args!(
+                        "{path} is not a plain file; move it away"
+                    )));
+                }
                 let size = entry.metadata().map_err(bad_input)?.len();
                 Ok((size, (id_of(run, entry.path().strip_prefix(folder)?)?, entry.into_path())))
             },
@@ -42,13 +48,17 @@ pub fn put(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool
     };
     // Also finds every name that cannot be an ID before anything is written.
     let total = files().map(|file: Result<_>| Ok(file?.0)).sum::<Result<u64>>()?;
+    if files().next().is_none() {
+        return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
+    }
     copy_all(files(), total, how, json, |(id, path)| {
         let write = || -> Result<bool> {
             let bytes = read_chunk(&path)?;
-            match block_on(client.locate(id.clone())) {
-                Ok(found) if found.confirmed && found.record.chunk.matches(&bytes) => Ok(false),
-                _ => block_on(client.put(id, bytes)).map(|_| true).map_err(|it| it.error.into()),
-            }
+            let is_new = block_on(client.locate(id.clone())).is_err();
+            // A record does not show that its holders are alive, and the user may delete the folder
+            // next. Only a write has three holders confirm their copies.
+            block_on(client.put(id, bytes)).map_err(|failed| failed.error)?;
+            Ok(is_new)
         };
         write().with_context(|| path.display().to_string())
     })
@@ -63,15 +73,18 @@ pub fn get(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool
     };
     let total = records().map(|record: Result<(u64, _)>| Ok(record?.0)).sum::<Result<u64>>()?;
     if records().next().is_none() {
-        // `locate` tells a retired run from one that never was.
-        let why = block_on(client.locate(run.first_id())).err().unwrap_or(Error::NotFound);
-        return Err(why).with_context(|| format!("no ID starts with {}", run.prefix()));
+        return Err(no_such_run(client, run));
     }
     copy_all(records(), total, how, json, |Record { chunk, .. }| {
+        // S3 tools mark a folder with an empty object whose name ends with a slash.
+        if chunk.size == 0 && chunk.id.as_str().ends_with('/') {
+            return Ok(false);
+        }
         let path = folder.join(path_of(run, &chunk.id)?);
         let read = || -> Result<bool> {
             let same_size = fs::metadata(&path).is_ok_and(|it| it.len() == u64::from(chunk.size));
             if same_size && chunk.matches(&fs::read(&path)?) {
+                File::open(&path)?.sync_all()?;
                 return Ok(false);
             }
             let bytes = block_on(client.get(chunk.id.clone()))?;
@@ -122,7 +135,7 @@ fn copy_all<T>(
     output::line(format_args!("{copied} files copied, {skipped} were there already; {size} in all"))
 }
 
-fn id_of(run: &Run, path: &Path) -> Result<ChunkId> {
+pub fn id_of(run: &Run, path: &Path) -> Result<ChunkId> {
     let wrong = |why: &str| bad_input(format_args!("{}: {why}", path.display()));
     let name = path.to_str().ok_or_else(|| wrong("the name is not UTF-8; rename the file"))?;
     ChunkId::new(&format!("{}{name}", run.prefix())).map_err(|why| wrong(&why.to_string()))

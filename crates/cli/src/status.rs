@@ -5,7 +5,7 @@ mod page;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chunkcast_client::{ClusterStatus, Error, ServerId};
 use chunkcast_testbed::{aftermath, block_on};
 use chunkcast_wire::{Healing, ServerStatus};
@@ -36,14 +36,17 @@ impl Status {
             return page::serve(connection, addr);
         }
         let status = block_on(connection.connect(self.patience.timeout)?.status())?;
-        if json {
-            output::json(&to_json(&status))?;
+        let printed = if json {
+            output::json(&to_json(&status))
         } else {
-            output::line(summary(&status))?;
-            output::line(format_args!("\n{}", server_table(&status, self.all)))?;
-        }
+            output::line(format_args!(
+                "{}\n\n{}",
+                summary(&status),
+                server_table(&status, self.all)
+            ))
+        };
         match status.leader {
-            Some(_) => Ok(()),
+            Some(_) => printed,
             None => Err(Error::NoMajority).context("this is one voter's view, and may be old"),
         }
     }
@@ -199,13 +202,27 @@ impl Drain {
             ));
         }
         aftermath::await_drained(&client, server)?;
+        confirm_drained(&block_on(client.status())?, server)?;
         output::line(format_args!("{server} is drained, and can be stopped."))
+    }
+}
+
+/// Healing also comes to rest when a drain is called off, or when a chunk cannot be copied at all.
+fn confirm_drained(status: &ClusterStatus, server: ServerId) -> Result<()> {
+    let member = status.servers.iter().find(|it| it.member.location.server == server);
+    let is_draining = member.is_some_and(|it| it.member.draining);
+    ensure!(is_draining, "the drain of {server} was called off, so it may still hold copies");
+    match status.healing.short {
+        [0, _, _] => Ok(()),
+        [none, _, _] => Err(Error::Unavailable).context(format!(
+            "{none} chunks have no copy in reach, and {server} may hold their last; keep its disk"
+        )),
     }
 }
 
 #[derive(clap::Args)]
 pub struct Scrub {
-    /// Such as server:3 [default: every server that is up, one after another]
+    /// Such as server:3 [default: every server, one after another]
     servers: Vec<ServerId>,
     /// How long to wait for each server, which reads its whole disk
     #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
@@ -215,13 +232,25 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
+        let mut down = Vec::new();
         if self.servers.is_empty() {
-            let up = block_on(client.status())?.servers.into_iter().filter(|server| server.up);
-            self.servers.extend(up.map(|server| server.member.location.server));
+            // The copies of a fenced server no longer count, so there is nothing on it to verify.
+            let servers = block_on(client.status())?.servers;
+            for server in servers.iter().filter(|it| !it.member.fenced) {
+                let list = if server.up { &mut self.servers } else { &mut down };
+                list.push(server.member.location.server);
+            }
         }
         for server in self.servers {
             block_on(client.with_timeout(self.timeout).scrub(server)).context(server)?;
-            output::line(format_args!("{server} is verified; any damaged copy will be rebuilt."))?;
+            // The work goes on even if nobody reads about it, since the exit code covers all of it.
+            let _ = output::line(format_args!(
+                "{server} is verified; any damaged copy will be rebuilt."
+            ));
+        }
+        if !down.is_empty() {
+            let down = output::list(down);
+            return Err(Error::Unavailable).context(format!("down, and so not verified: {down}"));
         }
         Ok(())
     }

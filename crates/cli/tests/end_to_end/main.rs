@@ -4,6 +4,7 @@ mod bad_input;
 mod benchmarks;
 mod by_hand;
 mod faults;
+mod honest_answers;
 mod lab;
 mod operators;
 mod real_machines;

@@ -99,7 +99,7 @@ fn a_folder_goes_in_and_comes_out_and_either_way_resumes() {
     fs::create_dir_all(&source).unwrap();
     (0..40).filter(|n| ![7, 20, 21].contains(n)).for_each(write);
     assert_eq!(counts("put run in --json --timeout 60"), [37, 0]);
-    assert_eq!(lab.run("ls run/ --missing --expect 0-41").ok().text(), "7\n20-21\n40-41\n");
+    assert_eq!(lab.run("ls run/ --missing --expect 0-41").exits(3).text(), "7\n20-21\n40-41\n");
     write(7);
     assert_eq!(counts("put run in --json --timeout 60"), [1, 37]);
 
