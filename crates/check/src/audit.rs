@@ -10,7 +10,9 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
     if let (Some(witness), Some(healed)) = (witness, history.healed_ns) {
         let mut tries =
             story.ops.iter().filter(|op| op.host == Host::Conductor && op.invoke_ns >= healed);
-        let read_back = tries.clone().any(|op| matches!(op.outcome, Outcome::Read(_)));
+        // Other rules judge whether `retired` was the right one of these two answers.
+        let read_back =
+            tries.clone().any(|op| matches!(op.outcome, Outcome::Read(_) | Outcome::Retired));
         if !read_back && !faults.destroyed(story) {
             found.add(Rule::Survives, story.id, || match tries.next_back() {
                 Some(last) => format!("{} after {}", last.op, witness.op),
@@ -18,7 +20,7 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
             });
         }
     }
-    for seen in &story.unsynced {
+    for seen in story.unsynced.iter().filter(|seen| seen.at_ns < story.retirement.asked) {
         // The acknowledgement may have been overtaken by a rebuilding that freed this copy.
         let replaced = story.placements.iter().any(|placement| {
             placement.generation > seen.generation && !placement.holders.contains(&seen.server)
@@ -31,7 +33,9 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
             });
         }
     }
-    let Some(audit) = &history.audit else { return };
+    let Some(audit) = history.audit.as_ref().filter(|_| !story.retirement.happened()) else {
+        return;
+    };
     if let Some(witness) = witness.filter(|_| story.records.is_empty()) {
         let acked = story.ops.iter().any(|op| matches!(op.outcome, Outcome::Acked(_)));
         let rule = if acked { Rule::Survives } else { Rule::OnlyCommittedBytes };

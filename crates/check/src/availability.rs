@@ -82,6 +82,7 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
         let released =
             replaced && faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults));
         !released
+            && read.outer().to < story.retirement.asked
             && !faults.felt(ack.outer()).any(disconnects)
             && !faults.felt(read.outer()).any(hides)
             && !faults.harmed(number, story, read.outer().to)

@@ -111,6 +111,10 @@ impl<'a> Faults<'a> {
         healthy(host) && servers.take(REPLICAS).count() == REPLICAS && self.majority_stood(span)
     }
 
+    pub fn may_lack_majority(&self, host: Host, span: Span) -> bool {
+        !self.could_write(host, span) || self.felt(span).any(Blow::disturbs_a_voter)
+    }
+
     /// A voter that restarts may not vote until most others are back, so it counts as disturbed for
     /// as long as one fault follows another without a calm between them.
     fn majority_stood(&self, span: Span) -> bool {

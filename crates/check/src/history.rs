@@ -39,6 +39,9 @@ pub struct Header {
     pub servers: u16,
     /// How long a server may be away before its copies are rebuilt.
     pub repair_after_ns: Nanos,
+    /// The space that each server may use, if it is limited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_bytes: Option<u64>,
 }
 
 /// One call of a client. A write that is refused and sent again is several.

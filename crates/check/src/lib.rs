@@ -13,7 +13,9 @@ mod faults;
 mod history;
 mod names;
 mod progress;
+mod retirement;
 mod safety;
+mod space;
 mod story;
 mod violation;
 
@@ -22,17 +24,23 @@ pub use names::*;
 pub use violation::*;
 
 use faults::Faults;
+use retirement::Retirements;
+use space::Space;
 
 /// Every broken promise, at most once for each rule and ID, in the order of the rules.
 pub fn check(history: &History) -> Vec<Violation> {
     let faults = Faults::new(history);
     let mut found = Findings::default();
-    story::for_each(history, |story| {
+    let retirements = Retirements::new(history);
+    let mut space = Space::new(history);
+    story::for_each(history, &retirements, |story| {
+        space.add(story);
+        retirement::check(story, &faults, &mut found);
         safety::check(story, &faults, &mut found);
         availability::check(story, history, &faults, &mut found);
         audit::check(story, history, &faults, &mut found);
     });
-    progress::check(history, &faults, &mut found);
+    progress::check(history, &faults, &space.into_fullness(), &mut found);
     for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {
         found.add(Rule::RateBound, &peak.host.to_string(), || {
             format!("sent {} bytes in 100 ms, {:.2} times its bound", peak.bytes, peak.over_bound())

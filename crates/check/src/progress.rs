@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::faults::Faults;
+use crate::space::Fullness;
 use crate::story::{Span, Timed};
 use crate::violation::seconds;
 use crate::{Findings, History, Host, Nanos, Outcome, Rule, SECOND};
@@ -16,7 +17,7 @@ const USUAL_WRITES: Nanos = 3;
 /// How many places in a silence are tried for a stretch that no fault excuses.
 const MAX_STRETCHES: Nanos = 1000;
 
-pub(crate) fn check(history: &History, faults: &Faults, found: &mut Findings) {
+pub(crate) fn check(history: &History, faults: &Faults, fullness: &Fullness, found: &mut Findings) {
     let mut by_host = BTreeMap::<Host, Vec<Timed>>::new();
     for op in history.ops.iter().map(|op| Timed::new(op, history)) {
         if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) {
@@ -29,7 +30,8 @@ pub(crate) fn check(history: &History, faults: &Faults, found: &mut Findings) {
             let Some(last_start) = silence.to.checked_sub(patience) else { continue };
             let step = (last_start.saturating_sub(silence.from) / MAX_STRETCHES).max(SECOND / 10);
             let mut starts = (silence.from..=last_start).rev().step_by(step as usize);
-            if starts.any(|from| faults.could_write(host, Span { from, to: from + patience })) {
+            let unexcused = |span| faults.could_write(host, span) && !fullness.overlaps(span);
+            if starts.any(|from| unexcused(Span { from, to: from + patience })) {
                 let rule = if ended { Rule::MajorityWrites } else { Rule::WritesSettle };
                 let (from, to) = (seconds(silence.from), seconds(silence.to));
                 let detail = || format!("waited from {from:.3} to {to:.3} s with no write settled");

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use crate::retirement::{Retirement, Retirements};
 use crate::{Call, Content, DiskCopy, History, Nanos, Op, Outcome, Placement, Record, Unsynced};
 
 /// A stretch of the conductor's time.
@@ -89,6 +90,7 @@ pub(crate) struct Story<'a> {
     pub placements: Vec<&'a Placement>,
     /// No copy is older than this.
     pub first_sent: Nanos,
+    pub retirement: Retirement,
 }
 
 enum Item<'a> {
@@ -98,7 +100,11 @@ enum Item<'a> {
     Unsynced(&'a Unsynced),
 }
 
-pub(crate) fn for_each<'a>(history: &'a History, mut judge: impl FnMut(&Story<'a>)) {
+pub(crate) fn for_each<'a>(
+    history: &'a History,
+    retirements: &Retirements,
+    mut judge: impl FnMut(&Story<'a>),
+) {
     let mut items: Vec<(&str, Item)> =
         history.ops.iter().map(|op| (&*op.id, Item::Op(op))).collect();
     items.extend(history.unsynced.iter().map(|seen| (&*seen.id, Item::Unsynced(seen))));
@@ -123,6 +129,7 @@ pub(crate) fn for_each<'a>(history: &'a History, mut judge: impl FnMut(&Story<'a
         story.placements.dedup();
         let puts = story.ops.iter().filter(|op| op.sent().is_some());
         story.first_sent = puts.map(|op| op.outer().from).min().unwrap_or(0);
+        story.retirement = retirements.of(story.id);
         judge(&story);
     }
 }

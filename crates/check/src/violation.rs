@@ -26,6 +26,10 @@ pub enum Rule {
     ConflictHasWinner,
     /// Once an ID is known to be committed, it is never `not-found`.
     StaysFound,
+    /// `retired` is said only of a run that somebody retired.
+    RetiredOnlyIfAsked,
+    /// A retired run's IDs answer `retired` for ever: never `not-found`, and they take no write.
+    StaysRetired,
     /// A generation has one set of holders.
     OnePlacement,
     /// A confirmed answer is at least as new as every answer before it.
@@ -48,6 +52,8 @@ pub enum Rule {
     HoldersHold,
     /// After healing, no other server keeps a copy.
     SurplusFreed,
+    /// After healing, no server keeps a copy of a retired run's chunk.
+    RetiredFreed,
     /// A writer stays within its rate bound.
     RateBound,
 }

@@ -48,7 +48,7 @@ fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
 }
 
 fn history(ops: &[Op], faults: &[Fault]) -> History {
-    let header = Header { servers: 12, repair_after_ns: 10 * SECOND };
+    let header = Header { servers: 12, repair_after_ns: 10 * SECOND, disk_bytes: None };
     History { header, ops: ops.to_vec(), faults: faults.to_vec(), ..History::default() }
 }
 
@@ -324,4 +324,56 @@ fn a_holder_that_no_release_could_reach_is_not_excused() {
         let behind_cut = Fault { start_ns, end_ns, drained, ..fault(kind, &[Server(6)]) };
         assert_eq!(rules(&history(&ops, &[cut.clone(), behind_cut])), [Rule::HolderServes]);
     }
+}
+
+fn retire(ms: (u64, u64), outcome: Outcome) -> Op {
+    Op { id: "run/".into(), ..op(Conductor, Call::Retire, ms, outcome) }
+}
+
+#[test]
+fn a_retired_id_answers_retired_and_no_other_does() {
+    let after = |last: Op| calm(&[acked(), retire((100, 110), Retired), last]);
+    assert_eq!(after(get((99, 101), Retired)), []);
+    assert_eq!(after(get((105, 120), Read(A))), []);
+    assert_eq!(after(get((90, 95), Retired)), [Rule::RetiredOnlyIfAsked]);
+    assert_eq!(after(get((120, 121), Read(A))), [Rule::StaysRetired]);
+    assert_eq!(after(put(A, (120, 121), Acked(at(1, [5, 6, 7])))), [Rule::StaysRetired]);
+    assert_eq!(after(get((120, 121), NotFound)), [Rule::StaysFound, Rule::StaysRetired]);
+    let of = |id: &str, outcome| Op { id: id.into(), ..get((120, 121), outcome) };
+    assert_eq!(after(of("run/2", NotFound)), [Rule::StaysRetired]);
+    assert_eq!(after(of("run2/1", Retired)), [Rule::RetiredOnlyIfAsked]);
+
+    assert_eq!(calm(&[acked(), retire((5, 6), NotFound)]), []);
+    assert_eq!(calm(&[acked(), retire((100, 110), NotFound)]), [Rule::StaysFound]);
+
+    let behind_a_cut = [acked(), retire((11_000, 11_010), Retired), get((12_000, 13_000), Read(A))];
+    assert_eq!(cut(&[Reader(0), Server(5)], &behind_a_cut), []);
+}
+
+#[test]
+fn a_retired_run_leaves_no_record_and_no_copy() {
+    let judge = |copies: &[(u16, bool)], listed: bool| {
+        let mut history = audited(copies);
+        history.ops[1].outcome = Retired;
+        history.ops.push(retire((100, 110), Open));
+        history.audit.as_mut().unwrap().records.retain(|_| listed);
+        rules(&history)
+    };
+    assert_eq!(judge(&[], false), []);
+    assert_eq!(judge(&[], true), [Rule::StaysRetired]);
+    assert_eq!(judge(&WHOLE[..1], false), [Rule::RetiredFreed]);
+}
+
+#[test]
+fn full_disks_excuse_a_silence_until_retired_space_is_due_back() {
+    let judge = |disk_bytes, retired: &[Op]| {
+        let waiting = Op { id: "new/1".into(), ..put(B, (1_000, 20_000), Open) };
+        let mut history = history(&[&[acked(), waiting], retired].concat(), &[]);
+        history.header.disk_bytes = Some(disk_bytes);
+        rules(&history)
+    };
+    assert_eq!(judge(4096, &[]), []);
+    assert_eq!(judge(1 << 20, &[]), [Rule::WritesSettle]);
+    assert_eq!(judge(4096, &[retire((8_000, 8_010), Retired)]), []);
+    assert_eq!(judge(4096, &[retire((2_000, 2_010), Retired)]), [Rule::WritesSettle]);
 }

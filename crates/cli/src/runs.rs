@@ -13,6 +13,7 @@ use chunkcast_lab::{Host, MILLISECOND, Measured, Report, Workload};
 use chunkcast_server::ServerFile;
 use chunkcast_testbed::load::Runner;
 use chunkcast_testbed::{Clock, TransportKind, aftermath, block_on};
+use chunkcast_wire::relay::Place;
 use serde_json::json;
 
 use crate::bench::WorkloadArguments;
@@ -56,7 +57,8 @@ them; `bench --history` shows the form.")]
 pub struct Load {
     #[command(flatten)]
     workload: WorkloadArguments,
-    /// Which of the workload's hosts run here, like writer:0,reader:1 [default: all]
+    /// Which of the workload's hosts run here, like writer:0,reader:1. The host `conductor`
+    /// retires the old runs of [runs], and needs the admin's key [default: all]
     #[arg(long, value_delimiter = ',')]
     hosts: Vec<Host>,
     /// When the load begins, the same on every machine, as Unix time
@@ -75,7 +77,7 @@ pub struct Load {
 impl Load {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let (workload, file) = (self.workload.load()?, connection.file()?);
-        let mut hosts: Vec<Host> = workload.clients().collect();
+        let mut hosts: Vec<Host> = workload.hosts().collect();
         if let Some(stranger) = self.hosts.iter().find(|host| !hosts.contains(host)) {
             return Err(bad_input(format_args!("the workload has no {stranger}; raise its count")));
         }
@@ -84,7 +86,11 @@ impl Load {
             (connection.options(&file, self.transport)?, self.recording.open()?);
         let clock = Clock::starting_at(self.start_at);
         let run = |host: Host| {
-            connection::enter(&file, host.to_string().parse().map_err(bad_input)?)?;
+            let place = match host {
+                Host::Conductor => Place::Anonymous,
+                _ => host.to_string().parse().map_err(bad_input)?,
+            };
+            connection::enter(&file, place)?;
             let runner = Runner::attach(&file, &workload, host, options.clone())?;
             if clock.now() > 0 {
                 output::note(format_args!("{host} starts late; give --start-at more time"));

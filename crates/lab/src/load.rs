@@ -1,5 +1,6 @@
-//! What one writer or reader does during a run, and its record of the answers.
+//! What one writer, reader or operator does during a run, and its record of the answers.
 
+mod operator;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use chunkcast_check::{Call, Content, Op, Outcome};
 use chunkcast_wire::ChunkId;
 
+use self::operator::{Operator, Order};
 use self::reader::{Read, Reader};
 use self::writer::{Write, Writer};
 use crate::{Host, Nanos, Payload, SECOND, Workload};
@@ -32,6 +34,8 @@ pub enum Action {
     Put(Payload),
     Get,
     Locate,
+    /// The request's ID is the run's prefix.
+    Retire,
 }
 
 /// One host's load. Call [`next`](Load::next) until it has nothing, after each
@@ -50,6 +54,7 @@ pub struct Load {
 enum Role {
     Writer(Writer),
     Reader(Reader),
+    Operator(Operator),
     Idle,
 }
 
@@ -57,6 +62,7 @@ enum Role {
 enum Task {
     Write(Write),
     Read(Read),
+    Order(Order),
 }
 
 #[derive(Debug)]
@@ -72,6 +78,7 @@ impl Task {
         match self {
             Task::Write(write) => (&write.id, Action::Put(write.payload), write.due),
             Task::Read(read) => (&read.id, read.action, read.due),
+            Task::Order(order) => (&order.id, order.action, order.due),
         }
     }
 }
@@ -81,6 +88,7 @@ impl Load {
         let role = match host {
             Host::Writer(number) => Role::Writer(Writer::new(workload, number)),
             Host::Reader(number) => Role::Reader(Reader::new(workload, number)),
+            Host::Conductor if workload.runs.keep > 0 => Role::Operator(Operator::new(workload)),
             Host::Server(_) | Host::Conductor => Role::Idle,
         };
         let drain_end = workload.drain_end_ns();
@@ -98,6 +106,7 @@ impl Load {
                 Duration::from_nanos(self.drain_end - now + SECOND),
             ),
             Role::Reader(reader) => (Task::Read(reader.next(now)?), READ_TIMEOUT),
+            Role::Operator(operator) => (Task::Order(operator.next(now)?), READ_TIMEOUT),
             Role::Idle => return None,
         };
         self.tokens += 1;
@@ -113,6 +122,9 @@ impl Load {
         match (&mut self.role, &task) {
             (Role::Writer(writer), Task::Write(write)) => writer.answered(now, write, &outcome),
             (Role::Reader(reader), Task::Read(read)) => reader.answered(read, &outcome),
+            (Role::Operator(operator), Task::Order(order)) => {
+                operator.answered(now, order, &outcome)
+            }
             _ => unreachable!("a host has one role for life"),
         }
         self.answered.push(Answered { task, invoked, returned: now, outcome });
@@ -138,6 +150,7 @@ impl Load {
         match &self.role {
             Role::Writer(writer) => writer.next_due(),
             Role::Reader(reader) => reader.next_due(),
+            Role::Operator(operator) => operator.next_due(),
             Role::Idle => None,
         }
     }
@@ -171,6 +184,7 @@ impl Load {
                 }
                 Action::Get => Call::Get,
                 Action::Locate => Call::Locate,
+                Action::Retire => Call::Retire,
             };
             let (host, id) = (self.host, id.to_string());
             Op { host, id, call, due_ns, invoke_ns: invoked, return_ns: returned, outcome }

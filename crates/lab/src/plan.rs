@@ -3,7 +3,7 @@
 
 use chunkcast_wire::ChunkId;
 
-use crate::{Nanos, Payload, Workload, Writers, mix, nanos, seconds};
+use crate::{Nanos, Payload, Runs, Workload, Writers, mix, nanos, seconds};
 
 /// What a seeded choice is for, so that no two choices share their randomness.
 #[derive(Clone, Copy)]
@@ -14,12 +14,18 @@ enum Choice {
     Twin,
     TwinSender,
     Phase,
+    RunName,
 }
+
+/// A closed loop has no timetable from which to tell a frame's run, so the run's number is kept in
+/// the frame's number, above this many bits.
+const CLOSED_LOOP_INDEX_BITS: u32 = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     seed: u64,
     pub writers: Writers,
+    pub runs: Runs,
     /// Each writer's share of the load.
     shares: Vec<f64>,
 }
@@ -38,7 +44,7 @@ impl Plan {
         let weights = (1..=writers.count).map(|rank| f64::from(rank).powf(-writers.skew));
         let total: f64 = weights.clone().sum();
         let shares = weights.map(|weight| weight / total).collect();
-        Plan { seed: workload.seed, writers, shares }
+        Plan { seed: workload.seed, writers, runs: workload.runs.clone(), shares }
     }
 
     pub fn is_open_loop(&self) -> bool {
@@ -55,7 +61,52 @@ impl Plan {
     }
 
     pub fn id(&self, writer: u16, frame: u64) -> ChunkId {
-        ChunkId::new(&format!("run{}/{writer}-{frame:07}", self.seed)).expect("a short, plain ID")
+        let run = match self.is_open_loop() {
+            true => self.run_at(self.due(writer, frame)),
+            false if self.runs.length_s > 0.0 => frame >> CLOSED_LOOP_INDEX_BITS,
+            false => 0,
+        };
+        let prefix = self.run_prefix(self.series_of(writer), run);
+        ChunkId::new(&format!("{prefix}{writer}-{frame:07}")).expect("a short, plain ID")
+    }
+
+    /// The series of runs that a writer contributes to.
+    pub fn series_of(&self, writer: u16) -> u16 {
+        writer % self.runs.count
+    }
+
+    /// The name of a series' run, with its closing slash. It starts with a hash, so that a new run
+    /// sorts anywhere among the old ones.
+    pub fn run_prefix(&self, series: u16, run: u64) -> String {
+        if self.runs.count == 1 && self.runs.length_s == 0.0 {
+            return format!("run{}/", self.seed);
+        }
+        let hash = self.bits(Choice::RunName, series, run) as u32;
+        format!("run{hash:08x}-{series}-{run}/")
+    }
+
+    /// The number of the run that each series writes at `now`.
+    pub fn run_at(&self, now: Nanos) -> u64 {
+        now.checked_div(nanos(self.runs.length_s)).unwrap_or(0)
+    }
+
+    pub fn run_start(&self, run: u64) -> Nanos {
+        run.saturating_mul(nanos(self.runs.length_s))
+    }
+
+    pub fn first_frame(&self, writer: u16, run: u64) -> u64 {
+        match self.is_open_loop() {
+            true => self.due_by(writer, self.run_start(run)),
+            false => run << CLOSED_LOOP_INDEX_BITS,
+        }
+    }
+
+    /// The oldest run that is not yet due to be retired at `now`.
+    pub fn oldest_kept_run(&self, now: Nanos) -> u64 {
+        match self.runs.keep {
+            0 => 0,
+            keep => self.run_at(now).saturating_sub(keep.into()),
+        }
     }
 
     pub fn payload(&self, writer: u16, frame: u64) -> Payload {

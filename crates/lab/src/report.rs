@@ -122,6 +122,8 @@ pub struct Report {
     pub server_rss_mib_max: Option<f64>,
     /// The acknowledged payload of the runs that were retired.
     pub retired_gb: f64,
+    /// The chunks that the operator read back before it retired their runs.
+    pub checked_before_retiring: u64,
     pub disk_used_gb_max: Option<f64>,
     pub readback_mb_s: Option<f64>,
     pub notes: Vec<String>,
@@ -190,6 +192,7 @@ impl Report {
                 .and_then(|cpu_s| ratio(cpu_s * 1e6, writes.acknowledgements as f64)),
             server_rss_mib_max: measured.server_rss_mib_max,
             retired_gb: bytes(frames().filter(|frame| frame.acked && frame.retired)) as f64 / 1e9,
+            checked_before_retiring: checked_before_retiring(history),
             disk_used_gb_max: measured.disk_used_bytes_max.map(|bytes| bytes as f64 / 1e9),
             readback_mb_s: readback_mb_s(history),
             notes: measured.notes.clone(),
@@ -236,6 +239,13 @@ fn fairness<'a>(workload: &Workload, frames: impl Iterator<Item = &'a Frame>) ->
     }
     let squares: f64 = by_writer.values().map(|bytes| bytes * bytes).sum();
     ratio(by_writer.values().sum::<f64>().powi(2), f64::from(workload.writers.count) * squares)
+}
+
+fn checked_before_retiring(history: &History) -> u64 {
+    let healed = history.healed_ns.unwrap_or(Nanos::MAX);
+    let under_load = |op: &&Op| op.host == Host::Conductor && op.invoke_ns < healed;
+    let reads = history.ops.iter().filter(under_load);
+    reads.filter(|op| matches!(op.outcome, Outcome::Read(_))).count() as u64
 }
 
 fn readback_mb_s(history: &History) -> Option<f64> {

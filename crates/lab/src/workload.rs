@@ -28,6 +28,7 @@ pub struct Workload {
     pub buffer_s: f64,
     pub seed: u64,
     pub cluster: Cluster,
+    pub runs: Runs,
     pub fabric: Fabric,
     pub disk: Disk,
     pub writers: Writers,
@@ -43,6 +44,22 @@ pub struct Cluster {
     pub racks: u16,
     /// How long a server may be away before its copies are rebuilt.
     pub repair_after_s: f64,
+    /// The space that each server may use; 0 is its file system's.
+    pub disk_gb: f64,
+}
+
+/// IDs are `run/index`. Writers are dealt in turn to `count` series of runs, as to beamlines.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Runs {
+    /// How many runs are written at once.
+    pub count: u16,
+    /// Each run ends after this long and a new one begins; 0 is never.
+    pub length_s: f64,
+    /// The finished runs that each series keeps. Older ones are retired under load; 0 keeps all.
+    pub keep: u32,
+    /// The share of a run's chunks that is read back before it is retired.
+    pub check_share: f64,
 }
 
 /// Rates are each way, and 0 is unlimited.
@@ -146,6 +163,7 @@ impl Default for Workload {
             buffer_s: 2.0,
             seed: 1,
             cluster: Cluster::default(),
+            runs: Runs::default(),
             fabric: Fabric::default(),
             disk: Disk::default(),
             writers: Writers::default(),
@@ -157,7 +175,13 @@ impl Default for Workload {
 
 impl Default for Cluster {
     fn default() -> Cluster {
-        Cluster { servers: 24, racks: 6, repair_after_s: 10.0 }
+        Cluster { servers: 24, racks: 6, repair_after_s: 10.0, disk_gb: 0.0 }
+    }
+}
+
+impl Default for Runs {
+    fn default() -> Runs {
+        Runs { count: 1, length_s: 0.0, keep: 0, check_share: 0.02 }
     }
 }
 
@@ -302,6 +326,17 @@ impl Workload {
         (0..self.writers.count).map(Host::Writer).chain((0..self.readers.count).map(Host::Reader))
     }
 
+    /// Every host that has a [`Load`](crate::Load): the clients, and the conductor if it has runs to
+    /// retire.
+    pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        self.clients().chain((self.runs.keep > 0).then_some(Host::Conductor))
+    }
+
+    /// The space that each server may use, if the workload limits it.
+    pub fn disk_bytes(&self) -> Option<u64> {
+        (self.cluster.disk_gb > 0.0).then_some((self.cluster.disk_gb * 1e9) as u64)
+    }
+
     /// Each writer's rate bound in bits a second: its limit, or else its link, if it has either.
     pub fn writer_bound_bits(&self) -> Option<u64> {
         let rates = [self.writers.rate_limit_mbit, self.fabric.writer_link_mbit];
@@ -309,8 +344,11 @@ impl Workload {
     }
 
     pub fn history_header(&self) -> chunkcast_check::Header {
-        let repair_after_ns = nanos(self.cluster.repair_after_s);
-        chunkcast_check::Header { servers: self.cluster.servers, repair_after_ns }
+        chunkcast_check::Header {
+            servers: self.cluster.servers,
+            repair_after_ns: nanos(self.cluster.repair_after_s),
+            disk_bytes: self.disk_bytes(),
+        }
     }
 }
 
@@ -382,6 +420,8 @@ mod tests {
             ("writers", "writers.count=8"),
             ("fault.3.at_s=1", "fault.0.at_s"),
             ("fabric.loss=2", "fabric.loss"),
+            ("runs.keep=1", "runs.length_s"),
+            ("runs.count=5", "runs.count"),
             ("duration_s=nan", "duration_s"),
             ("cluster.servers=2", "cluster.servers"),
             ("writers.sizes=[[70000000, 1]]", "writers.sizes"),

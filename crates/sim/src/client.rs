@@ -1,6 +1,6 @@
 //! A writer's or reader's host: a client core, the load that calls it, and the conductor's calls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Fi
 use chunkcast_lab::{self as lab, Action, Host, Load, Payload, READ_TIMEOUT};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Role, ServerId, Time,
+    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Role, Run, ServerId, Time,
 };
 use rand::Rng;
 
@@ -40,6 +40,8 @@ pub struct ClientHost {
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
     errands: u64,
     puts: BTreeMap<u64, Chunk>,
+    /// The tokens of the open orders to retire a run.
+    retirements: BTreeSet<u64>,
     /// The open errands of [`World::pry`], and when they began.
     pryings: BTreeMap<u64, (ChunkId, Time)>,
 }
@@ -121,6 +123,11 @@ impl World {
                 }
                 Action::Get => Call::Get(request.id),
                 Action::Locate => Call::Locate(request.id),
+                Action::Retire => {
+                    let run = Run::new(request.id.as_str()).expect("a load names only valid runs");
+                    self.client(host).retirements.insert(request.token);
+                    Call::AskVoter(Request::Retire(run))
+                }
             };
             self.start_call(host, request.token, call, request.timeout);
         }
@@ -151,7 +158,8 @@ impl World {
             (Some(chunk), Err(Error::NoMajority)) => self.pry(host, chunk),
             _ => {}
         }
-        let outcome = self.outcome(result);
+        let retired = self.client(host).retirements.remove(&token) && result.is_ok();
+        let outcome = if retired { Outcome::Retired } else { self.outcome(result) };
         tracing::debug!("token {token} ends: {outcome:?}");
         self.client(host)
             .load
@@ -195,6 +203,7 @@ impl World {
             Err(Error::NoMajority) => Outcome::NoMajority,
             Err(Error::Busy | Error::NoSpace) => Outcome::Busy,
             Err(Error::Conflict) => Outcome::Conflict,
+            Err(Error::Retired) => Outcome::Retired,
             Err(other) => Outcome::Failed(other.to_string()),
         }
     }

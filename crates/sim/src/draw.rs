@@ -40,6 +40,7 @@ pub fn draw(seed: u64) -> Workload {
             servers: dice.one_of(&[3, 4, 5, 6, 6, 7, 8, 9, 12, 12, 18]),
             racks: dice.one_of(&[1, 2, 3, 6, 6]),
             repair_after_s: dice.one_of(&[1.0, 2.0, 4.0, 10.0]),
+            ..Cluster::default()
         },
         fabric: dice.fabric(),
         disk: Disk {

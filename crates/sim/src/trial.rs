@@ -31,6 +31,9 @@ pub fn run_with(
     hazards: Hazards,
 ) -> Result<(Report, History), CannotRun> {
     workload.validate().map_err(|why| CannotRun(why.0))?;
+    if workload.disk_bytes().is_some() {
+        return Err(CannotRun("servers cannot limit their space; set cluster.disk_gb=0".into()));
+    }
     let hollow = most_bytes(workload) > MAX_REAL_BYTES;
     let mut world = World::new(workload, fabric_config(workload)?, transport, hazards, hollow);
     world.boot()?;
@@ -98,7 +101,7 @@ impl World {
         self.network.fabric.reset_counters(self.now);
         self.network.messages = 0;
         let before = (self.log_counters(), self.disk_bytes());
-        for host in self.workload.clients() {
+        for host in self.workload.hosts() {
             self.client(host).load = Some(Load::new(&self.workload, host));
             self.client(host).pid.into_iter().for_each(|pid| self.stir(pid));
         }
@@ -121,7 +124,7 @@ impl World {
             disk_used_bytes_max: Some(most_used_bytes),
             ..self.measure(before)
         };
-        for host in self.workload.clients() {
+        for host in self.workload.hosts() {
             if let Some(load) = self.client(host).load.take() {
                 let ops = load.finish_with(self.elapsed(), |payload| self.content(payload));
                 self.history.ops.extend(ops);

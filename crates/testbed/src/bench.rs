@@ -137,7 +137,7 @@ pub fn run(
 
     journal.phase("Checking the history");
     history_file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
-    let slots = cluster.slots().into_iter().chain(workload.clients().map(|it| cluster.slot(it)));
+    let slots = cluster.slots().into_iter().chain(workload.hosts().map(|it| cluster.slot(it)));
     let panics =
         slots.filter_map(|it| Some(format!("{} panicked:{}", it.name(), it.first_panic()?)));
     panics.for_each(|panic| journal.incident(panic));

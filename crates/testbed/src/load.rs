@@ -1,4 +1,4 @@
-//! One writer's or reader's part of a workload, made through the public client.
+//! One writer's, reader's or operator's part of a workload, made through the public client.
 //!
 //! The host's own thread only keeps time and notes answers. Making, hashing and checking bytes
 //! happen on worker threads, so that no call is late because another was large.
@@ -12,7 +12,7 @@ use anyhow::Result;
 use chunkcast_check::Outcome;
 use chunkcast_client::{Client, ClusterFile, Error, Options, SenderCounters};
 use chunkcast_lab::{self as lab, Action, Host, Load, Request, Workload};
-use chunkcast_wire::ChunkId;
+use chunkcast_wire::{ChunkId, Run};
 use rustix::process::Signal;
 use signal_hook::iterator::Signals;
 use tokio::runtime::Runtime;
@@ -62,10 +62,11 @@ impl Runner {
     ) -> Result<Runner> {
         let writes = matches!(host, Host::Writer(_));
         let rate_limit_bits = workload.writer_bound_bits().filter(|_| writes);
+        let place = (host != Host::Conductor).then(|| host.to_string());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut runner = Runner {
             cluster: cluster.clone(),
-            options: Options { place: Some(host.to_string()), rate_limit_bits, ..options },
+            options: Options { place, rate_limit_bits, ..options },
             load: Load::new(workload, host),
             drain_end: workload.drain_end_ns(),
             workers: (cores / workload.clients().count()).clamp(1, WORKERS_MAX),
@@ -147,6 +148,10 @@ async fn answer(client: Client, buffers: Buffers, request: Request, events: Send
             .locate(id)
             .await
             .map_or_else(refusal, |it| lab::located(&it.record, it.confirmed)),
+        Action::Retire => {
+            let run = Run::new(id.as_str()).expect("a load names only valid runs");
+            client.retire(run).await.map_or_else(refusal, |()| Outcome::Retired)
+        }
     };
     // The host has stopped listening if its drain has ended.
     let _ = events.send(Event::Answer { token, outcome });
@@ -164,6 +169,7 @@ fn refusal(error: Error) -> Outcome {
         Error::NoMajority => Outcome::NoMajority,
         Error::Busy | Error::NoSpace => Outcome::Busy,
         Error::Conflict => Outcome::Conflict,
+        Error::Retired => Outcome::Retired,
         other => Outcome::Failed(other.to_string()),
     }
 }

@@ -107,6 +107,9 @@ impl Plan {
         if let Some(key) = first_shaping_key(&links) {
             fabric.require_relay(&format!("fabric.{key}"))?;
         }
+        if workload.disk_bytes().is_some() {
+            return Err(BadInput("servers cannot limit their space; set cluster.disk_gb=0".into()));
+        }
         for fault in &workload.faults {
             fabric.check_fault(fault.kind, fault.one_way)?;
         }

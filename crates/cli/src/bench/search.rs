@@ -31,7 +31,7 @@ pub struct SearchArguments {
     #[arg(long, conflicts_with_all = ["history", "keep", "html", "svg"])]
     pub search: bool,
     /// The most runs that the search makes; it ends sooner when it is within 5%
-    #[arg(long, default_value_t = 8, requires = "search", value_name = "N")]
+    #[arg(long, default_value_t = 16, requires = "search", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     probes: u32,
     /// Let the search measure another chunkcast binary, such as an older one
@@ -170,12 +170,22 @@ fn run_to_end(command: &mut Command) -> Result<ExitStatus> {
 /// The highest rate whose chunks fit in `dir`, unless all do.
 fn room_for_rate(workload: &Workload, dir: &Path) -> Result<Option<f64>> {
     let nearest = dir.ancestors().find(|dir| dir.exists()).unwrap_or(Path::new("."));
-    let room = free_bytes(nearest)? as f64 * FREE_SPACE_SHARE / DISK_BYTES_PER_BYTE;
+    let space = free_bytes(nearest)? as f64 * FREE_SPACE_SHARE;
+    let allowed = workload.disk_bytes().map(|each| each * u64::from(workload.servers_at_end()));
+    if allowed.is_some_and(|allowed| allowed as f64 <= space) {
+        return Ok(None);
+    }
+    let room = space / DISK_BYTES_PER_BYTE;
+    // Beside the runs that are kept, one is being written and one is being freed.
+    let kept_s = match workload.runs.keep {
+        0 => workload.duration_s,
+        keep => workload.duration_s.min(workload.runs.length_s * (f64::from(keep) + 2.0)),
+    };
     let (sizes, quota) = (&workload.writers.sizes, workload.writers.stop_after_gb * 1e9);
     let weights: f64 = sizes.iter().map(|&(_, weight)| weight).sum();
     let mean: f64 = sizes.iter().map(|&(size, weight)| f64::from(size) * weight / weights).sum();
     let bounded = mean == 0.0 || (quota > 0.0 && quota <= room);
-    Ok((!bounded).then(|| (room / mean / workload.duration_s).floor()))
+    Ok((!bounded).then(|| (room / mean / kept_s).floor()))
 }
 
 /// A tmpfs may offer more than the machine has memory left for.

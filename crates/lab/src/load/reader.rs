@@ -16,6 +16,8 @@ const WRITTEN_AFTER: Nanos = 200 * MILLISECOND;
 const LOCATE_SHARE: f64 = 0.25;
 /// This share of a closed loop's reads looks ahead, to learn how far a writer has come.
 const PROBE_SHARE: f64 = 0.125;
+/// Where runs are retired, this share of the reads of absent IDs goes to the run that was last due.
+const RETIRED_SHARE: f64 = 0.5;
 /// No writer reaches these frames.
 const NEVER_WRITTEN: std::ops::Range<u64> = 1 << 50..1 << 51;
 
@@ -104,7 +106,17 @@ impl Reader {
 
     /// A frame of `writer`, and whether the read is a probe.
     fn pick(&mut self, writer: u16, now: Nanos) -> (u64, bool) {
-        let Frontier { frames, stride } = self.frontiers[usize::from(writer)];
+        // Of a closed loop, a reader knows only how far the present run has come.
+        let oldest_run = match self.plan.is_open_loop() {
+            true => self.plan.oldest_kept_run(now),
+            false => self.plan.run_at(now),
+        };
+        let oldest = self.plan.first_frame(writer, oldest_run);
+        let frontier = &mut self.frontiers[usize::from(writer)];
+        if frontier.frames < oldest {
+            *frontier = Frontier { frames: oldest, stride: 0 };
+        }
+        let Frontier { frames, stride } = *frontier;
         let (written, started) = match self.plan.is_open_loop() {
             true => (
                 self.plan.due_by(writer, now.saturating_sub(WRITTEN_AFTER)),
@@ -113,18 +125,22 @@ impl Reader {
             false => (frames, frames + stride + 1),
         };
         if self.rng.random_bool(self.readers.absent_share) {
+            if oldest_run > 0 && self.plan.runs.keep > 0 && self.rng.random_bool(RETIRED_SHARE) {
+                let run = self.plan.oldest_kept_run(now).saturating_sub(1);
+                return (self.plan.first_frame(writer, run) + self.rng.random_range(0..4), false);
+            }
             // The newest frames race with their own commits, where a wrong answer is likeliest.
             let newest = started.saturating_sub(self.rng.random_range(1..=2));
             let never = self.rng.random_range(NEVER_WRITTEN);
             return (if self.rng.random_bool(0.75) { newest } else { never }, false);
         }
-        if written == 0 || !self.plan.is_open_loop() && self.rng.random_bool(PROBE_SHARE) {
+        if written <= oldest || !self.plan.is_open_loop() && self.rng.random_bool(PROBE_SHARE) {
             return (written + stride, !self.plan.is_open_loop());
         }
         let frame = match self.readers.pick {
             Pick::Latest => written - 1,
-            Pick::Uniform => self.rng.random_range(0..written),
-            Pick::Zipf => zipf(written, self.readers.zipf, self.rng.random()),
+            Pick::Uniform => self.rng.random_range(oldest..written),
+            Pick::Zipf => oldest + zipf(written - oldest, self.readers.zipf, self.rng.random()),
         };
         (frame, false)
     }

@@ -12,15 +12,23 @@ fn workload(settings: &[&str]) -> Workload {
 
 /// Runs every host against a perfect store that answers in 10 ms, and is busy until `opens`.
 fn run(workload: &Workload, opens: Nanos) -> History {
-    let mut loads: Vec<Load> = workload.clients().map(|host| Load::new(workload, host)).collect();
+    let mut loads: Vec<Load> = workload.hosts().map(|host| Load::new(workload, host)).collect();
     let mut calls: BTreeMap<(Nanos, usize, u64), Request> = BTreeMap::new();
     let mut stored = HashMap::new();
+    let mut retired: Vec<ChunkId> = Vec::new();
     let placement = Placement { generation: 1, holders: vec![0, 1, 2] };
     let mut now = 0;
     while !loads.iter().all(|load| load.is_done(now)) {
         while let Some(call) = calls.first_entry().filter(|call| call.key().0 <= now) {
             let ((_, host, token), Request { id, action, .. }) = call.remove_entry();
             let outcome = match (action, stored.get(&id).copied()) {
+                (Action::Retire, _) => {
+                    retired.push(id);
+                    Outcome::Retired
+                }
+                _ if retired.iter().any(|run| id.as_str().starts_with(run.as_str())) => {
+                    Outcome::Retired
+                }
                 (Action::Put(_), _) if now < opens => Outcome::Busy,
                 (Action::Put(ours), Some(theirs)) if ours.content() != theirs => Outcome::Conflict,
                 (Action::Put(ours), _) => {
@@ -157,4 +165,25 @@ fn a_backlog_of_a_million_writes_waits_as_a_counter() {
     let handed_over = std::iter::from_fn(|| load.next(5 * SECOND)).count();
     assert_eq!((handed_over, load.open.len(), load.answered.len()), (4096, 4096, 0));
     assert_eq!(load.finish(5 * SECOND).len(), 1_000_000);
+}
+
+#[test]
+fn old_runs_are_sampled_and_then_retired() {
+    for rate in ["writers.chunks_per_s=1000", "writers.chunks_per_s=0"] {
+        let runs = ["runs.count=2", "runs.length_s=1", "runs.keep=2", "runs.check_share=0.1"];
+        let readers = ["readers.count=1", "readers.reads_per_s=100", "readers.pick=uniform"];
+        let workload = workload(&[&runs[..], &readers, &[rate]].concat());
+        let history = run(&workload, 0);
+        let retirements = history.ops.iter().filter(|op| op.call == Call::Retire);
+        let names: Vec<&str> = retirements.map(|op| &*op.id).collect();
+        assert!(names.len() == 2 * 7 && !names.is_sorted(), "{names:?}");
+
+        let report = Report::new(&workload, &history, &Measured::default());
+        assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+        let retired_chunks = report.retired_gb * 1e9 / 100.0;
+        assert!((0.69..0.71).contains(&(retired_chunks / report.acked as f64)), "{report}");
+        let checked = report.checked_before_retiring as f64 / retired_chunks;
+        assert!((0.09..0.11).contains(&checked), "{report}");
+        assert!(report.reads_not_found < report.reads / 5, "{report}");
+    }
 }

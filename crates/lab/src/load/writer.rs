@@ -141,6 +141,9 @@ impl Writer {
     }
 
     fn take_new(&mut self, now: Nanos) -> Option<Write> {
+        if !self.plan.is_open_loop() {
+            self.skip_to(self.plan.first_frame(self.me, self.plan.run_at(now)));
+        }
         let (due, races) = self.upcoming().filter(|&(due, _)| due <= now)?;
         if let Some((frame, payload)) = self.next_race.filter(|_| races) {
             self.find_race(frame + 1);
@@ -154,6 +157,14 @@ impl Writer {
         let sequel = self.plan.twin(self.me, frame).filter(|twin| !twin.races);
         let sequel = sequel.map(|twin| twin.payload);
         Some(Write { id, payload, due, backoff: FIRST_BACKOFF, sequel })
+    }
+
+    /// Moves a closed loop on to a new run, unless it is there already.
+    fn skip_to(&mut self, first_frame: u64) {
+        if self.next_frame < first_frame {
+            self.next_frame = first_frame;
+            self.find_race(first_frame);
+        }
     }
 
     fn find_race(&mut self, from: u64) {

@@ -116,7 +116,12 @@ impl Report {
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
         let per_write = real(self.cpu_us_per_write, "µs per write");
         row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), per_write, memory]);
-        let retired = real(Some(self.retired_gb).filter(|&gb| gb > 0.0), "GB retired");
+        let retired = (self.retired_gb > 0.0).then(|| {
+            let Report { retired_gb, checked_before_retiring, .. } = self;
+            format!(
+                "{retired_gb:.2} GB retired, after {checked_before_retiring} chunks were read back"
+            )
+        });
         row(rows, "Space", [real(self.disk_used_gb_max, "GB on the disks at most"), retired]);
     }
 

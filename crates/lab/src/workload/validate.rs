@@ -22,7 +22,7 @@ fn require(holds: bool, remedy: impl FnOnce() -> String) -> Result<(), BadWorklo
 
 impl Workload {
     pub fn validate(&self) -> Result<(), BadWorkload> {
-        let Workload { cluster, fabric, disk, writers, readers, .. } = self;
+        let Workload { cluster, runs, fabric, disk, writers, readers, .. } = self;
         let (share, rate, seconds) = (0.0..=1.0, 0.0..=1e9, 0.0..=MAX_SECONDS);
         for (key, value, range) in [
             ("duration_s", self.duration_s, 0.001..=MAX_SECONDS),
@@ -32,6 +32,9 @@ impl Workload {
             ("cluster.servers", cluster.servers.into(), REPLICAS as f64..=MAX_SERVERS),
             ("cluster.racks", cluster.racks.into(), 1.0..=MAX_SERVERS),
             ("cluster.repair_after_s", cluster.repair_after_s, 0.1..=MAX_SECONDS),
+            ("cluster.disk_gb", cluster.disk_gb, 0.0..=1e9),
+            ("runs.length_s", runs.length_s, seconds.clone()),
+            ("runs.check_share", runs.check_share, share.clone()),
             ("fabric.writer_link_mbit", fabric.writer_link_mbit, rate.clone()),
             ("fabric.server_link_mbit", fabric.server_link_mbit, rate.clone()),
             ("fabric.uplink_mbit", fabric.uplink_mbit, rate.clone()),
@@ -68,6 +71,10 @@ impl Workload {
         require(readers.reads_per_s == 0.0 || readers.count > 0, || {
             "readers.reads_per_s is set, so set readers.count too".into()
         })?;
+        within("runs.count", runs.count.into(), 1.0..=writers.count.into())?;
+        if runs.length_s > 0.0 || runs.keep > 0 {
+            within("runs.length_s", runs.length_s, 0.01..=MAX_SECONDS)?;
+        }
         self.validate_sizes()?;
         for (number, fault) in self.faults.iter().enumerate() {
             self.validate_times(&format!("fault.{number}"), fault)?;

@@ -1,4 +1,4 @@
-//! The writers and readers of a benchmark: a process each, so that a fault can pause just one.
+//! The writers, readers and operator of a benchmark: a process each, so that a fault can pause just one.
 //!
 //! Each marks its steps with a file in its folder: `ready`, then `effort.json` when its load has
 //! drained, then `history`.
@@ -56,7 +56,11 @@ fn start_path(cluster: &Cluster) -> PathBuf {
 pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     cluster.enter(cluster.plan.place(host))?;
     let Orders { workload, transport } = json_file::load(&orders_path(cluster))?;
-    let role = if matches!(host, Host::Writer(_)) { Role::Writer } else { Role::Reader };
+    let role = match host {
+        Host::Writer(_) => Role::Writer,
+        Host::Conductor => Role::Admin,
+        _ => Role::Reader,
+    };
     let key = Some(keys::path(&cluster.file.keys, role));
     let options = Options { key, transport: transport.into(), ..Options::default() };
     let runner = Runner::attach(&cluster.file, &workload, host, options)?;
@@ -100,8 +104,8 @@ impl Clients {
         transport: TransportKind,
     ) -> Result<Clients> {
         json_file::save(&orders_path(cluster), &Orders { workload: workload.clone(), transport })?;
-        let clients = Clients { slots: workload.clients().map(|it| cluster.slot(it)).collect() };
-        for (host, slot) in workload.clients().zip(&clients.slots) {
+        let clients = Clients { slots: workload.hosts().map(|it| cluster.slot(it)).collect() };
+        for (host, slot) in workload.hosts().zip(&clients.slots) {
             cluster.launch(slot, &Child::Client { name: host })?;
         }
         cluster.wait_on(&clients.slots, "the clients to attach", || clients.all_have(READY))?;
