@@ -323,3 +323,26 @@ Found by reading every command. The tests are in `honest_answers.rs`, `test_hdf5
 - `status` and `doctor` exited 0, whatever they found, if their output went to a reader that had stopped.
 - `get -o` did not sync the folder, so a power cut could undo its rename. This one has no test.
 - Python's `status().short_of_copies` was 0 when nobody had counted, and `export(missing="mark")` of a mistyped run wrote a file of fill values.
+
+## A missing journal file made the store destroy chunks
+
+- **Showed:** by hand. With its newest journal file removed, a store opened without a word and punched out the chunks that the file had named.
+- **Cause:** it checked that the files were consecutive, but not that the last one was there, and it took every record that it did not know
+  for a torn write.
+- **Fix:** the file of the next page always exists, so a journal that ends at the end of a file has lost one, and the store refuses to open;
+  `a_missing_newest_journal_file_is_an_error_and_costs_no_bytes`.
+
+## A read-only disk served nothing
+
+- **Showed:** ext4 turned read-only after write errors, and `get` failed for a chunk whose last copy was intact there. The server did not restart.
+- **Cause:** every file was opened for writing, even to be read, and a server with several disks never asked a failed one again.
+- **Fix:** files are opened read-only for reads, a store opens on a read-only disk, and reads fall back on a failed disk;
+  `a_read_only_disk_serves_its_copies_before_and_after_a_restart` and `a_read_only_disk_still_serves_reads_but_backs_no_claim`.
+
+## Errors of disks and key files that were dropped
+
+- A voter's seat file that could not be read counted as no seat, so the server did not vote and did not say why;
+  `an_unreadable_seat_is_not_taken_for_an_absent_one`.
+- A folder that could not be entered counted as absent, in `init`, `configure` and the voter's start.
+- A client whose key could not be read went on to the next key, and then blamed one that did not exist.
+- A damaged saved map, an unreadable block of the journal and a failed read of a chunk were handled, but not logged.

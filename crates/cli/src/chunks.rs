@@ -145,7 +145,10 @@ impl Get {
 
 /// Writes all of `bytes` to `path` and syncs them, or leaves it alone.
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let old = fs::metadata(path).ok();
+    let old = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        old => Some(old?),
+    };
     if old.as_ref().is_some_and(|old| !old.is_file()) {
         // A device or a pipe must be written, not replaced.
         return fs::write(path, bytes);

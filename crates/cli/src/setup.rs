@@ -44,7 +44,7 @@ pub struct Configure {
 impl Configure {
     pub fn run(self) -> Result<()> {
         let (path, dir) = (self.dir.join("cluster.toml"), self.dir.display());
-        if path.exists() {
+        if path.try_exists()? {
             return Err(bad_input(format_args!("{dir} holds a cluster; choose another folder")));
         }
         let fabric = match (self.unicast, self.relay) {

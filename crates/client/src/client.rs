@@ -1,6 +1,7 @@
 //! The async face of the client: a thread runs the core, and calls wait for its answers.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -255,7 +256,16 @@ async fn take(semaphore: &Semaphore, permits: u32) -> Result<SemaphorePermit<'_>
 /// The key file that is used when [`Options::key`] names none.
 pub fn default_key(cluster: &ClusterFile) -> PathBuf {
     let paths = [Role::Admin, Role::Writer, Role::Reader].map(|it| keys::path(&cluster.keys, it));
-    paths.iter().find(|path| std::fs::File::open(path).is_ok()).unwrap_or(&paths[1]).clone()
+    // A key that is absent, or kept from this user, is not meant for them. Any other error picks
+    // the key, so that loading it reports the error.
+    let is_ours = |path: &&PathBuf| match std::fs::File::open(path) {
+        Ok(_) => true,
+        Err(error) => !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied),
+    };
+    // Failing that, a key that may not be read explains more than one that is absent.
+    let is_there = |path: &&PathBuf| !matches!(path.try_exists(), Ok(false));
+    let found = paths.iter().find(is_ours).or_else(|| paths.iter().rfind(is_there));
+    found.unwrap_or(&paths[1]).clone()
 }
 
 impl Shared {

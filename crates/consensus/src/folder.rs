@@ -39,9 +39,13 @@ pub fn join(disk: &dyn Disk, cluster: ClusterId, me: SeatId) -> Result<(), OpenE
     SeatFile { cluster, seat: me, origin: Position::default() }.create(disk)
 }
 
-/// The seat that the folder holds, if it holds one that can be read.
-pub fn seat_on(disk: &dyn Disk) -> Option<SeatId> {
-    SeatFile::read(disk).ok().map(|file| file.seat)
+/// The seat that the folder holds. A seat that cannot be read is an error, not an absent seat.
+pub fn seat_on(disk: &dyn Disk) -> Result<Option<SeatId>, OpenError> {
+    match SeatFile::read(disk) {
+        Ok(file) => Ok(Some(file.seat)),
+        Err(OpenError::NoSeat) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 impl SeatFile {
@@ -102,12 +106,22 @@ mod tests {
     #[test]
     fn a_folder_is_formatted_once() {
         let disk = SimDisk::new(1);
-        assert_eq!(seat_on(&*disk.shared()), None);
+        assert_eq!(seat_on(&*disk.shared()).unwrap(), None);
         join(&*disk.shared(), ClusterId(1), SeatId(7)).unwrap();
         disk.power_loss();
-        assert_eq!(seat_on(&*disk.shared()), Some(SeatId(7)));
+        assert_eq!(seat_on(&*disk.shared()).unwrap(), Some(SeatId(7)));
         let again = join(&*disk.shared(), ClusterId(1), SeatId(8));
         assert!(matches!(again, Err(OpenError::Occupied)));
+    }
+
+    #[test]
+    fn an_unreadable_seat_is_not_taken_for_an_absent_one() {
+        let disk = SimDisk::new(1);
+        join(&disk, ClusterId(1), SeatId(7)).unwrap();
+        disk.flip_bit(NAME, 6, 0);
+        assert!(matches!(seat_on(&disk), Err(OpenError::Damaged(_))));
+        disk.set_error_chance(1.0);
+        assert!(seat_on(&disk).is_err());
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
 mod real;
+mod scratch;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
 mod table;
@@ -21,6 +22,9 @@ pub use real::RealDisk;
 pub trait Disk: Send + Sync {
     /// Opens the file, creating it empty if there is none.
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
+    /// Opens a file that exists, only for reading. This works on a file system that has turned
+    /// read-only, where [`Disk::open`] fails.
+    fn open_read_only(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>>;
     /// The files' names, sorted. Tables are not listed.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Replaces `to` atomically.
@@ -30,6 +34,10 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> io::Result<u64>;
     /// Opens the table, creating it empty if there is none. It caches about `memory_bytes`.
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>>;
+    /// Opens a table for reading without writing to this disk, which may be read-only.
+    fn table_read_only(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+        self.table(name, memory_bytes)
+    }
     /// Removes a table that nobody has open. It is no error if there is none.
     fn remove_table(&self, name: &str) -> io::Result<()>;
 }

@@ -69,6 +69,23 @@ impl RealDisk {
         self
     }
 
+    fn open_file(&self, name: &str, access: Access, writable: bool) -> io::Result<Arc<dyn File>> {
+        let open = |flags: OFlags| {
+            let mut options = fs::OpenOptions::new();
+            options.read(true).write(writable).create(writable).custom_flags(flags.bits() as i32);
+            options.open(self.path.join(name))
+        };
+        let file = match access {
+            Access::Buffered => open(OFlags::empty()),
+            Access::Direct if !self.direct_io => open(OFlags::empty()),
+            Access::Direct => open(OFlags::DIRECT).or_else(|error| match error.kind() {
+                io::ErrorKind::InvalidInput => open(OFlags::empty()),
+                _ => Err(error),
+            }),
+        };
+        Ok(Arc::new(RealFile(file?)))
+    }
+
     fn table_path(&self, name: &str) -> PathBuf {
         self.path.join(format!("{name}.table"))
     }
@@ -97,20 +114,11 @@ pub(crate) fn free_bytes(path: &Path) -> io::Result<u64> {
 
 impl Disk for RealDisk {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
-        let open = |flags: OFlags| {
-            let mut options = fs::OpenOptions::new();
-            options.read(true).write(true).create(true).custom_flags(flags.bits() as i32);
-            options.open(self.path.join(name))
-        };
-        let file = match access {
-            Access::Buffered => open(OFlags::empty()),
-            Access::Direct if !self.direct_io => open(OFlags::empty()),
-            Access::Direct => open(OFlags::DIRECT).or_else(|error| match error.kind() {
-                io::ErrorKind::InvalidInput => open(OFlags::empty()),
-                _ => Err(error),
-            }),
-        };
-        Ok(Arc::new(RealFile(file?)))
+        self.open_file(name, access, true)
+    }
+
+    fn open_read_only(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        self.open_file(name, access, false)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -156,6 +164,10 @@ impl Disk for RealDisk {
         let table = LsmTable::open(&path, memory_bytes)?;
         tables.insert(name.into(), Arc::downgrade(&table));
         Ok(table)
+    }
+
+    fn table_read_only(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+        crate::scratch::open_copy(&self.table_path(name), memory_bytes)
     }
 
     fn remove_table(&self, name: &str) -> io::Result<()> {

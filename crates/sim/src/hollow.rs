@@ -64,7 +64,8 @@ impl HollowStore {
     pub fn recovered(&self) -> Recovered {
         let undecided = self.copies.iter().filter(|(_, held)| held.noted.is_none());
         let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
-        Recovered { identity: self.identity, mark: self.mark(), map: self.map.clone(), undecided }
+        let (identity, map) = (self.identity, self.map.clone());
+        Recovered { identity, mark: self.mark(), map, undecided, read_only: false }
     }
 
     /// Adds what the real store would have written to `bytes_written`.

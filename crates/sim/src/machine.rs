@@ -121,7 +121,7 @@ impl World {
         let machine = self.machine(number);
         if started.is_ok()
             && machine.voter.is_none()
-            && voter::seat_on(&machine.voter_folder).is_some()
+            && matches!(voter::seat_on(&machine.voter_folder), Ok(Some(_)))
         {
             started = self.start_voter(number);
         }
@@ -217,7 +217,7 @@ impl World {
             ServerEffect::Job { tag, disk, job } => {
                 self.submit_job(number, pid, Task { tag, disk, job })
             }
-            ServerEffect::TakeSeat { seat, map } if voter::seat_on(&folder) < Some(seat) => {
+            ServerEffect::TakeSeat { seat, map } if readable_seat(&folder) < Some(seat) => {
                 tracing::info!("takes {seat:?}");
                 self.leave_seat(number);
                 if voter::join(&folder, CLUSTER, seat, &map).is_ok() {
@@ -225,7 +225,7 @@ impl World {
                 }
             }
             ServerEffect::LeaveSeatBelow(seat)
-                if voter::seat_on(&folder).is_some_and(|own| own < seat) =>
+                if readable_seat(&folder).is_some_and(|own| own < seat) =>
             {
                 tracing::info!("leaves its seat");
                 self.leave_seat(number);
@@ -248,4 +248,9 @@ impl World {
             }
         }
     }
+}
+
+/// As in a real server, a seat that cannot be read does not stand in the way of a new one.
+fn readable_seat(folder: &SimDisk) -> Option<chunkcast_wire::SeatId> {
+    voter::seat_on(folder).ok().flatten()
 }

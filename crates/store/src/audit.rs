@@ -4,7 +4,7 @@ use chunkcast_disk::{Access, Disk};
 use chunkcast_wire::{Chunk, Placement, ServerId};
 
 use crate::buffer::Buffers;
-use crate::index::Index;
+use crate::index::{self, Index};
 use crate::journal::Tail;
 use crate::label::Label;
 use crate::{Identity, OpenError, segments};
@@ -33,7 +33,7 @@ pub struct Audited {
 /// Reads and verifies every copy. It repairs nothing.
 pub fn audit(disk: &dyn Disk) -> Result<Audit, OpenError> {
     let Some(label) = Label::load(disk)? else { return Ok(Audit::default()) };
-    let index = Index::open(disk, INDEX_MEMORY_BYTES)?;
+    let index = Index::open(disk.table(index::TABLE, INDEX_MEMORY_BYTES)?)?;
     let tail = Tail::read(disk, index.head().next_page)?;
     index.replay(&tail)?;
     let identity = if tail.lost.is_empty() { index.head().identity } else { Identity::default() };
@@ -45,7 +45,7 @@ pub fn audit(disk: &dyn Disk) -> Result<Audit, OpenError> {
     let buffers = Buffers::default();
     let mut copies = Vec::new();
     for segment in segments::list(disk)? {
-        let file = disk.open(&segments::file_name(segment), Access::Direct)?;
+        let file = disk.open_read_only(&segments::file_name(segment), Access::Direct)?;
         audit.bytes_on_disk += file.used_bytes()?;
         while let Some((chunk, slot)) = slots.next_if(|(_, slot)| slot.extent.segment <= segment) {
             let sound = slot.extent.segment == segment

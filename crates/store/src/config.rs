@@ -9,10 +9,14 @@ use chunkcast_wire::{ClusterId, ServerId};
 pub struct StoreConfig {
     pub cluster: ClusterId,
     pub server: ServerId,
+    /// The space that the store may use. With `None`, only the file system limits it.
+    pub capacity_bytes: Option<u64>,
     /// A segment takes no more records once it is this long.
     pub segment_bytes: u32,
     /// Chunks are refused when less than this is free, which leaves room for notes and frees.
     pub reserve_bytes: u64,
+    /// What a voter on the same disk needs.
+    pub voter_space: VoterSpace,
     /// The index is checkpointed after so many changes. It bounds memory and restart time.
     pub checkpoint_changes: usize,
     pub index_memory_bytes: u64,
@@ -25,12 +29,39 @@ impl StoreConfig {
         StoreConfig {
             cluster,
             server,
+            capacity_bytes: None,
             segment_bytes: 1 << 30,
             reserve_bytes: 128 << 20,
+            voter_space: VoterSpace::default(),
             checkpoint_changes: 16_384,
             index_memory_bytes: 32 << 20,
             write_lanes: 3,
         }
+    }
+}
+
+/// The space of a voter that shares the store's disk. It comes before chunks, so that runs can
+/// always be retired. Clones share the figures, which may change while the store runs.
+#[derive(Clone, Debug, Default)]
+pub struct VoterSpace {
+    used_bytes: Arc<AtomicU64>,
+    reserve_bytes: Arc<AtomicU64>,
+}
+
+impl VoterSpace {
+    /// Chunks leave `reserve_bytes` more of the file system free. Both figures count against
+    /// [`StoreConfig::capacity_bytes`].
+    pub fn set(&self, used_bytes: u64, reserve_bytes: u64) {
+        self.used_bytes.store(used_bytes, Relaxed);
+        self.reserve_bytes.store(reserve_bytes, Relaxed);
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed)
+    }
+
+    pub fn reserve_bytes(&self) -> u64 {
+        self.reserve_bytes.load(Relaxed)
     }
 }
 
@@ -42,7 +73,9 @@ pub enum OpenError {
     OtherServer { found: ServerId, wanted: ServerId },
     #[error("the data folder has format {0}, which this build cannot read; run a newer chunkcast")]
     UnknownVersion(u32),
-    #[error("the data folder is damaged ({0}); empty it, and the cluster rebuilds its copies")]
+    #[error(
+        "the data folder is damaged ({0}); nothing was deleted; restore it, or empty it and the cluster rebuilds its copies"
+    )]
     Damaged(&'static str),
     #[error("the data folder cannot be used ({0}); check the disk and its free space")]
     Io(#[from] io::Error),

@@ -87,4 +87,6 @@ pub struct Recovered {
     pub map: Option<Bytes>,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,
+    /// The file system is read-only. The store serves its copies, and every change fails.
+    pub read_only: bool,
 }

@@ -56,7 +56,7 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
     if !disk.list()?.iter().any(|listed| listed == name) {
         return Ok(None);
     }
-    let file = disk.open(name, Access::Buffered)?;
+    let file = disk.open_read_only(name, Access::Buffered)?;
     let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
     file.read_at(0, &mut bytes)?;
     Ok(Some(bytes))

@@ -90,7 +90,17 @@ impl Segments {
     /// Writes and syncs `chunks`, and says where each is.
     pub fn append(&self, chunks: &[&(Chunk, Bytes)]) -> io::Result<(Vec<Extent>, Pin)> {
         let bytes: u64 = chunks.iter().map(|(chunk, _)| u64::from(chunk.size)).sum();
-        let spare = self.disk.free_bytes()?.saturating_sub(self.config.reserve_bytes);
+        let voter = &self.config.voter_space;
+        let reserve = self.config.reserve_bytes + voter.reserve_bytes();
+        let mut spare = self.disk.free_bytes()?.saturating_sub(reserve);
+        if let Some(capacity) = self.config.capacity_bytes {
+            let capacity = capacity.saturating_sub(voter.used_bytes() + voter.reserve_bytes());
+            let used = self.numbers().into_iter().map(|number| match self.file(number) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+                file => file?.used_bytes(),
+            });
+            spare = spare.min(capacity.saturating_sub(used.sum::<io::Result<u64>>()?));
+        }
         if spare <= bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -137,10 +147,15 @@ impl Segments {
         if let Some((_, file)) = files.open.iter().find(|(open, _)| *open == segment) {
             return Ok(file.clone());
         }
-        let file = self.disk.open(&file_name(segment), Access::Direct)?;
+        let file = self.disk.open_read_only(&file_name(segment), Access::Direct)?;
         files.open.truncate(MAX_OPEN_FILES - 1);
         files.open.push_front((segment, file.clone()));
         Ok(file)
+    }
+
+    fn writable(&self, segment: u32) -> io::Result<Arc<dyn File>> {
+        self.file(segment)?;
+        self.disk.open(&file_name(segment), Access::Direct)
     }
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
@@ -151,13 +166,13 @@ impl Segments {
     pub fn punch(&self, extent: Extent) -> io::Result<()> {
         match extent.own_blocks() {
             blocks if blocks.is_empty() => Ok(()),
-            blocks => self.file(extent.segment)?.punch(blocks.start, blocks.end - blocks.start),
+            blocks => self.writable(extent.segment)?.punch(blocks.start, blocks.end - blocks.start),
         }
     }
 
     /// Gives back what an earlier process allocated or wrote past the last record that counts.
     pub fn trim(&self, segment: u32, end: u64) -> io::Result<()> {
-        let (file, end) = (self.file(segment)?, end.next_multiple_of(BLOCK));
+        let (file, end) = (self.writable(segment)?, end.next_multiple_of(BLOCK));
         match file.size()?.saturating_sub(end) {
             0 => Ok(()),
             len => file.punch(end, len),

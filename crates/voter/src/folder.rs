@@ -54,7 +54,7 @@ pub fn join(
 
 /// The log's own files come last, so a folder that a crash left half made holds no seat.
 fn format(disk: &dyn Disk, map: ClusterMap) -> Result<(), OpenError> {
-    if consensus::seat_on(disk).is_some() {
+    if consensus::seat_on(disk)?.is_some() {
         return Err(OpenError::Occupied);
     }
     if Slot::in_use(disk)? == Some(Slot::B) {

@@ -80,7 +80,7 @@ impl VoterCore {
         log_config: consensus::Config,
         now: Time,
     ) -> Result<(VoterCore, VoterDisk), OpenError> {
-        consensus::seat_on(&*disk).ok_or(OpenError::NoSeat)?;
+        consensus::seat_on(&*disk)?.ok_or(OpenError::NoSeat)?;
         let missing = || OpenError::Damaged("its placement table is missing".into());
         let slot = Slot::in_use(&*disk)?.ok_or_else(missing)?;
         let (machine, position) = Machine::load(slot.open(&*disk)?)?;

@@ -42,7 +42,7 @@ impl Node {
     }
 
     pub fn has_seat(&self) -> bool {
-        seat_on(&*self.disk.shared()).is_some()
+        seat_on(&*self.disk.shared()).is_ok_and(|seat| seat.is_some())
     }
 
     pub fn start(&mut self, number: u64, config: Config, now: Time) {

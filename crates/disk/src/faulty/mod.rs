@@ -136,6 +136,13 @@ impl Disk for FaultyDisk {
         Ok(Arc::new(FaultyFile { inner, node, knobs: self.knobs.clone() }))
     }
 
+    fn open_read_only(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let names = lock(&self.names);
+        let node = names.visible.get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let inner = self.inner.open_read_only(&lock(&node.real_name), access)?;
+        Ok(Arc::new(FaultyFile { inner, node, knobs: self.knobs.clone() }))
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         Ok(lock(&self.names).visible.keys().cloned().collect())
     }
@@ -160,6 +167,10 @@ impl Disk for FaultyDisk {
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
         let inner = self.inner.table(name, memory_bytes)?;
         Ok(Arc::new(FaultyTable { inner, knobs: self.knobs.clone() }))
+    }
+
+    fn table_read_only(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+        self.inner.table_read_only(name, memory_bytes)
     }
 
     fn remove_table(&self, name: &str) -> io::Result<()> {

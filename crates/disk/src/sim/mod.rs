@@ -14,6 +14,7 @@
 //!   they are written again.
 //! - **A table's commit** is atomic. One that fails, or meets the power loss, may have happened.
 //! - **A full disk** refuses to grow a file or commit to a table. Allocated space stays writable.
+//! - **A read-only disk** refuses every change, and opens files and tables only for reading.
 //! - **Rot** flips a bit of a file. Tables do not rot.
 //!
 //! Not modelled: tears within a block, misdirected writes, and syncs that lie.
@@ -134,6 +135,11 @@ impl SimDisk {
         self.set_capacity(bytes);
     }
 
+    /// The file system turns read-only, as ext4 does after errors, or is repaired.
+    pub fn set_read_only(&self, read_only: bool) {
+        self.state().read_only = read_only;
+    }
+
     /// The chance, from 0 to 1, that each read or write of a file, sync or commit fails.
     pub fn set_error_chance(&self, chance: f64) {
         self.state().error_chance = chance;
@@ -189,6 +195,7 @@ impl SimDisk {
 impl Disk for SimDisk {
     fn open(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
         let mut state = self.powered()?;
+        state.check_writable()?;
         let process = state.process;
         if !state.contents.names.contains_key(name) {
             state.begin_change(process)?;
@@ -197,7 +204,14 @@ impl Disk for SimDisk {
             state.contents.inodes.insert(inode, Arc::default());
             state.change_name(NameChange { inode, from: None, to: Some(name.into()) });
         }
-        let inode = state.contents.names[name];
+        drop(state);
+        self.open_read_only(name, access)
+    }
+
+    fn open_read_only(&self, name: &str, access: Access) -> io::Result<Arc<dyn File>> {
+        let mut state = self.powered()?;
+        let process = state.process;
+        let inode = *state.contents.names.get(name).ok_or(io::ErrorKind::NotFound)?;
         *state.handles.entry(inode).or_default() += 1;
         Ok(Arc::new(SimFile { disk: self.clone(), process, inode, access }))
     }
@@ -225,7 +239,12 @@ impl Disk for SimDisk {
         Ok(self.powered()?.free_bytes())
     }
 
-    fn table(&self, name: &str, _memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+    fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+        self.state().check_writable()?;
+        self.table_read_only(name, memory_bytes)
+    }
+
+    fn table_read_only(&self, name: &str, _memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
         let mut state = self.powered()?;
         state.contents.tables.entry(name.into()).or_default();
         Ok(Arc::new(SimTable { disk: self.clone(), process: state.process, name: name.into() }))

@@ -58,6 +58,7 @@ pub(super) struct State {
     pub power_stays: bool,
     pub error_chance: f64,
     pub fail_next_sync: bool,
+    pub read_only: bool,
 }
 
 impl State {
@@ -75,6 +76,7 @@ impl State {
             power_stays: false,
             error_chance: 0.0,
             fail_next_sync: false,
+            read_only: false,
         }
     }
 
@@ -86,9 +88,14 @@ impl State {
         }
     }
 
+    pub fn check_writable(&self) -> io::Result<()> {
+        if self.read_only { Err(io::ErrorKind::ReadOnlyFilesystem.into()) } else { Ok(()) }
+    }
+
     /// Counts an operation that changes the disk, and cuts the power if its turn has come.
     pub fn begin_change(&mut self, process: u64) -> io::Result<()> {
         self.check(process)?;
+        self.check_writable()?;
         self.counters.operations += 1;
         match &mut self.operations_left {
             Some(0) => {

@@ -55,6 +55,10 @@ impl DiskHealth {
         self.failed || self.hung
     }
 
+    pub fn is_hung(&self) -> bool {
+        self.hung
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
         now < self.full_until
     }

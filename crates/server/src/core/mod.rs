@@ -145,14 +145,18 @@ impl ServerCore {
         for saved in opened().filter_map(|(_, it)| codec::decode(it.map.as_ref()?).ok()) {
             map.apply(saved);
         }
-        let disks = Shelves::new(opened().map(|(disk, _)| disk));
+        let mut disks = Shelves::new(opened().map(|(disk, _)| disk));
+        for (disk, _) in opened().filter(|(_, it)| it.read_only) {
+            disks.on_read_only(now, disk);
+        }
         let read_bytes = config.memory_bytes / READ_MEMORY_SHARE;
         let memory_bytes = config.memory_bytes - read_bytes;
         let receiving = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed };
         let mut receiver = Receiver::new(receiving, assembler);
         receiver.set_refusal(Some(Refusal::Unavailable));
         let (mut copies, mut jobs) = (Copies::default(), Jobs::default());
-        for chunk in opened().flat_map(|(_, it)| it.undecided.iter().cloned()) {
+        let writable = opened().filter(|(_, it)| !it.read_only);
+        for chunk in writable.flat_map(|(_, it)| it.undecided.iter().cloned()) {
             copies.want(chunk, Want::Reclaim, &mut jobs);
         }
         ServerCore {

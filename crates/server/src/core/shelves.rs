@@ -14,9 +14,12 @@ type Outcome = Result<Done, Failure>;
 /// A chunk's digest ranks the disks. It is written to the first that has room, and looked for in
 /// the same order, so no table says where it is and the first try nearly always finds it.
 ///
-/// A broken disk is dropped until the next start, unless it is the last.
+/// A broken disk is dropped until the next start, unless it is the last. If it only refuses writes,
+/// reads still fall back on it, because it may have the last copy of a chunk.
 pub struct Shelves {
     disks: BTreeMap<DiskNumber, DiskHealth>,
+    /// The dropped disks that still answer.
+    read_only: Vec<DiskNumber>,
     /// By the tag of the server's job.
     errands: BTreeMap<u64, Errand>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
@@ -42,6 +45,7 @@ impl Shelves {
     pub fn new(disks: impl Iterator<Item = DiskNumber>) -> Shelves {
         Shelves {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
+            read_only: Vec::new(),
             errands: BTreeMap::new(),
             open: BTreeMap::new(),
             last_tag: 0,
@@ -49,6 +53,14 @@ impl Shelves {
             finished: Vec::new(),
             dropped: Vec::new(),
         }
+    }
+
+    /// For a disk that was found read-only at the start.
+    pub fn on_read_only(&mut self, now: Time, disk: DiskNumber) {
+        if let Some(health) = self.disks.get_mut(&disk) {
+            health.on_failure(now, &Failure::Failed("its file system is read-only".into()));
+        }
+        self.drop_broken();
     }
 
     pub fn is_broken(&self) -> bool {
@@ -75,6 +87,9 @@ impl Shelves {
             }
             Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
             _ => {}
+        }
+        if is_read(&job) {
+            untried.splice(..0, self.read_only.iter().copied());
         }
         let at_once = matches!(job, Job::Free(_) | Job::List { .. } | Job::SaveMap(_));
         let count = if at_once { untried.len() } else { 1 };
@@ -104,7 +119,9 @@ impl Shelves {
             && let Some((&disk, _)) = self.disks.iter().find(|(_, health)| health.is_broken())
         {
             tracing::error!(disk, "going on without this disk; its copies will be rebuilt");
-            self.disks.remove(&disk);
+            if self.disks.remove(&disk).is_some_and(|health| !health.is_hung()) {
+                self.read_only.push(disk);
+            }
             self.dropped.push(disk);
             let orphans: Vec<_> = self.open.extract_if(.., |_, (on, _)| *on == disk).collect();
             for (_, (_, tag)) in orphans {
@@ -116,7 +133,7 @@ impl Shelves {
     fn take_outcome(&mut self, tag: u64, disk: DiskNumber, outcome: Outcome) {
         let Some(errand) = self.errands.get_mut(&tag) else { return };
         errand.awaited -= 1;
-        if self.disks.contains_key(&disk) {
+        if self.disks.contains_key(&disk) || is_read(&errand.job) {
             if worth(&outcome) == Worth::Final {
                 errand.untried.clear();
             }
@@ -131,10 +148,12 @@ impl Shelves {
     /// Asks `count` more disks, or finishes if there are none.
     fn go_on(&mut self, tag: u64, count: usize) {
         let Some(errand) = self.errands.get_mut(&tag) else { return };
+        let readable = if is_read(&errand.job) { &self.read_only[..] } else { &[] };
+        let usable = |disk: &DiskNumber| self.disks.contains_key(disk) || readable.contains(disk);
         while errand.awaited < count
             && let Some(disk) = errand.untried.pop()
         {
-            if self.disks.contains_key(&disk) {
+            if usable(&disk) {
                 errand.awaited += 1;
                 self.last_tag += 1;
                 self.open.insert(self.last_tag, (disk, tag));
@@ -142,7 +161,7 @@ impl Shelves {
             }
         }
         if errand.awaited == 0 {
-            let best = errand.best.take().filter(|(disk, _)| self.disks.contains_key(disk));
+            let best = errand.best.take().filter(|(disk, _)| usable(disk));
             let nowhere =
                 || (self.disks.keys().next().copied().unwrap_or(0), Err(Failure::Missing));
             let (disk, outcome) = best.unwrap_or_else(nowhere);
@@ -150,6 +169,11 @@ impl Shelves {
             self.finished.push((tag, disk, outcome));
         }
     }
+}
+
+/// Whether the job only serves a reader, so that no claim can come to rest on its outcome.
+fn is_read(job: &Job) -> bool {
+    matches!(job, Job::Read(_) | Job::Lookup(_))
 }
 
 /// Rendezvous hashing. A digest is random already, so two of its bytes serve each disk.
@@ -250,6 +274,17 @@ mod tests {
         let (asked, outcome) = run(&mut shelves, keep(), |_| Err(Failure::Failed("no".into())));
         assert_eq!(shelves.dropped, asked[..2]);
         assert!(shelves.is_broken() && matches!(outcome, Err(Failure::Failed(_))));
+    }
+
+    #[test]
+    fn a_read_only_disk_still_serves_reads_but_backs_no_claim() {
+        let mut shelves = Shelves::new(0..2);
+        shelves.on_read_only(Time::ZERO, 1);
+        let only_on_1 = |disk| if disk == 1 { Ok(Done::Saved) } else { Err(Failure::Missing) };
+        let read = run(&mut shelves, Job::Read(chunk(1)), only_on_1);
+        assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
+        let verify = run(&mut shelves, Job::Verify(chunk(1)), only_on_1);
+        assert_eq!(verify, (vec![0], Err(Failure::Missing)));
     }
 
     #[test]

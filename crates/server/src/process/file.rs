@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use chunkcast_net::ClusterFile;
+use chunkcast_store::StoreConfig;
 use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, MAX_DISKS, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,7 @@ use crate::ServerConfig;
 
 /// Writes get three quarters of the memory, and the largest chunk must fit in that.
 const MIN_MEMORY_MIB: usize = (MAX_CHUNK_BYTES >> 20) * 3 / 2;
+const MIN_DISK_GB: f64 = 0.001;
 
 /// Paths in the file may be relative to its own folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +29,9 @@ pub struct ServerFile {
     /// A folder on each further disk. Losing a disk loses only the copies on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<PathBuf>,
+    /// The space that chunks may take, in units of 10^9 bytes, shared equally by the data folders.
+    /// By default, or with 0, only their file systems limit it.
+    pub disk_gb: Option<f64>,
     /// For a server that the cluster file does not list, which joins by starting. It also uses the
     /// next port while it votes.
     pub listen: Option<Addr>,
@@ -57,6 +62,7 @@ impl ServerFile {
             id,
             data,
             more_data: Vec::new(),
+            disk_gb: None,
             listen: None,
             rack: None,
             key: None,
@@ -96,6 +102,9 @@ impl ServerFile {
         if file.more_data.len() >= MAX_DISKS {
             return Err(format!("a server has {MAX_DISKS} disks at most; shorten more_data"));
         }
+        if file.disk_gb.is_some_and(|gb| gb != 0.0 && !(MIN_DISK_GB..=1e9).contains(&gb)) {
+            return Err(format!("set disk_gb to at least {MIN_DISK_GB}, or to 0 for no limit"));
+        }
         let rates = [file.link_mbit, file.heal_mb_s, file.scrub_mb_s];
         if rates.into_iter().flatten().any(|rate| !(1..=10_000_000).contains(&rate)) {
             return Err("link_mbit, heal_mb_s and scrub_mb_s run from 1 to 10000000".into());
@@ -115,6 +124,13 @@ impl ServerFile {
             return Err(ServerError::Unreachable(addr));
         }
         Ok(Location { server: self.id, rack, addr })
+    }
+
+    pub(super) fn store_config(&self, cluster: &ClusterFile) -> StoreConfig {
+        let disks = 1 + self.more_data.len() as u64;
+        let capacity_bytes =
+            self.disk_gb.filter(|gb| *gb > 0.0).map(|gb| (gb * 1e9) as u64 / disks);
+        StoreConfig { capacity_bytes, ..StoreConfig::new(cluster.id, self.id) }
     }
 
     pub(super) fn config(&self, location: Location, socket_bytes: usize) -> ServerConfig {
@@ -147,6 +163,8 @@ mod tests {
         let parse = |more| ServerFile::parse(&format!("cluster='c'\nid=1\ndata='d'\n{more}"));
         assert_eq!(parse(""), Ok(ServerFile::new("c".into(), ServerId(1), "d".into())));
         assert!(parse("memory_mib=1").unwrap_err().contains("memory_mib"));
+        assert!(parse("disk_gb=-1").unwrap_err().contains("disk_gb"));
+        assert_eq!(parse("disk_gb=2").unwrap().disk_gb, Some(2.0));
         assert!(parse("heal_mb_s=0").unwrap_err().contains("heal_mb_s"));
         assert!(parse("trust_disk=true").unwrap_err().contains("unknown field"));
     }

@@ -17,7 +17,7 @@ use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError, keys,
 };
-use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, Workers};
+use chunkcast_store::{OpenError, Recovered, Store, Workers};
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
 
@@ -80,7 +80,7 @@ pub fn init(file: &ServerFile) -> Result<(), ServerError> {
     let Some(seat) = cluster.seed_map().seats.into_iter().find(|it| it.server == file.id) else {
         return Ok(());
     };
-    if file.data.join(CHUNKS_FOLDER).exists() {
+    if exists(&file.data.join(CHUNKS_FOLDER))? {
         return Err(ServerError::NotNew(file.data.clone()));
     }
     let path = file.data.join(VOTER_FOLDER);
@@ -154,7 +154,7 @@ fn open_stores(
     let open = |folder: &PathBuf| {
         let path = folder.join(CHUNKS_FOLDER);
         let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
-        Ok(Store::open(disk, StoreConfig::new(cluster.id, file.id))?)
+        Ok(Store::open(disk, file.store_config(cluster))?)
     };
     let (mut stores, mut trouble) = (Vec::new(), None);
     for folder in [&file.data].into_iter().chain(&file.more_data) {
@@ -237,6 +237,11 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
             }
         }
     }
+}
+
+/// Unlike [`Path::exists`], this does not take a folder that may not be entered for an absent one.
+fn exists(path: &Path) -> Result<bool, ServerError> {
+    path.try_exists().map_err(|error| ServerError::Folder { path: path.into(), error })
 }
 
 fn complain(result: Result<(), ServerError>) {

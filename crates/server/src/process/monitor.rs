@@ -130,7 +130,9 @@ impl Monitor {
     fn add_disks(&self, sheet: &mut Sheet) {
         sheet.gauge("disks_configured", "Data folders", self.folders.len() as u64);
         let stats = self.folders.iter().map(rustix::fs::statvfs).enumerate();
-        let stats: Vec<_> = stats.filter_map(|(disk, it)| Some((disk, it.ok()?))).collect();
+        let warn = |error: &_| tracing::warn!(%error, "cannot measure a data folder's space");
+        let stats: Vec<_> =
+            stats.filter_map(|(disk, it)| Some((disk, it.inspect_err(warn).ok()?))).collect();
         let free = stats.iter().map(|(disk, it)| (disk, it.f_bavail * it.f_frsize));
         sheet.gauges("disk_free_bytes", "Free space; disk 0 is data, then more_data", "disk", free);
         let size = stats.iter().map(|(disk, it)| (disk, it.f_blocks * it.f_frsize));

@@ -11,7 +11,7 @@ use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, H
 use chunkcast_voter::{LANES, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
 use chunkcast_wire::{ClusterMap, Location, SeatId};
 
-use super::{Event, ServerError, spawn};
+use super::{Event, ServerError, exists, spawn};
 
 /// Time for a leader that is stopped on purpose to pass the lead on.
 const HAND_OVER_TIME: Duration = Duration::from_millis(150);
@@ -38,12 +38,11 @@ pub struct Voter {
 impl SeatHost<'_> {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
-        if self.voter.is_some() || !self.folder.exists() {
+        if self.voter.is_some() || !exists(&self.folder)? {
             return Ok(());
         }
         let disk = self.open()?;
-        // A seat that cannot be read just now is not gone, and must be tried again.
-        self.seat = chunkcast_voter::seat_on(&*disk).or(self.seat);
+        self.seat = chunkcast_voter::seat_on(&*disk)?.or(self.seat);
         if let Some(seat) = self.seat {
             self.voter = Some(self.start(disk, seat)?);
             self.trust_disk = false;
@@ -69,7 +68,7 @@ impl SeatHost<'_> {
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
         self.seat = None;
-        if !self.folder.exists() {
+        if !exists(&self.folder)? {
             return Ok(());
         }
         // Set aside, not deleted: the order to leave is one peer's word, and placements cannot be

@@ -9,7 +9,7 @@ use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::{Arc, Mutex};
 
-use chunkcast_disk::{Changes, Disk, Table};
+use chunkcast_disk::{Changes, Table};
 use chunkcast_wire::{Chunk, ChunkId, codec};
 
 use self::rows::{COPY, HEAD, SEGMENT, UNDECIDED};
@@ -17,6 +17,8 @@ pub(crate) use self::rows::{Head, Slot, Usage};
 use crate::journal::{Entry, Tail};
 use crate::lock;
 use crate::record::Extent;
+
+pub(crate) const TABLE: &str = "index";
 
 /// A page takes about as long to replay as this many entries.
 const CHANGES_PER_PAGE: usize = 4;
@@ -69,8 +71,8 @@ pub(crate) struct Index {
 
 impl Index {
     /// The index as of its last checkpoint.
-    pub fn open(disk: &dyn Disk, memory_bytes: u64) -> io::Result<Index> {
-        let index = Index { table: disk.table("index", memory_bytes)?, state: Mutex::default() };
+    pub fn open(table: Arc<dyn Table>) -> io::Result<Index> {
+        let index = Index { table, state: Mutex::default() };
         let mut state = lock(&index.state);
         if let Some(head) = index.table.get(&[HEAD])? {
             state.head = rows::value(&head)?;

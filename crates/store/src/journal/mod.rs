@@ -61,13 +61,14 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    /// Makes `tail` durable, and continues after it.
-    pub fn resume(disk: Arc<dyn Disk>, meter: Meter, tail: &Tail) -> io::Result<Journal> {
+    /// A journal that continues after `tail`. Call [`Journal::make_durable`] before appending.
+    pub fn after(disk: Arc<dyn Disk>, meter: Meter, tail: &Tail) -> Journal {
         let next_page = tail.next_page;
-        let files = BTreeMap::new();
-        let mut journal = Journal { disk, meter, files, next_page, allocated: next_page };
-        journal.write(&tail.shaky)?;
-        Ok(journal)
+        Journal { disk, meter, files: BTreeMap::new(), next_page, allocated: next_page }
+    }
+
+    pub fn make_durable(&mut self, tail: &Tail) -> io::Result<()> {
+        self.write(&tail.shaky)
     }
 
     pub fn next_page(&self) -> u64 {

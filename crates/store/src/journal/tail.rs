@@ -64,11 +64,21 @@ impl Tail {
             return Err(OpenError::Damaged("its index or a file of its journal is missing"));
         }
         let mut pairs = Vec::new();
-        for file in files {
+        for &file in &files {
             let numbers = first_page.max(file * FILE_PAGES)..(file + 1) * FILE_PAGES;
-            read_pairs(&*disk.open(&file_name(file), Access::Direct)?, numbers, &mut pairs)?;
+            read_pairs(
+                &*disk.open_read_only(&file_name(file), Access::Direct)?,
+                numbers,
+                &mut pairs,
+            )?;
         }
-        Ok(Tail::of(first_page, pairs))
+        let tail = Tail::of(first_page, pairs);
+        // A file is created, durably, before the last page of the one before it is written. So a
+        // journal that ends exactly at the end of a file has lost at least one file.
+        if !files.contains(&(tail.next_page / FILE_PAGES)) {
+            return Err(OpenError::Damaged("the newest file of its journal is missing"));
+        }
+        Ok(tail)
     }
 
     fn of(first_page: u64, mut pairs: Vec<Pair>) -> Tail {
@@ -123,7 +133,8 @@ fn read_around_bad_blocks(file: &dyn File, offset: u64, pairs: &mut [u8]) -> std
     let mut first_was_bad = false;
     for (place, block) in pairs.chunks_mut(BLOCK_BYTES).enumerate() {
         let result = file.read_at(offset + (place * BLOCK_BYTES) as u64, block);
-        if result.is_err() {
+        if let Err(error) = &result {
+            tracing::warn!(%error, "a block of the journal cannot be read");
             block.fill(0xff);
         }
         match place % 2 {

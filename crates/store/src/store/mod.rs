@@ -145,7 +145,7 @@ impl Store {
             match self.segments.read(slot.extent) {
                 Ok(bytes) if chunk.matches(&bytes) => return Ok((bytes, slot)),
                 Ok(_) => {}
-                Err(error) => tracing::debug!(%error, id = %chunk.id, "could not read a copy"),
+                Err(error) => tracing::warn!(%error, id = %chunk.id, "could not read a copy"),
             }
         }
     }
@@ -164,7 +164,11 @@ impl Store {
     }
 
     fn fail(&self, error: io::Error) -> Failure {
-        self.failure.get_or_init(|| Failure::Failed(error.to_string())).clone()
+        let first = || {
+            tracing::error!(%error, "the store takes no more writes");
+            Failure::Failed(error.to_string())
+        };
+        self.failure.get_or_init(first).clone()
     }
 
     fn fail_unless_full(&self, error: io::Error) -> Failure {

@@ -4,18 +4,29 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Disk, Table};
 
 use super::{Change, Store};
-use crate::index::Index;
+use crate::index::{self, Index};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE};
 use crate::segments::{self, Segments};
 use crate::{Identity, Meter, OpenError, Recovered, StoreConfig};
 
 impl Store {
-    /// Opens the store in a folder, founding it if there is none. A full disk can be opened.
+    /// Opens the store in a folder, founding it if there is none. A full disk can be opened, and so
+    /// can a read-only one.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<(Store, Recovered), OpenError> {
+        match Store::open_writable(disk.clone(), config.clone()) {
+            Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                Store::open_read_only(disk, config, error)
+            }
+            Ok(store) => store.report(),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn open_writable(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Store, OpenError> {
         // A process that was killed leaves names that a power cut could still take back.
         disk.sync_names()?;
         match Label::load(&*disk)? {
@@ -28,28 +39,64 @@ impl Store {
                 Label { cluster: config.cluster, server: config.server }.save(&*disk)?;
             }
         }
-
-        let meter = Meter::default();
-        let index = Index::open(&*disk, config.index_memory_bytes)?;
-        let tail = Tail::read(&*disk, index.head().next_page)?;
-        let journal = Mutex::new(Journal::resume(disk.clone(), meter.clone(), &tail)?);
-        index.replay(&tail)?;
-        let unused = index.head().unused_segment;
-        let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused)?;
-        let (failure, tidying) = (OnceLock::new(), Mutex::default());
-        let store = Store { disk, config, meter, index, journal, segments, failure, tidying };
-
+        let table = disk.table(index::TABLE, config.index_memory_bytes)?;
+        let (store, tail) = Store::load(disk, config, table)?;
+        crate::lock(&store.journal).make_durable(&tail)?;
         if !tail.lost.is_empty() {
             store.disown_history(&tail.lost)?;
         }
         store.sweep();
-        let map = label::read(&*store.disk, MAP_FILE)?;
+        Ok(store)
+    }
+
+    /// The end of the journal may not be durable, but it is safe to read from: every read is
+    /// verified, and a copy is marked committed only after the log has said so.
+    fn open_read_only(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        error: io::Error,
+    ) -> Result<(Store, Recovered), OpenError> {
+        let Some(label) = Label::load(&*disk)? else { return Err(error.into()) };
+        label.check(&config)?;
+        let table = disk.table_read_only(index::TABLE, config.index_memory_bytes)?;
+        let (store, _) = Store::load(disk, config, table)?;
+        store.fail(error);
+        let (store, recovered) = store.report()?;
+        Ok((store, Recovered { read_only: true, ..recovered }))
+    }
+
+    /// Reads the checkpoint and the journal after it, and writes nothing.
+    fn load(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        table: Arc<dyn Table>,
+    ) -> Result<(Store, Tail), OpenError> {
+        let meter = Meter::default();
+        let index = Index::open(table)?;
+        let tail = Tail::read(&*disk, index.head().next_page)?;
+        let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
+        index.replay(&tail)?;
+        let unused = index.head().unused_segment;
+        let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused)?;
+        let (failure, tidying) = (OnceLock::new(), Mutex::default());
+        Ok((Store { disk, config, meter, index, journal, segments, failure, tidying }, tail))
+    }
+
+    fn report(self) -> Result<(Store, Recovered), OpenError> {
+        let store = self;
+        let map = label::read(&*store.disk, MAP_FILE)?.and_then(|file| {
+            let map = label::unseal(&file).map(Bytes::copy_from_slice);
+            if map.is_none() {
+                tracing::warn!("the saved map is damaged; the voters will send a new one");
+            }
+            map
+        });
         let recovered = Recovered {
             identity: store.index.head().identity,
             mark: store.mark(),
-            // A map that is past reading is no loss: the voters send a new one.
-            map: map.and_then(|file| label::unseal(&file).map(Bytes::copy_from_slice)),
+            map,
             undecided: store.index.undecided()?,
+            read_only: false,
         };
         Ok((store, recovered))
     }

@@ -74,3 +74,32 @@ fn rotten_copies_are_found_and_replaced_with_their_notes() {
         assert_eq!(frame.read(&store), Ok(true));
     }
 }
+
+#[test]
+fn a_missing_newest_journal_file_is_an_error_and_costs_no_bytes() {
+    let disk = SimDisk::new(0);
+    let config = StoreConfig { checkpoint_changes: 1 << 20, ..config() };
+    let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
+    (0..1100).for_each(|n| drop(one(&store, Frame::new(n, 5000).keep())));
+    disk.kill();
+    disk.remove("journal-000000000001").unwrap();
+    let before = disk.counters().bytes_written;
+    let files = disk.list().unwrap();
+    assert!(matches!(Store::open(disk.shared(), config), Err(OpenError::Damaged(_))));
+    assert_eq!((disk.counters().bytes_written, disk.list().unwrap()), (before, files));
+}
+
+#[test]
+fn a_read_only_disk_serves_its_copies_before_and_after_a_restart() {
+    let (disk, frames) = short_history();
+    let (store, _) = open(&disk);
+    disk.set_read_only(true);
+    assert!(matches!(one(&store, frames[0].note(1)), Err(Failure::Failed(_))));
+    assert_eq!(frames[0].read(&store), Ok(false));
+
+    disk.kill();
+    let (store, recovered) = open(&disk);
+    assert!(recovered.read_only);
+    frames.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    assert!(matches!(one(&store, frames[0].free()), Err(Failure::Failed(_))));
+}

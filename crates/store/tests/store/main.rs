@@ -2,6 +2,7 @@ mod crashes;
 mod damage;
 mod jobs;
 mod threads;
+mod upgrade;
 
 use bytes::Bytes;
 use chunkcast_disk::sim::SimDisk;

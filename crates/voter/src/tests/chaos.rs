@@ -50,7 +50,7 @@ impl Run {
         self.cluster.cut.clear();
         self.cluster.paused.clear();
         if !self.cluster.voters.contains_key(&victim)
-            && crate::seat_on(&*self.cluster.disks[&victim].shared()).is_some()
+            && crate::seat_on(&*self.cluster.disks[&victim].shared()).is_ok_and(|it| it.is_some())
         {
             self.cluster.open_voter(victim);
         }

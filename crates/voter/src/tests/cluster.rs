@@ -209,7 +209,7 @@ impl Cluster {
             |seat: &&Seat| seat.server.0 == machine && seat.joining == Some(guest.incarnation);
         if let Some(seat) = guest.map.seats.iter().find(mine)
             && !self.voters.contains_key(&machine)
-            && seat_on(&*self.disks[&machine].shared()).is_none()
+            && matches!(seat_on(&*self.disks[&machine].shared()), Ok(None))
         {
             join(&*self.disks[&machine].shared(), CLUSTER, seat.id, &guest.map).unwrap();
             self.open_voter(machine);
