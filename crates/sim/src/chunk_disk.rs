@@ -28,10 +28,15 @@ enum Contents {
 pub struct ChunkSnapshot(Snapshot, Option<HollowStore>);
 
 impl ChunkDisk {
-    pub fn new(server: ServerId, hollow: bool, seed: u64) -> ChunkDisk {
+    pub fn new(
+        server: ServerId,
+        hollow: bool,
+        capacity_bytes: Option<u64>,
+        seed: u64,
+    ) -> ChunkDisk {
         let store =
             if hollow { Contents::Hollow(HollowStore::default()) } else { Contents::Closed };
-        let mut config = StoreConfig::new(CLUSTER, server);
+        let mut config = StoreConfig { capacity_bytes, ..StoreConfig::new(CLUSTER, server) };
         if seed.is_multiple_of(2) {
             // Half the stores do in a short run what others do once in a gigabyte.
             (config.segment_bytes, config.checkpoint_changes) = (256 << 10, 32);
@@ -62,12 +67,13 @@ impl ChunkDisk {
     }
 
     pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Result<Done, Failure>> {
+        let capacity = if self.full { 0 } else { self.config.capacity_bytes.unwrap_or(1 << 50) };
         match &mut self.store {
             Contents::Closed => Vec::new(),
             Contents::Open(store) => store.run(jobs),
             Contents::Hollow(store) => jobs
                 .into_iter()
-                .map(|job| store.run(job, self.full, &mut self.bytes_written))
+                .map(|job| store.run(job, capacity, &mut self.bytes_written))
                 .collect(),
         }
     }

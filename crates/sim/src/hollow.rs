@@ -69,12 +69,20 @@ impl HollowStore {
     }
 
     /// Adds what the real store would have written to `bytes_written`.
-    pub fn run(&mut self, job: Job, full: bool, bytes_written: &mut u64) -> Result<Done, Failure> {
+    pub fn run(
+        &mut self,
+        job: Job,
+        capacity: u64,
+        bytes_written: &mut u64,
+    ) -> Result<Done, Failure> {
         match job {
             Job::Keep { chunk, .. } if self.good(&chunk).is_ok() => {
                 Ok(Done::Kept { mark: self.mark() })
             }
-            Job::Keep { .. } | Job::SaveMap(_) if full => Err(Failure::Full),
+            Job::Keep { chunk, .. } if self.used_bytes + record_bytes(&chunk) > capacity => {
+                Err(Failure::Full)
+            }
+            Job::SaveMap(_) if capacity == 0 => Err(Failure::Full),
             Job::Keep { chunk, .. } => {
                 *bytes_written += record_bytes(&chunk);
                 if !self.copies.contains_key(&chunk) {

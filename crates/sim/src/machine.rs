@@ -85,8 +85,9 @@ impl World {
                 .expect("a new simulated disk takes a seat");
         }
         let disks = 0..=self.hazards.extra_disks;
-        let chunks =
-            disks.map(|_| ChunkDisk::new(at.server, self.hollow, self.rng.random())).collect();
+        let capacity = self.workload.disk_bytes().map(|bytes| bytes / disks.len() as u64);
+        let new_disk = |_| ChunkDisk::new(at.server, self.hollow, capacity, self.rng.random());
+        let chunks = disks.map(new_disk).collect();
         self.machines.push(Machine {
             chunks,
             voter_folder,

@@ -31,9 +31,6 @@ pub fn run_with(
     hazards: Hazards,
 ) -> Result<(Report, History), CannotRun> {
     workload.validate().map_err(|why| CannotRun(why.0))?;
-    if workload.disk_bytes().is_some() {
-        return Err(CannotRun("servers cannot limit their space; set cluster.disk_gb=0".into()));
-    }
     let hollow = most_bytes(workload) > MAX_REAL_BYTES;
     let mut world = World::new(workload, fabric_config(workload)?, transport, hazards, hollow);
     world.boot()?;

@@ -166,6 +166,7 @@ impl Cluster {
         // Relative paths, so that the folder can be moved or copied.
         let mut file = ServerFile::new("../cluster.toml".into(), id, "data".into());
         file.link_mbit = Some(self.plan.links.server_link_mbit).filter(|&mbit| mbit > 0);
+        file.disk_gb = Some(self.plan.disk_gb).filter(|&gb| gb > 0.0);
         file.metrics = Some(self.metrics(number).into());
         Ok(file.save(self.server_file(number))?)
     }

@@ -77,6 +77,9 @@ pub struct Plan {
     pub writers: u16,
     pub readers: u16,
     pub repair_after_s: f64,
+    /// The space that each server may use; 0 leaves it to the file system.
+    #[serde(default)]
+    pub disk_gb: f64,
     pub links: FabricConfig,
     pub seed: u64,
     /// Servers hold unsynced writes in memory, so that killing one cuts its power. It costs a copy.
@@ -95,6 +98,7 @@ impl Plan {
             writers: DEV_CLIENTS,
             readers: DEV_CLIENTS,
             repair_after_s,
+            disk_gb: 0.0,
             links: FabricConfig::default(),
             seed: 1,
             volatile_disks: true,
@@ -107,9 +111,6 @@ impl Plan {
         if let Some(key) = first_shaping_key(&links) {
             fabric.require_relay(&format!("fabric.{key}"))?;
         }
-        if workload.disk_bytes().is_some() {
-            return Err(BadInput("servers cannot limit their space; set cluster.disk_gb=0".into()));
-        }
         for fault in &workload.faults {
             fabric.check_fault(fault.kind, fault.one_way)?;
         }
@@ -121,6 +122,7 @@ impl Plan {
             writers: workload.writers.count,
             readers: workload.readers.count,
             repair_after_s: workload.cluster.repair_after_s,
+            disk_gb: workload.cluster.disk_gb,
             links,
             seed: workload.seed,
             volatile_disks: workload.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
