@@ -5,7 +5,6 @@ mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
 mod real;
-mod scratch;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
 mod table;
@@ -104,18 +103,17 @@ pub trait View: Send + Sync {
     }
 }
 
-/// An ordered map on disk, made for checkpoints: few, large, atomic writes.
+/// An ordered map on disk, made for checkpoints: few, large, atomic writes. Reads never wait for
+/// writes. Damage shows as [`io::ErrorKind::InvalidData`].
 pub trait Table: View {
     /// Applies all of `changes` or none, even across a power cut. Durable when it returns.
     fn commit(&self, changes: Changes) -> io::Result<()> {
         self.clear_and_commit(&[], changes)
     }
     /// The same, but first removes every key in the `cleared` ranges, in the same atomic write.
+    /// That costs in proportion to files, not keys, and slows no later read. The space comes back
+    /// in the background.
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
-    /// The same, but quicker for hundreds of thousands of new keys in rising order.
-    fn load(&self, changes: Changes) -> io::Result<()> {
-        self.commit(changes)
-    }
     /// The table as it is now, untouched by later commits.
     fn freeze(&self) -> Arc<dyn View>;
     /// The space that the table's files take.

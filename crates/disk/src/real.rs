@@ -157,7 +157,7 @@ impl Disk for RealDisk {
         let path = self.table_path(name);
         let workshop = self.empty_workshop()?;
         if !path.try_exists()? {
-            drop(LsmTable::open(&workshop, memory_bytes)?);
+            LsmTable::create(&workshop)?;
             fs::rename(&workshop, &path)?;
         }
         self.sync_names()?;
@@ -167,7 +167,7 @@ impl Disk for RealDisk {
     }
 
     fn table_read_only(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
-        crate::scratch::open_copy(&self.table_path(name), memory_bytes)
+        crate::table::open_read_only(&self.table_path(name), memory_bytes)
     }
 
     fn remove_table(&self, name: &str) -> io::Result<()> {
@@ -281,15 +281,15 @@ mod tests {
     }
 
     #[test]
-    fn loaded_rows_last_and_yield_to_later_commits() {
+    fn rows_last_and_yield_to_later_commits() {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(&folder).unwrap();
         let table = || disk.table("t", 1 << 20).unwrap();
         let rows =
             |keys: &[u8], value| keys.iter().map(|&n| (vec![n], Some(vec![value]))).collect();
-        table().load(rows(&[1, 2, 3], 0)).unwrap();
-        table().load(rows(&[5, 4], 1)).unwrap();
-        table().load(rows(&[5, 6], 2)).unwrap();
+        table().commit(rows(&[1, 2, 3], 0)).unwrap();
+        table().commit(rows(&[5, 4], 1)).unwrap();
+        table().commit(rows(&[5, 6], 2)).unwrap();
         table().commit(rows(&[2], 3)).unwrap();
         let (table, mut values) = (table(), Vec::new());
         let mut visit = |_: &[u8], value: &[u8]| {

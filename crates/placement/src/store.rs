@@ -96,7 +96,7 @@ impl RecordStore {
         while let some = Vec::from_iter(rows.by_ref().take(lot))
             && !some.is_empty()
         {
-            self.table.load(some)?;
+            self.table.commit(some)?;
         }
         self.begin_checkpoint(&ledger).map_or(Ok(()), |checkpoint| checkpoint.write(Vec::new()))
     }

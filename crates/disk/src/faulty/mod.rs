@@ -212,10 +212,6 @@ impl Table for FaultyTable {
         self.write(|| self.inner.clear_and_commit(cleared, changes))
     }
 
-    fn load(&self, changes: Changes) -> io::Result<()> {
-        self.write(|| self.inner.load(changes))
-    }
-
     fn freeze(&self) -> Arc<dyn View> {
         self.inner.freeze()
     }

@@ -49,7 +49,7 @@ impl Step {
                 let values = gathered.iter().filter_map(|(_, value)| value.as_ref());
                 let bytes: usize = values.map(Vec::len).sum();
                 if last || gathered.len() >= ROWS_PER_LOAD || bytes >= BYTES_PER_LOAD {
-                    table.load(std::mem::take(&mut gathered))?;
+                    table.commit(std::mem::take(&mut gathered))?;
                 }
                 if !last {
                     return Ok(Stepped::Stored(table, gathered));

@@ -1,7 +1,4 @@
 //! Reads a table from a disk that has turned read-only.
-//!
-//! The LSM library replays and rewrites its own journal when it opens a table, so it cannot open
-//! one in place there. It opens a temporary copy instead.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,28 +6,40 @@ use std::{fs, io};
 
 use tempfile::TempDir;
 
-use crate::table::LsmTable;
+use super::tree::Snapshot;
+use super::{needs_upgrade, open_tree, upgrade};
 use crate::{Changes, KeyRange, Table, View, Visitor};
 
 /// The usual temporary folder may be on the failed disk too, and then memory has to do.
 const FALLBACK_FOLDER: &str = "/dev/shm";
 
-struct TemporaryCopy {
-    table: Arc<LsmTable>,
-    /// Removed after the table is closed, because fields are dropped in order.
-    _folder: TempDir,
+#[derive(Clone)]
+struct ReadOnlyTable {
+    snapshot: Snapshot,
+    used_bytes: u64,
+    /// A table of the first format cannot be upgraded in place here, so a temporary copy is.
+    _copy: Option<Arc<TempDir>>,
 }
 
-pub(crate) fn open_copy(path: &Path, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
-    let copy_into = |parent: &Path| {
+pub(crate) fn open_read_only(path: &Path, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+    let upgrade_in = |parent: &Path| {
         let folder = tempfile::Builder::new().prefix("chunkcast-table-").tempdir_in(parent)?;
         copy_folder(path, folder.path())?;
-        io::Result::Ok(folder)
+        upgrade::convert(folder.path())?;
+        upgrade::remove_first_format(folder.path())?;
+        io::Result::Ok(Arc::new(folder))
     };
-    let folder =
-        copy_into(&std::env::temp_dir()).or_else(|_| copy_into(FALLBACK_FOLDER.as_ref()))?;
-    let table = LsmTable::open(folder.path(), memory_bytes)?;
-    Ok(Arc::new(TemporaryCopy { table, _folder: folder }))
+    let copy = needs_upgrade(path)?
+        .then(|| {
+            upgrade_in(&std::env::temp_dir()).or_else(|_| upgrade_in(FALLBACK_FOLDER.as_ref()))
+        })
+        .transpose()?;
+    let tree = open_tree(copy.as_deref().map_or(path, TempDir::path), memory_bytes)?;
+    Ok(Arc::new(ReadOnlyTable {
+        snapshot: tree.snapshot(),
+        used_bytes: tree.used_bytes(),
+        _copy: copy,
+    }))
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
@@ -47,9 +56,9 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-impl View for TemporaryCopy {
+impl View for ReadOnlyTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.table.get(key)
+        self.snapshot.get(key)
     }
 
     fn scan_range(
@@ -58,20 +67,20 @@ impl View for TemporaryCopy {
         until: Option<&[u8]>,
         visit: &mut Visitor<'_>,
     ) -> io::Result<()> {
-        self.table.scan_range(from, until, visit)
+        self.snapshot.scan_range(from, until, visit)
     }
 }
 
-impl Table for TemporaryCopy {
+impl Table for ReadOnlyTable {
     fn clear_and_commit(&self, _cleared: &[KeyRange], _changes: Changes) -> io::Result<()> {
         Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
     fn used_bytes(&self) -> u64 {
-        self.table.used_bytes()
+        self.used_bytes
     }
 
     fn freeze(&self) -> Arc<dyn View> {
-        self.table.freeze()
+        Arc::new(self.clone())
     }
 }

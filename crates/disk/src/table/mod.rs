@@ -1,0 +1,242 @@
+//! An ordered table: a log-structured merge (LSM) tree made for checkpoints.
+//!
+//! Its users have a log or a journal of their own and gather changes in memory, so it has neither.
+//! A commit writes one sorted file, and a manifest says which *slices* of which files are in use.
+//! Two properties follow, and `journal/clearing-ranges.md` says why a library did not give them:
+//!
+//! - **Clearing a range of keys edits the manifest.** It writes no tombstones, costs in proportion
+//!   to files rather than rows, and leaves nothing that a later read has to walk over.
+//! - **A reader never waits for a writer.** It takes the current version by copying a pointer.
+//!   Syncing, compacting and removing files happen under no lock that readers need.
+
+mod block;
+mod compaction;
+mod file;
+mod filter;
+mod manifest;
+mod merge;
+mod read_only;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod upgrade;
+mod version;
+
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
+use std::thread::JoinHandle;
+use std::time::Duration;
+use std::{fmt, fs, io};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::read_only::open_read_only;
+use self::tree::{Snapshot, Tree};
+use crate::{Changes, KeyRange, RealDisk, Table, View, Visitor};
+
+/// Names the format of a table's folder. The first format has a file of this name too, with other
+/// contents, so a release that knows only that format refuses this one.
+const VERSION_FILE: &str = "version";
+const VERSION: &[u8] = b"chunkcast table 2\n";
+/// The folder, within the table's own, that holds the manifest and the files of rows.
+const FILES_FOLDER: &str = "tables";
+
+const FILE_BYTES: u64 = 32 << 20;
+/// Every lookup asks every tier, so commits wait when compaction has fallen this far behind.
+const MAX_TIERS: usize = 64;
+/// Freeing gigabytes at once can hold up every sync on a journalling file system, so files go at
+/// no more than 1.6 GB a second.
+const PAUSE_BETWEEN_REMOVALS: Duration = Duration::from_millis(20);
+/// How often an idle table looks for files that readers have let go of, or retries what failed.
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct LsmTable {
+    shared: Arc<Shared>,
+    compactor: Option<JoinHandle<()>>,
+    this: Weak<LsmTable>,
+}
+
+struct Shared {
+    tree: Tree,
+    compactor: Mutex<CompactorState>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct CompactorState {
+    /// There was a commit since the compactor last looked for work.
+    has_news: bool,
+    stopping: bool,
+    /// Why the last round of compaction failed, if it did.
+    failure: Option<(io::ErrorKind, String)>,
+}
+
+impl LsmTable {
+    /// Makes an empty table in a folder that does not exist yet.
+    pub fn create(path: &Path) -> io::Result<()> {
+        Tree::create(&RealDisk::open(path.join(FILES_FOLDER))?)?;
+        write_version_file(path)
+    }
+
+    pub fn open(path: &Path, memory_bytes: u64) -> io::Result<Arc<LsmTable>> {
+        if needs_upgrade(path)? {
+            upgrade::convert(path)?;
+        }
+        upgrade::remove_first_format(path)?;
+        let tree = open_tree(path, memory_bytes)?;
+        let shared =
+            Arc::new(Shared { tree, compactor: Mutex::default(), changed: Condvar::new() });
+        let compactor = std::thread::Builder::new().name("compactor".into()).spawn({
+            let shared = shared.clone();
+            move || shared.run_compactor()
+        })?;
+        Ok(Arc::new_cyclic(|this| LsmTable {
+            shared,
+            compactor: Some(compactor),
+            this: this.clone(),
+        }))
+    }
+}
+
+/// Whether the table has the first format. It is an error if it has neither that nor the current.
+fn needs_upgrade(path: &Path) -> io::Result<bool> {
+    match fs::read(path.join(VERSION_FILE)) {
+        Ok(version) if version == VERSION => Ok(false),
+        Ok(version) if upgrade::is_first_format(&version) => Ok(true),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Err(damaged("its format is unknown, unless a newer chunkcast wrote it")),
+    }
+}
+
+fn open_tree(path: &Path, memory_bytes: u64) -> io::Result<Tree> {
+    Tree::open(Arc::new(RealDisk::open(path.join(FILES_FOLDER))?), memory_bytes, FILE_BYTES)
+}
+
+fn write_version_file(path: &Path) -> io::Result<()> {
+    let next = path.join("version.next");
+    fs::write(&next, VERSION)?;
+    fs::File::open(&next)?.sync_all()?;
+    fs::rename(&next, path.join(VERSION_FILE))?;
+    fs::File::open(path)?.sync_all()
+}
+
+impl Shared {
+    fn run_compactor(&self) {
+        loop {
+            let round = self.tree.remove_unused_files().and_then(|removed| {
+                Ok(match self.tree.compact()? {
+                    true => Duration::ZERO,
+                    false if removed => PAUSE_BETWEEN_REMOVALS,
+                    false => IDLE_PAUSE,
+                })
+            });
+            let mut state = lock(&self.compactor);
+            state.failure = round.as_ref().err().map(|error| (error.kind(), error.to_string()));
+            self.changed.notify_all();
+            let pause = *round.as_ref().unwrap_or(&IDLE_PAUSE);
+            let rests = |state: &mut CompactorState| !state.stopping && !state.has_news;
+            let waited = self.changed.wait_timeout_while(state, pause, rests);
+            let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
+            state.has_news = false;
+            if state.stopping {
+                return;
+            }
+        }
+    }
+
+    /// Waits until the table can take another tier. Damage that compaction has met fails commits at
+    /// once, so that the table's owner learns of it. Other failures may pass, and are retried.
+    fn wait_for_compaction(&self) -> io::Result<()> {
+        let mut state = lock(&self.compactor);
+        loop {
+            let is_behind = self.tree.tier_count() >= MAX_TIERS;
+            match &state.failure {
+                Some((kind, text)) if is_behind || *kind == io::ErrorKind::InvalidData => {
+                    return Err(io::Error::new(*kind, text.clone()));
+                }
+                _ if !is_behind => return Ok(()),
+                _ => state = self.changed.wait(state).unwrap_or_else(PoisonError::into_inner),
+            }
+        }
+    }
+}
+
+impl Drop for LsmTable {
+    fn drop(&mut self) {
+        lock(&self.shared.compactor).stopping = true;
+        self.shared.changed.notify_all();
+        // A panic on that thread has been reported there.
+        let _ = self.compactor.take().map(JoinHandle::join);
+    }
+}
+
+impl View for LsmTable {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.shared.tree.snapshot().get(key)
+    }
+
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        self.shared.tree.snapshot().scan_range(from, until, visit)
+    }
+}
+
+impl Table for LsmTable {
+    fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
+        self.shared.wait_for_compaction()?;
+        self.shared.tree.commit(cleared, changes)?;
+        lock(&self.shared.compactor).has_news = true;
+        self.shared.changed.notify_all();
+        Ok(())
+    }
+
+    fn freeze(&self) -> Arc<dyn View> {
+        let table = self.this.upgrade().expect("tables are only made inside an Arc");
+        Arc::new(Frozen { snapshot: self.shared.tree.snapshot(), _table: table })
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.shared.tree.used_bytes()
+    }
+}
+
+struct Frozen {
+    snapshot: Snapshot,
+    /// Keeps the table open, so that a second opening shares it and removes none of these files.
+    _table: Arc<LsmTable>,
+}
+
+impl View for Frozen {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        self.snapshot.get(key)
+    }
+
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        self.snapshot.scan_range(from, until, visit)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every type that a table saves can be encoded")
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(damaged)
+}
+
+fn damaged(problem: impl fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the table is damaged: {problem}"))
+}
