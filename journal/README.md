@@ -59,4 +59,5 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## For users and operators
 
 - [The Python binding](python-binding.md)
+- [Files in parts, and a gateway with no state](files-in-parts.md)
 - [Watching a cluster](watching-a-cluster.md)

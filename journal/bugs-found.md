@@ -346,3 +346,14 @@ Found by reading every command. The tests are in `honest_answers.rs`, `test_hdf5
 - A folder that could not be entered counted as absent, in `init`, `configure` and the voter's start.
 - A client whose key could not be read went on to the next key, and then blamed one that did not exist.
 - A damaged saved map, an unreadable block of the journal and a failed read of a chunk were handled, but not logged.
+
+## The S3 gateway gave wrong answers, and one upload could wedge it
+
+Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md) has the design that replaced the uploads held in memory.
+
+- A repeated `CompleteMultipartUpload` got 404 for an object that was stored, and a wrong checksum of the whole object was accepted.
+- Two takers of a lock with `If-None-Match: *` both won.
+- `encoding-type=url` was ignored, so clients decoded keys that were not encoded.
+- Public ACLs, tags and a bucket's object lock were accepted and dropped, and aborting an unknown upload succeeded.
+- A Version 2 signature was valid for ever, and a presigned URL for as long as it asked. The library checks neither.
+- Parts filled the memory that completing and reading needed. With no key, 1,024 idle connections locked everyone out.

@@ -5,16 +5,25 @@ from __future__ import annotations
 import os
 import warnings
 from collections.abc import Iterator
-from typing import Literal
+from pathlib import Path
+from typing import BinaryIO, Literal
 
 from . import _native
+from ._drafts import draft_of
 from ._errors import BadInput, Closed
 from ._values import Commit, Data, Placement, Record, Status, snapshot
 from ._writer import Writer
 
+_READ_BYTES = 8 << 20
+# The arguments of `_native.Connection`.
+_Settings = tuple[str, str | None, float, int | None, str | None]
+
 
 class Client:
     """A connection to a cluster. Threads may share it, but each process needs its own.
+
+    A pickled client holds its settings and the path of its key, never the key itself. Unpickling
+    makes a new connection, so a client can be sent to the workers of dask or multiprocessing.
 
     Calls retry by themselves until their timeout, release the GIL, and answer Ctrl-C.
 
@@ -41,16 +50,26 @@ class Client:
             raise BadInput("which cluster? Pass its file, or set CHUNKCAST_CLUSTER")
         if rate_limit_mbit is not None and not 1 <= rate_limit_mbit <= 1e7:
             raise BadInput("set rate_limit_mbit from 1 to 1e7, or to None for no limit")
-        self._connection: _native.Connection | None = _native.Connection(
-            cluster,
-            key or os.environ.get("CHUNKCAST_KEY") or None,
+        key = key or os.environ.get("CHUNKCAST_KEY")
+        self._settings = (
+            os.path.abspath(cluster),
+            os.path.abspath(key) if key else None,
             timeout,
             None if rate_limit_mbit is None else round(rate_limit_mbit * 1e6),
             host or os.environ.get("CHUNKCAST_HOST") or None,
         )
+        self._connection: _native.Connection | None = _native.Connection(*self._settings)
+
+    def __getstate__(self) -> _Settings:
+        self._open()
+        return self._settings
+
+    def __setstate__(self, settings: _Settings) -> None:
+        self._settings = settings
+        self._connection = _native.Connection(*settings)
 
     def put(self, id: str, data: Data, *, timeout: float | None = None) -> Placement:
-        """Writes a chunk of up to 64 MiB, and returns once it is fsynced on three servers.
+        """Writes bytes of any size, and returns once they are fsynced on three servers.
 
         An array is stored as its bytes in C order, without its shape or type. Writing the same
         bytes again is harmless; other bytes raise `Conflict`. For many frames, use `writer`.
@@ -58,8 +77,38 @@ class Client:
         return Placement(*self._open().put(id, snapshot(data), timeout))
 
     def get(self, id: str, *, timeout: float | None = None) -> bytes:
-        """Reads a whole chunk, verified against its digest."""
+        """Reads a whole chunk or file into memory, verified against its digest."""
         return self._open().get(id, timeout)
+
+    def upload(
+        self, id: str, source: str | os.PathLike[str] | BinaryIO, *, timeout: float | None = None
+    ) -> Placement:
+        """Writes a file of any size, from a path or an open binary file, in bounded memory.
+
+        Nobody can read it until all of it is durable. `timeout` is for each part.
+        """
+        if isinstance(source, str | os.PathLike):
+            with open(source, "rb") as file:
+                return self.upload(id, file, timeout=timeout)
+        writer = self._open().create(id, timeout)
+        while (data := source.read(_READ_BYTES)) != b"":
+            writer.write(data)
+        return Placement(*writer.finish())
+
+    def download(
+        self, id: str, path: str | os.PathLike[str], *, timeout: float | None = None
+    ) -> None:
+        """Reads a file of any size in bounded memory. `path` gets all of it, or is left alone."""
+        with draft_of(Path(path)) as draft, open(draft, "xb") as file:
+            file.writelines(self.stream(id, timeout=timeout))
+
+    def stream(
+        self, id: str, start: int = 0, stop: int | None = None, *, timeout: float | None = None
+    ) -> Iterator[bytes]:
+        """Gives the verified bytes from `start` to `stop` in order. Only their parts are read."""
+        if start < 0 or (stop is not None and stop < 0):
+            raise BadInput("count start and stop from the beginning; locate() gives the size")
+        return iter(self._open().open(id, start, stop, timeout).next, None)
 
     def locate(self, id: str, *, timeout: float | None = None) -> Record:
         """Says what a chunk is and who holds it."""
@@ -67,12 +116,11 @@ class Client:
 
     def list(self, prefix: str = "", *, after: str | None = None) -> Iterator[Record]:
         """Gives the chunks whose IDs start with `prefix`, in order of ID, a page at a time."""
-        more = True
-        while more:
-            page, more = self._open().page(prefix, after)
-            for fields in page:
-                after = fields[0]
-                yield Record(*fields)
+        while True:
+            page, after = self._open().page(prefix, after)
+            yield from (Record(*fields) for fields in page)
+            if after is None:
+                return
 
     def follow(
         self, prefix: str = "", *, start: int | Literal["oldest", "newest"] = "oldest"

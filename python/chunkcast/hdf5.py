@@ -5,11 +5,10 @@ from __future__ import annotations
 import math
 import os
 import struct
-import uuid
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from itertools import pairwise
@@ -22,6 +21,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import BadInput, Client, MissingFrames, NotFound, __version__
+from ._drafts import draft_of
 
 __all__ = ["Exported", "export"]
 
@@ -98,7 +98,7 @@ def export(
     gaps = _gaps(ids, indices)
     if gaps and missing == "raise":
         raise MissingFrames(_describe(run, gaps), gaps)
-    with _draft_of(path) as draft, h5py.File(draft, "x") as file:
+    with draft_of(path) as draft, h5py.File(draft, "x") as file:
         data = _lay_out(file, run, form, indices, gaps)
         for index, frame in zip(ids, _read(client, ids.values()), strict=True):
             form.check(ids[index], frame)
@@ -185,27 +185,6 @@ def _read(client: Client, ids: Iterable[str]) -> Iterator[bytes]:
                 yield reads.popleft().result()
         while reads:
             yield reads.popleft().result()
-
-
-@contextmanager
-def _draft_of(path: Path) -> Iterator[Path]:
-    """The run may be retired next, so the file is made as durable as the chunks were."""
-    draft = path.with_name(f".{path.name}.{uuid.uuid4().hex[:8]}")
-    try:
-        yield draft
-        _sync(draft)
-        draft.replace(path)
-        _sync(path.parent)
-    finally:
-        draft.unlink(missing_ok=True)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _group(parent: h5py.Group, name: str, nx_class: str, **attributes: object) -> h5py.Group:

@@ -4,21 +4,23 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use chunkcast_client::{
-    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Record, Run, Transport,
+    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Run, Transport,
 };
+use chunkcast_files::{FileInfo, Files};
 use chunkcast_net::Fabric;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 
 use crate::errors::{self, bad_input};
+use crate::files::{FileReader, FileWriter};
 use crate::follower::Follower;
 use crate::link::{Link, duration};
 use crate::writer::Writer;
 
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
-type PlacementFields = (u32, (String, String, String));
-type RecordFields = (String, u32, String, u32, (String, String, String), bool);
+pub type PlacementFields = (u32, (String, String, String));
+type RecordFields = (String, u64, String, u32, (String, String, String), bool);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
@@ -59,9 +61,8 @@ impl Connection {
         data: Bound<'_, PyBytes>,
         timeout: Option<f64>,
     ) -> PyResult<PlacementFields> {
-        let (client, id, bytes) = (self.client(timeout)?, chunk_id(id)?, borrow(data));
-        let put = async { client.put(id, bytes).await.map_err(|failed| failed.error) };
-        self.answer(py, put).map(placement_fields)
+        let files = self.files(timeout)?;
+        self.answer(py, files.put(chunk_id(id)?, borrow(data))).map(placement_fields)
     }
 
     fn get<'py>(
@@ -70,12 +71,30 @@ impl Connection {
         id: &str,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &self.answer(py, self.client(timeout)?.get(chunk_id(id)?))?))
+        Ok(PyBytes::new(py, &self.answer(py, self.files(timeout)?.get(chunk_id(id)?))?))
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {
-        let located = self.answer(py, self.client(timeout)?.locate(chunk_id(id)?))?;
-        Ok(record_fields(&located.record, located.confirmed))
+        Ok(record_fields(&self.answer(py, self.files(timeout)?.locate(chunk_id(id)?))?))
+    }
+
+    fn create(&self, id: &str, timeout: Option<f64>) -> PyResult<FileWriter> {
+        let writer = self.files(timeout)?.writer(chunk_id(id)?).map_err(errors::of_call)?;
+        Ok(FileWriter::new(self.link.clone(), writer))
+    }
+
+    fn open(
+        &self,
+        py: Python<'_>,
+        id: &str,
+        start: u64,
+        stop: Option<u64>,
+        timeout: Option<f64>,
+    ) -> PyResult<FileReader> {
+        let (files, id) = (self.files(timeout)?, chunk_id(id)?);
+        let open =
+            async { files.read(&files.locate(id).await?, start..stop.unwrap_or(u64::MAX)).await };
+        Ok(FileReader::new(self.link.clone(), self.answer(py, open)?))
     }
 
     fn page(
@@ -83,10 +102,10 @@ impl Connection {
         py: Python<'_>,
         prefix: &str,
         after: Option<&str>,
-    ) -> PyResult<(Vec<RecordFields>, bool)> {
+    ) -> PyResult<(Vec<RecordFields>, Option<String>)> {
         let after = after.map(chunk_id).transpose()?;
-        let page = self.answer(py, self.client(None)?.list(checked_prefix(prefix)?, after))?;
-        Ok((page.records.iter().map(|record| record_fields(record, true)).collect(), page.more))
+        let page = self.answer(py, self.files(None)?.list(checked_prefix(prefix)?, after))?;
+        Ok((page.files.iter().map(record_fields).collect(), page.next.map(|id| id.to_string())))
     }
 
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {
@@ -131,6 +150,10 @@ impl Connection {
         Ok(self.link.threads()?.client.with_timeout(self.timeout_or(timeout)?))
     }
 
+    fn files(&self, timeout: Option<f64>) -> PyResult<Files> {
+        self.client(timeout).map(Files::new)
+    }
+
     fn answer<T: Send>(
         &self,
         py: Python<'_>,
@@ -153,11 +176,11 @@ fn checked_prefix(prefix: &str) -> PyResult<&str> {
     if prefix.is_empty() { Ok(prefix) } else { chunk_id(prefix).map(|_| prefix) }
 }
 
-fn placement_fields(placement: Placement) -> PlacementFields {
+pub fn placement_fields(placement: Placement) -> PlacementFields {
     (placement.generation, placement.servers().map(|server| server.to_string()).into())
 }
 
-fn record_fields(Record { chunk, placement }: &Record, confirmed: bool) -> RecordFields {
-    let (generation, holders) = placement_fields(*placement);
-    (chunk.id.to_string(), chunk.size, chunk.digest.to_string(), generation, holders, confirmed)
+fn record_fields(file: &FileInfo) -> RecordFields {
+    let (generation, holders) = placement_fields(file.record.placement);
+    (file.id().to_string(), file.size, file.digest.to_string(), generation, holders, file.confirmed)
 }

@@ -27,7 +27,8 @@ impl Follower {
     /// Asks at once, so that "newest" means the moment of this call.
     pub fn begin(py: Python<'_>, link: Link, prefix: &str, from: Cursor) -> PyResult<Follower> {
         let mut commits = link.threads()?.client.follow(prefix, from);
-        let ready = link.wait(py, commits.next_batch())?.map_err(errors::of_call)?.into();
+        let batch = link.wait(py, commits.next_batch())?.map_err(errors::of_call)?;
+        let ready = batch.into_iter().filter(is_file).collect();
         Ok(Follower { cursor: commits.began_at().unwrap_or(0), commits, link, ready })
     }
 }
@@ -42,7 +43,7 @@ impl Follower {
         let fill = async {
             while ready.is_empty() {
                 match commits.next_batch().await {
-                    Ok(batch) => ready.extend(batch),
+                    Ok(batch) => ready.extend(batch.into_iter().filter(is_file)),
                     Err(error) if error.is_transient() && !is_late() => {
                         tokio::time::sleep(PAUSE_AFTER_ERROR).await;
                         continue;
@@ -60,4 +61,8 @@ impl Follower {
         *cursor = commit.cursor;
         Ok(Some((commit.id.to_string(), commit.cursor)))
     }
+}
+
+fn is_file(commit: &Commit) -> bool {
+    !chunkcast_files::is_internal(&commit.id)
 }

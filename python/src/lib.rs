@@ -5,6 +5,7 @@
 
 mod connection;
 mod errors;
+mod files;
 mod follower;
 mod link;
 mod writer;
@@ -15,6 +16,8 @@ use pyo3::prelude::*;
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<connection::Connection>()?;
+    module.add_class::<files::FileReader>()?;
+    module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;
     module.add_class::<writer::Writer>()
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error};
-use chunkcast_wire::{BadChunk, MAX_CHUNK_BYTES};
+use chunkcast_files::Files;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use crate::connection::{borrow, chunk_id};
-use crate::errors::{self, BufferFull, Closed, bad_input};
+use crate::errors::{self, BufferFull, Closed};
 use crate::link::{Link, duration};
 
 /// Bounds the bookkeeping when frames are tiny.
@@ -97,11 +97,11 @@ impl Shared {
 async fn write(client: Client, id: ChunkId, bytes: Bytes, deadline: Instant) -> Result<(), Error> {
     let left = || deadline.saturating_duration_since(Instant::now());
     loop {
-        match client.with_timeout(left()).put(id.clone(), bytes.clone()).await {
-            Err(failed) if failed.error.is_transient() && left() > 2 * PAUSE_BEFORE_RETRY => {
+        match Files::new(client.with_timeout(left())).put(id.clone(), bytes.clone()).await {
+            Err(error) if error.is_transient() && left() > 2 * PAUSE_BEFORE_RETRY => {
                 tokio::time::sleep(PAUSE_BEFORE_RETRY).await;
             }
-            outcome => return outcome.map(drop).map_err(|failed| failed.error),
+            outcome => return outcome.map(drop),
         }
     }
 }
@@ -146,9 +146,6 @@ impl Writer {
 impl Writer {
     fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
         let (id, size) = (chunk_id(id)?, data.as_bytes().len());
-        if size > MAX_CHUNK_BYTES {
-            return Err(bad_input(BadChunk::TooLarge));
-        }
         let (began, wait) = (Instant::now(), wait.map_or(Ok(Duration::MAX), duration)?);
         // Another thread may get the room first.
         while !self.take(&id, &data)? {

@@ -1,3 +1,4 @@
+import io
 import json
 import multiprocessing
 import os
@@ -68,7 +69,7 @@ def test_bad_input_names_the_remedy(cluster, client, run, tmp_path, monkeypatch)
     monkeypatch.delenv("CHUNKCAST_CLUSTER", raising=False)
     for words, call in {
         "name the chunk": lambda: client.put("", b""),
-        "split it": lambda: client.put(f"{run}/0", bytes((64 << 20) + 1)),
+        "choose another": lambda: client.put(f"{run}/.chunkcast-part-1", b""),
         "shorten it": lambda: list(client.list("x" * 300)),
         "seconds": lambda: client.get(f"{run}/0", timeout=float("nan")),
         "a cursor": lambda: client.follow(run, start="latest"),
@@ -135,3 +136,37 @@ def test_status_without_a_leader_does_not_say_that_no_copy_is_missing(own_cluste
         while (status := client.status()).leader is not None:
             pass
         assert status.short_of_copies is None
+
+
+def test_a_file_larger_than_a_chunk_goes_in_and_comes_out(client, run, tmp_path):
+    id, data = f"{run}/movie", os.urandom((64 << 20) + 1)
+    (tmp_path / "in").write_bytes(data)
+    client.upload(id, tmp_path / "in")
+    client.put(id, data)
+    assert [(record.id, record.size) for record in client.list(run)] == [(id, len(data))]
+    assert next(client.follow(run)).id == id
+    assert client.get(id) == data
+    middle = slice((8 << 20) - 3, (16 << 20) + 5)
+    assert b"".join(client.stream(id, middle.start, middle.stop)) == data[middle]
+    client.download(id, tmp_path / "out")
+    assert (tmp_path / "out").read_bytes() == data
+
+
+def test_an_upload_that_breaks_off_leaves_no_file(client, run):
+    class Breaking(io.BytesIO):
+        def read(self, size):
+            return super().read(size) or 1 / 0
+
+    with pytest.raises(ZeroDivisionError):
+        client.upload(f"{run}/movie", Breaking(bytes(80 << 20)))
+    assert list(client.list(run)) == []
+
+
+def test_a_pickled_client_connects_anew_with_the_same_key(cluster, client, run):
+    client.put(f"{run}/0", b"frame")
+    with cluster.connect(key=cluster.folder / "keys/reader.key") as reader:
+        pickled = pickle.dumps(reader)
+    with pickle.loads(pickled) as copy:
+        assert copy.get(f"{run}/0") == b"frame"
+        with pytest.raises(chunkcast.Denied):
+            copy.put(f"{run}/1", b"")

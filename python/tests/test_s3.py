@@ -1,13 +1,19 @@
 """The S3 gateway, as boto3, rclone and Zarr use it."""
 
 import base64
+import hmac
+import http.client
 import io
 import json
 import os
+import selectors
 import shutil
+import socket
 import subprocess
+import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from urllib.parse import urlsplit
 
 import boto3
 import numpy as np
@@ -23,12 +29,14 @@ MIB = 1 << 20
 
 
 @contextmanager
-def gateway(cluster, timeout=60):
+def gateway(cluster, *options, timeout=60):
+    """Gives its URL, or with `--metrics` that of its metrics as well."""
     env = {**cluster.env, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
-    line = [cluster.binary, "s3", "--listen", "127.0.0.1:0", "--timeout", str(timeout)]
+    line = [cluster.binary, "s3", "--listen", "127.0.0.1:0", "--timeout", str(timeout), *options]
     with subprocess.Popen(line, env=env, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield process.stdout.readline().strip()
+            url = process.stdout.readline().strip()
+            yield (url, process.stdout.readline().strip()) if "--metrics" in options else url
         finally:
             process.kill()
 
@@ -42,6 +50,15 @@ def connect(url, secret=SECRET, **config):
         aws_secret_access_key=secret,
         config=Config(retries={"total_max_attempts": 1}, proxies={}, **config),
     )
+
+
+def fetch(url, headers=None):
+    """The status and body of a plain GET."""
+    parts = urlsplit(url)
+    with closing(http.client.HTTPConnection(parts.netloc)) as connection:
+        connection.request("GET", url[url.index(parts.path, 8) :], headers=headers or {})
+        response = connection.getresponse()
+        return response.status, response.read()
 
 
 def refusal(call, **arguments):
@@ -115,13 +132,123 @@ def test_listings_page_and_fold(s3, run, operation):
     assert run in [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]]
 
 
-def test_multipart_uploads_reach_the_chunk_limit_and_no_further(s3, run):
-    parts, frame = TransferConfig(multipart_threshold=8 * MIB), os.urandom(64 * MIB)
-    s3.upload_fileobj(io.BytesIO(frame), run, "whole", Config=parts)
-    assert s3.get_object(Bucket=run, Key="whole")["Body"].read() == frame
-    over = {"Fileobj": io.BytesIO(frame + b"!"), "Bucket": run, "Key": "over", "Config": parts}
-    assert refusal(s3.upload_fileobj, **over) == (400, "EntityTooLarge")
-    assert refusal(s3.head_object, Bucket=run, Key="over")[0] == 404
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+def test_listings_are_url_encoded_on_request(s3, run, operation):
+    s3.put_object(Bucket=run, Key="a b/100%+1", Body=b"")
+    listing = getattr(s3, operation)(Bucket=run, EncodingType="url")
+    assert (listing["EncodingType"], listing["Contents"][0]["Key"]) == ("url", "a%20b/100%25%2B1")
+
+
+def test_objects_of_any_size_go_in_whole_or_in_parts(s3, client, run):
+    parts, data = TransferConfig(multipart_chunksize=11 * MIB), os.urandom(64 * MIB + 1)
+    at = {"Bucket": run, "Key": "movie"}
+    s3.upload_fileobj(io.BytesIO(data), run, "movie", Config=parts)
+    # The same bytes are the same object, however they are cut up.
+    assert s3.put_object(**at, Body=data)["ETag"] == s3.head_object(**at)["ETag"]
+    assert s3.get_object(**at)["Body"].read() == data == client.get(f"{run}/movie")
+    across = s3.get_object(**at, Range=f"bytes={11 * MIB - 2}-{11 * MIB + 1}")["Body"].read()
+    assert across == data[11 * MIB - 2 : 11 * MIB + 2]
+    [listed] = s3.list_objects_v2(Bucket=run)["Contents"]
+    assert (listed["Key"], listed["Size"]) == ("movie", len(data))
+
+
+def upload_parts(s3, at, *parts):
+    """Everything but the completion, whose arguments it returns."""
+    at = {**at, "UploadId": s3.create_multipart_upload(**at)["UploadId"]}
+    named = [
+        {"PartNumber": number, "ETag": s3.upload_part(**at, PartNumber=number, Body=part)["ETag"]}
+        for number, part in enumerate(parts, 1)
+    ]
+    return {**at, "MultipartUpload": {"Parts": named}}
+
+
+def test_a_completion_is_checked_and_can_be_repeated_at_any_gateway(s3, cluster, run):
+    at = {"Bucket": run, "Key": "0"}
+    upload = upload_parts(s3, at, b"one", b"two")
+    complete = s3.complete_multipart_upload
+    assert refusal(complete, **upload, ChecksumCRC32="AAAAAA==") == (400, "BadDigest")
+    assert refusal(complete, **upload, ChecksumCRC32="AAAAAA==-2") == (400, "BadDigest")
+    assert refusal(complete, **upload, MpuObjectSize=5) == (400, "InvalidRequest")
+    assert refusal(s3.head_object, **at)[0] == 404
+
+    crc32 = base64.b64encode(zlib.crc32(b"onetwo").to_bytes(4, "big")).decode()
+    upload |= {"ChecksumCRC32": crc32, "IfNoneMatch": "*"}
+    first = complete(**upload)["ETag"]
+    with gateway(cluster) as other:
+        assert connect(other).complete_multipart_upload(**upload)["ETag"] == first
+    assert s3.get_object(**at)["Body"].read() == b"onetwo"
+
+
+def test_an_aborted_or_unknown_upload_is_never_completed(s3, run):
+    at = {"Bucket": run, "Key": "0"}
+    upload = upload_parts(s3, at, b"one")
+    assert refusal(s3.abort_multipart_upload, **at, UploadId="never") == (404, "NoSuchUpload")
+    s3.abort_multipart_upload(**at, UploadId=upload["UploadId"])
+    assert refusal(s3.complete_multipart_upload, **upload) == (404, "NoSuchUpload")
+    assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 0
+
+
+def test_only_one_taker_of_a_lock_wins(s3, run):
+    def take(_):
+        try:
+            return s3.put_object(Bucket=run, Key="lock", Body=b"", IfNoneMatch="*") and 200
+        except ClientError as error:
+            return error.response["ResponseMetadata"]["HTTPStatusCode"]
+
+    with ThreadPoolExecutor(8) as pool:
+        assert sorted(pool.map(take, range(8))) == [200] + [412] * 7
+    assert s3.get_object(Bucket=run, Key="lock")["Body"].read() == b""
+
+
+def test_parts_that_wait_for_their_completion_take_no_memory(cluster, run):
+    with gateway(cluster, "--metrics", "127.0.0.1:0") as (url, metrics):
+        s3 = connect(url)
+        upload_parts(s3, {"Bucket": run, "Key": "0"}, bytes(MIB))
+        sheet = fetch(metrics)[1]
+        assert b'chunkcast_s3_reserved_bytes{pool="upload"} 0\n' in sheet
+        assert f"chunkcast_s3_stored_bytes_total {MIB}\n".encode() in sheet
+
+
+def test_strangers_cannot_lock_the_gateway(cluster, run):
+    form = b"Content-Type: multipart/form-data; boundary=x\r\nContent-Length: 9999\r\n\r\n--x"
+    with gateway(cluster) as url, ExitStack() as stack:
+        address = urlsplit(url).hostname, urlsplit(url).port
+        strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(1100)]
+        for stranger in strangers[-3:]:
+            stranger.sendall(b"POST /run HTTP/1.1\r\nHost: x\r\n" + form)
+        answered = selectors.DefaultSelector()
+        for stranger in strangers[-3:]:
+            answered.register(stranger, selectors.EVENT_READ)
+        assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+        # Sooner than the half minute after which idle connections are closed anyway.
+        connect(url, read_timeout=20).put_object(Bucket=run, Key="0", Body=b"frame")
+
+
+@pytest.mark.parametrize("version", ["s3", "s3v4"])
+def test_signatures_expire(url, run, version):
+    s3, at = connect(url, signature_version=version), {"Bucket": run, "Key": "0"}
+    s3.put_object(**at, Body=b"frame")
+
+    def presigned(seconds):
+        return fetch(s3.generate_presigned_url("get_object", at, ExpiresIn=seconds))[0]
+
+    assert [presigned(60), presigned(-1), presigned(8 * 24 * 3600)] == [200, 403, 403]
+    old = "Sun, 09 Sep 2001 01:46:40 GMT"
+    signature = hmac.digest(SECRET.encode(), f"GET\n\n\n{old}\n/{run}/0".encode(), "sha1")
+    replayed = {"Date": old, "Authorization": f"AWS {KEY}:{base64.b64encode(signature).decode()}"}
+    assert fetch(f"{url}/{run}/0", replayed)[0] == 403
+
+
+def test_what_cannot_be_kept_is_refused(s3, run):
+    at = {"Bucket": run, "Key": "0"}
+    assert refusal(s3.put_object, **at, ACL="public-read")[0] == 501
+    assert refusal(s3.put_object, **at, Tagging="a=b")[0] == 501
+    assert refusal(s3.create_bucket, Bucket=run, ObjectLockEnabledForBucket=True)[0] == 501
+
+
+def test_a_run_of_any_name_is_a_bucket(s3, client, run):
+    client.put(f"Run_{run}/0", b"frame")
+    assert s3.get_object(Bucket=f"Run_{run}", Key="0")["Body"].read() == b"frame"
 
 
 def test_unavailable_is_never_404(own_cluster):

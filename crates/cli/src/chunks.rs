@@ -1,28 +1,26 @@
 //! `put`, `get`, `locate` and `ls`.
 
 use std::fmt::Write as _;
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use chunkcast_client::{Bytes, ChunkId, Client, Error, Options, Record, Run};
+use anyhow::Result;
+use chunkcast_client::{ChunkId, Error, Options, Placement, Run};
+use chunkcast_files::{FileInfo, Files, Written};
 use chunkcast_testbed::{TransportKind, block_on};
-use chunkcast_wire::{BadChunk, Chunk, MAX_CHUNK_BYTES};
+use chunkcast_wire::Digest;
 use serde::Serialize;
 
-use crate::connection::{Connection, Patience};
+use crate::connection::{Connection, Patience, run_tasks};
 use crate::exit::bad_input;
 use crate::folders::{self, Parallel};
 use crate::gaps::{self, Expectation};
-use crate::output;
+use crate::{local_files, output};
 
-/// How `put`, `locate` and `ls` describe a chunk.
+/// How `put`, `locate` and `ls` describe a file. If it has parts, the holders are its manifest's.
 #[derive(Serialize)]
 struct Description {
     id: String,
-    size: u32,
+    size: u64,
     digest: String,
     generation: u32,
     holders: Vec<String>,
@@ -30,15 +28,21 @@ struct Description {
 }
 
 impl Description {
-    fn new(Record { chunk, placement }: &Record, confirmed: bool) -> Description {
+    fn new(id: &ChunkId, size: u64, digest: Digest, placement: Placement) -> Description {
         Description {
-            id: chunk.id.to_string(),
-            size: chunk.size,
-            digest: chunk.digest.to_string(),
+            id: id.to_string(),
+            size,
+            digest: digest.to_string(),
             generation: placement.generation,
             holders: placement.servers().map(|server| server.to_string()).into(),
-            confirmed,
+            confirmed: true,
         }
+    }
+
+    fn of(file: &FileInfo) -> Description {
+        let description =
+            Description::new(file.id(), file.size, file.digest, file.record.placement);
+        Description { confirmed: file.confirmed, ..description }
     }
 }
 
@@ -47,7 +51,7 @@ pub struct Put {
     /// Up to 256 bytes, by convention run/index. It keeps its bytes for ever. If it ends with a
     /// slash, the file's name is added
     id: ChunkId,
-    /// Up to 64 MiB; - is standard input. Each file of a folder is written as ID/its/path
+    /// Of any size; - is standard input. Each file of a folder is written as ID/its/path
     file: PathBuf,
     #[command(flatten)]
     parallel: Parallel,
@@ -69,45 +73,28 @@ impl Put {
             let name = name.ok_or_else(|| bad_input("add a name after the ID's last slash"))?;
             self.id = folders::id_of(&Run::new(self.id.as_str())?, name.as_ref())?;
         }
-        let bytes = (!self.file.is_dir()).then(|| read_chunk(&self.file)).transpose()?;
+        let input = (!self.file.is_dir()).then(|| local_files::open(&self.file)).transpose()?;
         let options = Options {
             timeout: self.patience.timeout,
             rate_limit_bits: self.rate_limit.map(|mbit| u64::from(mbit) * 1_000_000),
             ..connection.options(&file, self.transport)?
         };
-        let client = connection.connect_with(&file, options)?;
-        let Some(bytes) = bytes else {
+        let files = Files::new(connection.connect_with(&file, options)?);
+        let Some(input) = input else {
             let run = Run::new(self.id.as_str())?;
-            return folders::put(&client, &run, &self.file, &self.parallel, json);
+            return folders::put(&files, &run, &self.file, &self.parallel, json);
         };
-        let placement = block_on(client.put(self.id.clone(), bytes.clone())).map_err(|failed| {
-            if failed.error.is_transient() {
+        let written = local_files::upload(&files, self.id.clone(), input).inspect_err(|error| {
+            if error.downcast_ref().is_some_and(Error::is_transient) {
                 output::note("The write may still take effect. The same put again settles it.");
             }
-            failed.error
-        })?;
+        });
+        let Written { size, digest, placement } = written?;
         if json {
-            let chunk = Chunk::of(self.id, &bytes)?;
-            return output::json(&Description::new(&Record { chunk, placement }, true));
+            return output::json(&Description::new(&self.id, size, digest, placement));
         }
         let holders = output::list(placement.servers());
-        output::line(format_args!("{}: {} bytes on {holders}", self.id, bytes.len()))
-    }
-}
-
-/// Stops reading at the limit, as the input may be endless.
-pub fn read_chunk(path: &Path) -> Result<Bytes> {
-    let read = || {
-        let input: Box<dyn Read> =
-            if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-        let mut bytes = Vec::new();
-        input.take(MAX_CHUNK_BYTES as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
-    };
-    let name = path.display();
-    match read() {
-        Err(error) => Err(bad_input(format_args!("cannot read {name}: {error}; check the path"))),
-        Ok(bytes) if bytes.len() > MAX_CHUNK_BYTES => Err(BadChunk::TooLarge.into()),
-        Ok(bytes) => Ok(bytes.into()),
+        output::line(format_args!("{}: {size} bytes on {holders}", self.id))
     }
 }
 
@@ -128,42 +115,17 @@ pub struct Get {
 
 impl Get {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        let client = connection.connect(self.patience.timeout)?;
+        let files = Files::new(connection.connect(self.patience.timeout)?);
         if let Some(folder) = self.output.as_ref().filter(|_| self.recursive) {
             let run = Run::new(self.id.as_str())?;
-            return folders::get(&client, &run, folder, &self.parallel, json);
+            return folders::get(&files, &run, folder, &self.parallel, json);
         }
-        let bytes = block_on(client.get(self.id))?;
-        let Some(path) = self.output.filter(|path| path != "-") else {
-            let mut stdout = io::stdout().lock();
-            let written = stdout.write_all(&bytes).and_then(|()| stdout.flush());
-            return written.context("standard output did not take the whole chunk");
-        };
-        replace(&path, &bytes).with_context(|| format!("cannot write {}", path.display()))
+        let mut reader = run_tasks(files.open(self.id))?;
+        match self.output.filter(|path| path != "-") {
+            Some(path) => local_files::download(&mut reader, &path),
+            None => local_files::download_to_stream(&mut reader, &mut std::io::stdout().lock()),
+        }
     }
-}
-
-/// Writes all of `bytes` to `path` and syncs them, or leaves it alone.
-pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let old = match fs::metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        old => Some(old?),
-    };
-    if old.as_ref().is_some_and(|old| !old.is_file()) {
-        // A device or a pipe must be written, not replaced.
-        return fs::write(path, bytes);
-    }
-    // Through any symbolic link, which stays one.
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let mut draft = tempfile::Builder::new()
-        .prefix(".chunkcast-")
-        .permissions(old.map_or(fs::Permissions::from_mode(0o666), |old| old.permissions()))
-        .tempfile_in(path.parent().unwrap_or(&path))?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    // The run may be retired next, and until its folder is synced a power cut can undo the rename.
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 #[derive(clap::Args)]
@@ -175,8 +137,8 @@ pub struct Locate {
 
 impl Locate {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        let located = block_on(connection.connect(self.patience.timeout)?.locate(self.id))?;
-        let description = Description::new(&located.record, located.confirmed);
+        let files = Files::new(connection.connect(self.patience.timeout)?);
+        let description = Description::of(&block_on(files.locate(self.id))?);
         if json {
             return output::json(&description);
         }
@@ -215,18 +177,18 @@ impl Ls {
         if !self.prefix.is_empty() {
             ChunkId::new(&self.prefix)?;
         }
-        let client = connection.connect(self.patience.timeout)?;
+        let files = Files::new(connection.connect(self.patience.timeout)?);
         if self.missing {
-            return gaps::report(&client, &Run::new(&self.prefix)?, &self.expectation, json);
+            return gaps::report(&files, &Run::new(&self.prefix)?, &self.expectation, json);
         }
         let mut separator = "";
         let mut text = String::from(if json { "[" } else { "" });
-        for page in pages(&client, &self.prefix) {
-            for record in &page? {
-                let Chunk { id, size, .. } = &record.chunk;
+        for page in pages(&files, &self.prefix) {
+            for file in &page? {
+                let (id, size, record) = (file.id(), file.size, &file.record);
                 if json {
                     text += std::mem::replace(&mut separator, ",\n");
-                    text += &serde_json::to_string(&Description::new(record, true))?;
+                    text += &serde_json::to_string(&Description::of(file))?;
                 } else if self.long {
                     writeln!(text, "{id}\t{size}\t{}", output::list(record.placement.servers()))?;
                 } else {
@@ -240,41 +202,21 @@ impl Ls {
 }
 
 /// The error for a run that lists no chunk. `locate` tells a retired run from one that never was.
-pub fn no_such_run(client: &Client, run: &Run) -> anyhow::Error {
-    let why = block_on(client.locate(run.first_id())).err().unwrap_or(Error::NotFound);
+pub fn no_such_run(files: &Files, run: &Run) -> anyhow::Error {
+    let why = block_on(files.client().locate(run.first_id())).err().unwrap_or(Error::NotFound);
     anyhow::Error::new(why).context(format!("no ID starts with {}", run.prefix()))
 }
 
 /// At least one page. An error is the last item.
-pub fn pages(client: &Client, prefix: &str) -> impl Iterator<Item = Result<Vec<Record>>> {
-    let mut next = Some(None);
+pub fn pages(files: &Files, prefix: &str) -> impl Iterator<Item = Result<Vec<FileInfo>>> {
+    let (mut after, mut has_ended) = (None, false);
     std::iter::from_fn(move || {
-        let page = block_on(client.list(prefix, next.take()?));
-        Some(page.map_err(Into::into).map(|page| {
-            next = page.records.last().filter(|_| page.more).map(|it| Some(it.chunk.id.clone()));
-            page.records
-        }))
+        if has_ended {
+            return None;
+        }
+        let page = block_on(files.list(prefix, after.take()));
+        after = page.as_ref().ok().and_then(|page| page.next.clone());
+        has_ended = after.is_none();
+        Some(page.map(|page| page.files).map_err(Into::into))
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_file_is_replaced_through_its_link_and_no_draft_is_left() {
-        let dir = tempfile::tempdir().unwrap();
-        let (file, link) = (dir.path().join("file"), dir.path().join("link"));
-        replace(&file, b"a longer old content").unwrap();
-        std::os::unix::fs::symlink(&file, &link).unwrap();
-        replace(&link, b"new").unwrap();
-        assert_eq!(fs::read(&file).unwrap(), b"new");
-        assert!(link.is_symlink());
-        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
-    }
-
-    #[test]
-    fn endless_input_is_refused() {
-        assert!(read_chunk("/dev/zero".as_ref()).unwrap_err().is::<BadChunk>());
-    }
 }

@@ -1,6 +1,8 @@
 //! The options by which every client command finds its cluster.
 
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,8 +10,12 @@ use chunkcast_client::{Client, ClusterFile, Error, Options, Transport};
 use chunkcast_net::Fabric;
 use chunkcast_testbed::{Cluster, TransportKind};
 use chunkcast_wire::relay::Place;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::exit::bad_input;
+
+/// They hash the parts of files. The client has a thread of its own for the network.
+const WORKER_THREADS: usize = 4;
 
 pub const HEADING: &str = "Common options";
 
@@ -92,4 +98,21 @@ pub fn enter(file: &ClusterFile, place: Place) -> Result<()> {
             .with_context(|| format!("the cluster is down; run `chunkcast dev up {dir}`"));
     }
     local.enter(place)
+}
+
+/// Waits for a call that runs tasks beside it, as reading or writing a file with parts does.
+pub fn run_tasks<T>(call: impl Future<Output = T>) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let runtime =
+            Builder::new_multi_thread().worker_threads(WORKER_THREADS).enable_all().build();
+        runtime.expect("the system allows a few more threads")
+    });
+    RUNTIME.block_on(call)
+}
+
+/// Call this before connecting, which on a local cluster may move the thread into another network.
+pub fn listen(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address).map_err(|error| {
+        bad_input(format_args!("cannot listen on {address}: {error}; choose another address"))
+    })
 }

@@ -1,23 +1,25 @@
 //! `put` and `get` of whole folders: in parallel, with a progress bar, and resumable.
 //!
-//! A file is a chunk, and its path within the folder follows the run in its ID. Whatever is at the
+//! A file's path within the folder follows the run in its ID. Whatever is at the
 //! other end already, with the same digest, is left as it is, so the same command again resumes.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, Record, Run};
+use chunkcast_client::{ChunkId, Run};
+use chunkcast_files::{FileInfo, Files};
 use chunkcast_testbed::block_on;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use crate::chunks::{no_such_run, pages, read_chunk, replace};
+use crate::chunks::{no_such_run, pages};
+use crate::connection::run_tasks;
 use crate::exit::bad_input;
-use crate::output;
+use crate::{local_files, output};
 
 const BAR: &str =
     "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta}";
@@ -29,7 +31,7 @@ pub struct Parallel {
     jobs: u16,
 }
 
-pub fn put(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
+pub fn put(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
     let files = || {
         let entries = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
         entries.filter(|entry| entry.as_ref().map_or(true, |it| !it.file_type().is_dir())).map(
@@ -53,46 +55,62 @@ pub fn put(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool
     }
     copy_all(files(), total, how, json, |(id, path)| {
         let write = || -> Result<bool> {
-            let bytes = read_chunk(&path)?;
-            let is_new = block_on(client.locate(id.clone())).is_err();
+            let input = local_files::open(&path)?;
+            let is_new = block_on(store.client().locate(id.clone())).is_err();
             // A record does not show that its holders are alive, and the user may delete the folder
             // next. Only a write has three holders confirm their copies.
-            block_on(client.put(id, bytes)).map_err(|failed| failed.error)?;
+            local_files::upload(store, id, input)?;
             Ok(is_new)
         };
         write().with_context(|| path.display().to_string())
     })
 }
 
-pub fn get(client: &Client, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
-    let records = || {
-        pages(client, run.prefix()).flat_map(|page| match page {
-            Ok(records) => records.into_iter().map(|it| Ok((it.chunk.size.into(), it))).collect(),
+pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
+    let listed = || {
+        pages(store, run.prefix()).flat_map(|page| match page {
+            Ok(files) => files.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
     };
-    let total = records().map(|record: Result<(u64, _)>| Ok(record?.0)).sum::<Result<u64>>()?;
-    if records().next().is_none() {
-        return Err(no_such_run(client, run));
+    let (mut count, mut total_bytes) = (0, 0);
+    for file in listed() {
+        count += 1;
+        total_bytes += file?.size;
     }
-    copy_all(records(), total, how, json, |Record { chunk, .. }| {
-        // S3 tools mark a folder with an empty object whose name ends with a slash.
-        if chunk.size == 0 && chunk.id.as_str().ends_with('/') {
-            return Ok(false);
-        }
-        let path = folder.join(path_of(run, &chunk.id)?);
+    if count == 0 {
+        return Err(no_such_run(store, run));
+    }
+    // An ID that cannot be a file's name fails the command, but only after the others are copied.
+    let mut unfit = None;
+    let files =
+        listed().filter_map(|file| match file.map(|file| (path_of(run, file.id()), file)) {
+            Ok((Ok(path), file)) => Some(Ok((file.size, (folder.join(path), file)))),
+            Ok((_, file)) if is_folder_marker(&file) => None,
+            Ok((Err(error), _)) => {
+                output::note(format_args!("Left out: {error}"));
+                unfit = Some(error);
+                None
+            }
+            Err(error) => Some(Err(error)),
+        });
+    let outcome = copy_all(files, total_bytes, how, json, |(path, file)| {
         let read = || -> Result<bool> {
-            let same_size = fs::metadata(&path).is_ok_and(|it| it.len() == u64::from(chunk.size));
-            if same_size && chunk.matches(&fs::read(&path)?) {
-                File::open(&path)?.sync_all()?;
+            if local_files::is_saved(&file, &path)? {
                 return Ok(false);
             }
-            let bytes = block_on(client.get(chunk.id.clone()))?;
+            let mut reader = run_tasks(store.open(file.id().clone()))?;
             fs::create_dir_all(path.parent().unwrap_or(folder))?;
-            Ok(replace(&path, &bytes).map(|()| true)?)
+            local_files::download(&mut reader, &path).map(|()| true)
         };
         read().with_context(|| path.display().to_string())
-    })
+    });
+    unfit.map_or(outcome, Err)
+}
+
+/// S3 tools mark a folder with an empty object whose name ends with a slash.
+fn is_folder_marker(file: &FileInfo) -> bool {
+    file.size == 0 && file.id().as_str().ends_with('/')
 }
 
 /// Runs `copy`, which says whether it had to copy, on each sized item. Stops at the first failure.

@@ -38,7 +38,7 @@ impl Follow {
         let (mut left, mut waiting) = (self.count.unwrap_or(usize::MAX), false);
         while left > 0 {
             let begun = follower.began_at().is_some();
-            let commits = match block_on(follower.next_batch()) {
+            let mut commits = match block_on(follower.next_batch()) {
                 Err(error) if error.is_transient() && begun => {
                     if !std::mem::replace(&mut waiting, true) {
                         output::note(format_args!("Waiting for the cluster ({error})"));
@@ -48,6 +48,7 @@ impl Follow {
                 result => result?,
             };
             waiting = false;
+            commits.retain(|commit| !chunkcast_files::is_internal(&commit.id));
             if !begun && from == Cursor::Oldest && follower.began_at() != Some(0) {
                 output::note("The oldest commits are too old to follow. `ls` lists every chunk.");
             }

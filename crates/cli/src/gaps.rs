@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Client, Error, Run};
+use chunkcast_client::{Error, Run};
+use chunkcast_files::Files;
 use serde::Serialize;
 
 use crate::chunks::{no_such_run, pages};
@@ -39,16 +40,16 @@ struct Gap {
 }
 
 /// Prints the gaps, and fails with `not-found` if there are any or if the run does not exist.
-pub fn report(client: &Client, run: &Run, expectation: &Expectation, json: bool) -> Result<()> {
+pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -> Result<()> {
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
-        for page in pages(client, run.prefix()) {
-            for record in page? {
+        for page in pages(files, run.prefix()) {
+            for file in page? {
                 is_empty = false;
-                visit(&record.chunk.id.as_str()[run.prefix().len()..]);
+                visit(&file.id().as_str()[run.prefix().len()..]);
             }
         }
-        if is_empty { Err(no_such_run(client, run)) } else { Ok(()) }
+        if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
     };
     let series = find_series(for_each_name, expectation)?;
     if series.is_empty() {

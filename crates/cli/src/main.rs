@@ -11,6 +11,7 @@ mod exit;
 mod folders;
 mod follow;
 mod gaps;
+mod local_files;
 mod nodes;
 mod output;
 mod runs;
@@ -60,9 +61,9 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Write a chunk or a folder of them, and return once three servers have it on disk
+    /// Write a file of any size or a folder of them, and return once three servers have it on disk
     Put(chunks::Put),
-    /// Read a chunk: all of it, verified, or nothing. Or a whole run, into a folder
+    /// Read a file: all of it, verified, or nothing. Or a whole run, into a folder
     Get(chunks::Get),
     /// Say what a chunk is and who holds it
     Locate(chunks::Locate),
@@ -127,7 +128,8 @@ fn main() -> ExitCode {
         Command::Bench(bench) => bench.simulates(),
         command => matches!(command, Command::Sim(_)),
     };
-    let quiet = if simulates { "off" } else { "error" };
+    // `s3s` logs every refused request as an error, so anyone could fill the gateway's log.
+    let quiet = if simulates { "off" } else { "error,s3s=off" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
     exit::report(run(arguments))

@@ -1,13 +1,13 @@
 //! `s3`: the gateway.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::{env, fs};
 
 use anyhow::Result;
 use chunkcast_s3::AccessKey;
 
-use crate::connection::{Connection, Patience};
+use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
 use crate::output;
 
@@ -20,6 +20,9 @@ pub struct S3 {
     /// AWS_SECRET_ACCESS_KEY]
     #[arg(long, value_name = "FILE")]
     access_keys: Option<PathBuf>,
+    /// Serve /metrics and /live here, to all who can reach it
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -27,13 +30,14 @@ pub struct S3 {
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let keys = self.keys()?;
-        // Before connecting, which on a local cluster may move this thread into another network.
-        let listener = TcpListener::bind(self.listen).map_err(|error| {
-            bad_input(format_args!("cannot listen on {}: {error}; choose another", self.listen))
-        })?;
+        let listener = listen(self.listen)?;
+        let metrics = self.metrics.map(listen).transpose()?;
         let client = connection.connect(self.patience.timeout)?;
         output::line(format_args!("http://{}", listener.local_addr()?))?;
-        Ok(chunkcast_s3::serve(listener, client, keys)?)
+        if let Some(metrics) = &metrics {
+            output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
+        }
+        Ok(chunkcast_s3::serve(listener, metrics, client, keys)?)
     }
 
     fn keys(&self) -> Result<Vec<AccessKey>> {

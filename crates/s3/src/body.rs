@@ -1,113 +1,152 @@
-//! Bodies in memory: bounded in all, and checked against what their sender said of them.
+//! The bodies of requests, checked against what their senders said of them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use chunkcast_client::{Bytes, Error};
-use chunkcast_wire::{BadChunk, MAX_CHUNK_BYTES};
+use chunkcast_client::Bytes;
 use futures_util::StreamExt;
+use http::HeaderMap;
 use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Md5};
 use s3s::dto::StreamingBlob;
-use s3s::{S3Request, S3Result, s3_error};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
 use tokio::time::timeout;
 
-use crate::errors::to_s3;
-
-/// For all bodies together, coming and going.
-const MEMORY_BYTES: usize = 1 << 30;
-const WAIT_FOR_MEMORY: Duration = Duration::from_secs(5);
 const WAIT_FOR_SENDER: Duration = Duration::from_secs(60);
+const CHECKSUM_HEADERS: [&str; 5] = [
+    "x-amz-checksum-crc32",
+    "x-amz-checksum-crc32c",
+    "x-amz-checksum-crc64nvme",
+    "x-amz-checksum-sha1",
+    "x-amz-checksum-sha256",
+];
 
-pub struct Memory(Arc<Semaphore>);
-
-/// A share of the memory, given back when the last of its bytes is dropped.
-pub struct Room(OwnedSemaphorePermit);
-
-struct Lodger {
-    bytes: Bytes,
-    _room: OwnedSemaphorePermit,
+/// A body that ends well only if it has the stated length and every stated checksum.
+pub struct Body {
+    stream: Option<StreamingBlob>,
+    size: u64,
+    received: u64,
+    stated: HeaderMap,
+    trailers: Option<TrailingHeaders>,
+    checksums: Checksums,
+    /// The stated MD5, and the hash of the bytes so far.
+    md5: Option<(Vec<u8>, Md5)>,
 }
 
-impl AsRef<[u8]> for Lodger {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+impl Body {
+    pub fn new<T>(
+        request: &S3Request<T>,
+        stream: Option<StreamingBlob>,
+        size: Option<i64>,
+        md5: Option<&str>,
+    ) -> S3Result<Body> {
+        let size = size.and_then(|size| u64::try_from(size).ok());
+        let decode = |text: &str| {
+            let digest = base64_simd::STANDARD.decode_to_vec(text).ok().filter(|it| it.len() == 16);
+            digest.ok_or_else(|| s3_error!(InvalidDigest))
+        };
+        Ok(Body {
+            stream,
+            size: size.ok_or_else(|| s3_error!(MissingContentLength))?,
+            received: 0,
+            stated: request.headers.clone(),
+            trailers: request.trailing_headers.clone(),
+            checksums: Checksums::asked_for(&request.headers),
+            md5: md5.map(decode).transpose()?.map(|stated| (stated, Md5::new())),
+        })
     }
-}
 
-impl Room {
-    pub fn fill(self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Lodger { bytes, _room: self.0 })
-    }
-}
-
-impl Memory {
-    pub fn new() -> Memory {
-        Memory(Arc::new(Semaphore::new(MEMORY_BYTES)))
+    pub fn size(&self) -> u64 {
+        self.size
     }
 
-    pub async fn reserve(&self, size: usize) -> S3Result<Room> {
-        if size > MAX_CHUNK_BYTES {
-            return Err(to_s3(BadChunk::TooLarge.into()));
+    /// The next bytes, or `None` at the end, after which [`Body::verify`] must be called.
+    pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
+        let Some(stream) = &mut self.stream else { return Ok(None) };
+        let next = timeout(WAIT_FOR_SENDER, stream.next()).await;
+        let next = next.map_err(|_| s3_error!(RequestTimeout))?.transpose();
+        let Some(bytes) = next.map_err(|why| s3_error!(IncompleteBody, "{why}"))? else {
+            return Ok(None);
+        };
+        self.received += bytes.len() as u64;
+        if self.received > self.size {
+            return Err(s3_error!(InvalidRequest, "the body is longer than it was said to be"));
         }
-        let permit = timeout(WAIT_FOR_MEMORY, self.0.clone().acquire_many_owned(size as u32)).await;
-        permit.ok().and_then(Result::ok).map(Room).ok_or_else(|| to_s3(Error::Busy))
+        self.checksums.update(&bytes);
+        if let Some((_, hasher)) = &mut self.md5 {
+            hasher.update(&bytes);
+        }
+        Ok(Some(bytes))
     }
 
-    /// The whole body, or an error: a part of one must never become an object.
-    pub async fn receive(&self, body: Option<StreamingBlob>, size: Option<i64>) -> S3Result<Bytes> {
-        let size = size.and_then(|size| usize::try_from(size).ok());
-        let size = size.ok_or_else(|| s3_error!(MissingContentLength))?;
-        let room = self.reserve(size).await?;
-        let mut bytes = Vec::with_capacity(size);
-        if let Some(mut body) = body {
-            let stalled = |_| s3_error!(RequestTimeout);
-            while let Some(piece) = timeout(WAIT_FOR_SENDER, body.next()).await.map_err(stalled)? {
-                let piece = piece.map_err(|why| s3_error!(IncompleteBody, "{why}"))?;
-                if bytes.len() + piece.len() > size {
-                    return Err(s3_error!(
-                        InvalidRequest,
-                        "the body is longer than it was said to be"
-                    ));
+    /// Returns the checksum headers that it verified, which the response repeats.
+    pub fn verify(mut self) -> S3Result<HeaderMap> {
+        if self.received != self.size {
+            return Err(s3_error!(IncompleteBody));
+        }
+        if self.md5.is_some_and(|(stated, hasher)| stated != hasher.finalize()) {
+            return Err(s3_error!(BadDigest));
+        }
+        self.stated.extend(self.trailers.and_then(|it| it.take()).unwrap_or_default());
+        self.checksums.verify(&self.stated)
+    }
+}
+
+/// The `x-amz-checksum` values of some bytes.
+pub struct Checksums(ChecksumHasher);
+
+impl Checksums {
+    /// Computes those that the headers state, or say will follow the body.
+    pub fn asked_for(headers: &HeaderMap) -> Checksums {
+        let announced = headers.get("x-amz-trailer").and_then(|it| it.to_str().ok()).unwrap_or("");
+        let [crc32, crc32c, crc64nvme, sha1, sha256] = CHECKSUM_HEADERS.map(|name| {
+            headers.contains_key(name)
+                || announced.split(',').any(|it| it.trim().eq_ignore_ascii_case(name))
+        });
+        Checksums(ChecksumHasher {
+            crc32: crc32.then(Checksum::new),
+            crc32c: crc32c.then(Checksum::new),
+            crc64nvme: crc64nvme.then(Checksum::new),
+            sha1: sha1.then(Checksum::new),
+            sha256: sha256.then(Checksum::new),
+        })
+    }
+
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    /// A checksum that is stated but was not announced cannot be checked, and so is refused too.
+    pub fn verify(self, stated: &HeaderMap) -> S3Result<HeaderMap> {
+        let sums = self.0.finalize();
+        let computed = [
+            sums.checksum_crc32,
+            sums.checksum_crc32c,
+            sums.checksum_crc64nvme,
+            sums.checksum_sha1,
+            sums.checksum_sha256,
+        ];
+        let mut verified = HeaderMap::new();
+        for (name, computed) in CHECKSUM_HEADERS.into_iter().zip(computed) {
+            match (stated.get(name), computed) {
+                (None, None) => {}
+                (Some(stated), Some(computed)) if *stated == computed => {
+                    verified.insert(name, stated.clone());
                 }
-                bytes.extend_from_slice(&piece);
+                _ => return Err(s3_error!(BadDigest, "{name} does not match the bytes")),
             }
         }
-        if bytes.len() == size {
-            Ok(room.fill(bytes.into()))
-        } else {
-            Err(s3_error!(IncompleteBody))
-        }
+        Ok(verified)
     }
-}
 
-/// Checks every checksum that the request has, before or after its body.
-pub fn verify<T>(request: &S3Request<T>, bytes: &[u8]) -> S3Result<()> {
-    let trailers = request.trailing_headers.as_ref().and_then(|it| it.take()).unwrap_or_default();
-    let said = |name: &str| request.headers.get(name).or(trailers.get(name));
-    let names = ["crc32", "crc32c", "crc64nvme", "sha1", "sha256"];
-    let [crc32, crc32c, crc64nvme, sha1, sha256] =
-        names.map(|it| said(&format!("x-amz-checksum-{it}")));
-    let mut hasher = ChecksumHasher {
-        crc32: crc32.map(|_| Checksum::new()),
-        crc32c: crc32c.map(|_| Checksum::new()),
-        crc64nvme: crc64nvme.map(|_| Checksum::new()),
-        sha1: sha1.map(|_| Checksum::new()),
-        sha256: sha256.map(|_| Checksum::new()),
-    };
-    hasher.update(bytes);
-    let (sums, md5) = (hasher.finalize(), said("content-md5"));
-    let pairs = [
-        (crc32, sums.checksum_crc32),
-        (crc32c, sums.checksum_crc32c),
-        (crc64nvme, sums.checksum_crc64nvme),
-        (sha1, sums.checksum_sha1),
-        (sha256, sums.checksum_sha256),
-        (md5, md5.map(|_| base64_simd::STANDARD.encode_to_string(Md5::checksum(bytes)))),
-    ];
-    let agree = pairs
-        .iter()
-        .all(|(said, sum)| said.map(|it| it.as_bytes()) == sum.as_ref().map(String::as_bytes));
-    if agree { Ok(()) } else { Err(s3_error!(BadDigest)) }
+    /// Takes out the checksums that S3 calls composite, such as `AAAAAA==-3`, as pairs of a header's
+    /// name and value. Each is a checksum of the parts' checksums, and ends with their number.
+    pub fn take_composite(headers: &mut HeaderMap) -> Vec<(&'static str, String)> {
+        let is_composite = headers.get("x-amz-checksum-type").is_some_and(|it| it == "COMPOSITE");
+        let take = |name| {
+            let value = headers.get(name)?.to_str().ok()?.to_owned();
+            (is_composite || value.contains('-')).then(|| headers.remove(name))?;
+            Some((name, value))
+        };
+        CHECKSUM_HEADERS.into_iter().filter_map(take).collect()
+    }
 }

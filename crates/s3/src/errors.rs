@@ -27,7 +27,8 @@ pub fn to_s3(error: Error) -> S3Error {
 }
 
 pub fn id_of(bucket: &str, key: &str) -> S3Result<ChunkId> {
-    ChunkId::new(&format!("{bucket}/{key}")).map_err(|bad| to_s3(bad.into()))
+    let id = ChunkId::new(&format!("{bucket}/{key}"));
+    id.and_then(|id| chunkcast_files::check_name(&id).map(|()| id)).map_err(|bad| to_s3(bad.into()))
 }
 
 /// For a request that asks for something which ignoring would betray.

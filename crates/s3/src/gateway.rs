@@ -1,30 +1,45 @@
 //! The operations. Any that is not here answers `NotImplemented`.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use chunkcast_client::{Bytes, ChunkId, Client, Error};
-use chunkcast_wire::{Chunk, Digest};
+use chunkcast_client::Error;
+use chunkcast_files::{FileInfo, Files, IfPresent};
+use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
+use http::{HeaderMap, HeaderValue};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
-use crate::body::{Memory, verify};
+use crate::body::Body;
 use crate::errors::{id_of, refuse_if, to_s3};
-use crate::listing::list;
-use crate::uploads::Uploads;
+use crate::listing::{list, url_encode};
+use crate::memory::Pool;
+use crate::metrics::Counters;
+use crate::uploads::{self, MAX_PARTS, Upload};
 
 const MAX_KEYS: i32 = 1000;
-const MAX_BUCKETS: usize = 10_000;
-/// Headers that ask for protection which the gateway cannot give.
-const UNKEPT_PROMISES: [&str; 3] =
-    ["x-amz-server-side-encryption", "x-amz-object-lock", "x-amz-write-offset"];
+const MAX_BUCKETS: i32 = 10_000;
+/// Completing an upload reads it back. For a larger one than this, that may outlast a client's
+/// timeout, so the response begins at once, as Amazon's does, and ends with the outcome.
+const SLOW_COMPLETION_BYTES: u64 = 1 << 30;
+/// Headers that ask for something which the gateway cannot give, and must not seem to.
+const UNSUPPORTED_HEADERS: [&str; 5] = [
+    "x-amz-server-side-encryption",
+    "x-amz-object-lock",
+    "x-amz-write-offset",
+    "x-amz-grant",
+    "x-amz-tagging",
+];
+/// Every access key has the same rights, so these describe every object truly.
+const PRIVATE_ACLS: [&str; 3] = ["private", "bucket-owner-read", "bucket-owner-full-control"];
 
 type Answer<T> = S3Result<S3Response<T>>;
 
 pub struct Gateway {
-    client: Client,
-    memory: Memory,
-    uploads: Mutex<Uploads>,
+    pub files: Files,
+    pub upload_memory: Pool,
+    pub download_memory: Pool,
+    pub counters: Arc<Counters>,
 }
 
 fn tag(digest: Digest) -> Option<ETag> {
@@ -36,98 +51,132 @@ fn timeless() -> Option<Timestamp> {
     Some(SystemTime::UNIX_EPOCH.into())
 }
 
-fn refuse_promises<T>(request: &S3Request<T>) -> S3Result<()> {
-    let asks = |unkept: &str| request.headers.keys().any(|name| name.as_str().starts_with(unkept));
-    refuse_if(UNKEPT_PROMISES.into_iter().any(asks), "encryption, object locks or appending")?;
-    refuse_if(request.headers.contains_key("if-match"), "replacing of objects")
+fn owner() -> Option<Owner> {
+    Some(Owner { id: Some("chunkcast".into()), display_name: Some("chunkcast".into()) })
 }
 
-fn check_conditions(chunk: &Chunk, [must, must_not]: [Option<ETagCondition>; 2]) -> S3Result<()> {
-    let holds =
-        |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == chunk.digest.to_string());
+fn refuse_unsupported(headers: &HeaderMap) -> S3Result<()> {
+    let asks = |prefix: &str| headers.keys().any(|name| name.as_str().starts_with(prefix));
+    let what = "encryption, object locks, appending, grants or tags";
+    refuse_if(UNSUPPORTED_HEADERS.into_iter().any(asks), what)?;
+    let is_public = |acl: &HeaderValue| !PRIVATE_ACLS.iter().any(|private| acl == private);
+    refuse_if(headers.get("x-amz-acl").is_some_and(is_public), "public access")
+}
+
+/// What the conditions of a write ask for. `token` tells this write from its rivals.
+fn if_present(headers: &HeaderMap, token: u128) -> S3Result<IfPresent> {
+    refuse_if(headers.contains_key("if-match"), "replacing of objects")?;
+    let Some(condition) = headers.get("if-none-match") else { return Ok(IfPresent::Succeed) };
+    refuse_if(condition != "*", "If-None-Match on a write, other than *,")?;
+    Ok(IfPresent::Conflict { token })
+}
+
+fn check_conditions(file: &FileInfo, [must, must_not]: [Option<ETagCondition>; 2]) -> S3Result<()> {
+    let digest = file.digest.to_string();
+    let holds = |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == digest);
     if must.map(holds) == Some(false) {
         return Err(s3_error!(PreconditionFailed));
     }
-    if must_not.map(holds) == Some(true) { Err(s3_error!(NotModified)) } else { Ok(()) }
+    if must_not.map(holds) == Some(true) {
+        let mut unchanged = s3_error!(NotModified, "Not Modified");
+        let e_tag = HeaderValue::try_from(format!("\"{digest}\"")).expect("it is all ASCII");
+        unchanged.set_headers(HeaderMap::from_iter([(http::header::ETAG, e_tag)]));
+        return Err(unchanged);
+    }
+    Ok(())
+}
+
+/// The bytes that are asked for, and the `Content-Range` to say so if they are a range.
+fn select(range: Option<Range>, size: u64) -> S3Result<(std::ops::Range<u64>, Option<String>)> {
+    // The last bytes of an empty object have no position to name, so it is sent whole.
+    Ok(match range.map(|range| range.check(size)).transpose()?.filter(|it| !it.is_empty()) {
+        Some(it) => (it.clone(), Some(format!("bytes {}-{}/{size}", it.start, it.end - 1))),
+        None => (0..size, None),
+    })
 }
 
 impl Gateway {
-    pub fn new(client: Client) -> Gateway {
-        Gateway { client, memory: Memory::new(), uploads: Mutex::default() }
-    }
-
-    fn uploads(&self) -> MutexGuard<'_, Uploads> {
-        self.uploads.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    async fn describe(&self, bucket: &str, key: &str) -> S3Result<Chunk> {
-        Ok(self.client.locate(id_of(bucket, key)?).await.map_err(to_s3)?.record.chunk)
+    async fn locate(&self, bucket: &str, key: &str) -> S3Result<FileInfo> {
+        self.files.locate(id_of(bucket, key)?).await.map_err(to_s3)
     }
 
     /// Deleting what is not there succeeds, as everywhere. Zarr does so for each empty chunk.
     async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
-        match self.client.locate(id_of(bucket, key)?).await {
+        match self.files.client().locate(id_of(bucket, key)?).await {
             Err(Error::NotFound) => Ok(()),
             Err(error) => Err(to_s3(error)),
             Ok(_) => Err(s3_error!(NotImplemented, "an admin frees whole runs: chunkcast retire")),
         }
     }
 
-    async fn write(&self, id: ChunkId, bytes: Bytes) -> S3Result<Option<ETag>> {
-        let digest = Digest::of(&bytes);
-        self.client.put(id, bytes).await.map_err(|failed| to_s3(failed.error))?;
-        Ok(tag(digest))
+    async fn is_empty(&self, bucket: &str) -> S3Result<bool> {
+        let listing = list(&self.files, (&format!("{bucket}/"), "/"), "", 0).await;
+        Ok(listing.map_err(to_s3)?.resume_after.is_none())
     }
 }
 
 #[async_trait::async_trait]
 impl S3 for Gateway {
     async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        refuse_promises(&request)?;
-        self.uploads().forget_abandoned();
-        let input = &mut request.input;
+        // A form upload has in its fields what other uploads have in headers.
+        let PutObjectInput { acl, tagging, server_side_encryption, .. } = &request.input;
+        let is_public = acl.as_ref().is_some_and(|it| !PRIVATE_ACLS.contains(&it.as_str()));
+        let asks_more = is_public || tagging.is_some() || server_side_encryption.is_some();
+        refuse_if(asks_more, "public access, tags or encryption")?;
+        refuse_unsupported(&request.headers)?;
+        let input = &request.input;
+        for (name, value) in [
+            ("x-amz-checksum-crc32", &input.checksum_crc32),
+            ("x-amz-checksum-crc32c", &input.checksum_crc32c),
+            ("x-amz-checksum-crc64nvme", &input.checksum_crc64nvme),
+            ("x-amz-checksum-sha1", &input.checksum_sha1),
+            ("x-amz-checksum-sha256", &input.checksum_sha256),
+        ] {
+            if let Some(value) = value {
+                request.headers.insert(name, value.parse().map_err(|_| s3_error!(BadDigest))?);
+            }
+        }
+
+        let stream = request.input.body.take();
+        let input = &request.input;
+        let body = Body::new(&request, stream, input.content_length, input.content_md5.as_deref())?;
         let id = id_of(&input.bucket, &input.key)?;
-        let bytes = self.memory.receive(input.body.take(), input.content_length).await?;
-        verify(&request, &bytes)?;
-        let e_tag = self.write(id, bytes).await?;
-        Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
+        let if_present = if_present(&request.headers, rand::random())?;
+        let (digest, checksums) = self.store(id, body, if_present).await?;
+        let output = PutObjectOutput { e_tag: tag(digest), ..Default::default() };
+        Ok(S3Response::with_headers(output, checksums))
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        self.uploads().forget_abandoned();
+        refuse_unsupported(&request.headers)?;
         let input = request.input;
         refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
-        let chunk = self.describe(&input.bucket, &input.key).await?;
-        check_conditions(&chunk, [input.if_match, input.if_none_match])?;
-        let size = u64::from(chunk.size);
-        let range = input.range.map(|range| range.check(size)).transpose()?;
-        // The last bytes of an empty object have no position to name, so it is sent whole.
-        let range = range.filter(|range| !range.is_empty());
-        let room = self.memory.reserve(size as usize).await?;
-        // Only a whole chunk can be verified, so a range is cut from one.
-        let whole = room.fill(self.client.get(chunk.id).await.map_err(to_s3)?);
-        let part = range.clone().unwrap_or(0..size);
-        let bytes = whole.slice(part.start as usize..part.end as usize);
+        let file = self.locate(&input.bucket, &input.key).await?;
+        check_conditions(&file, [input.if_match, input.if_none_match])?;
+        let (range, content_range) = select(input.range, file.size)?;
         Ok(S3Response::new(GetObjectOutput {
-            content_length: Some(bytes.len() as i64),
-            content_range: range.map(|it| format!("bytes {}-{}/{size}", it.start, it.end - 1)),
-            body: Some(s3s::Body::from(bytes).into()),
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            body: Some(self.fetch(&file, range).await?),
             accept_ranges: Some("bytes".into()),
-            e_tag: tag(chunk.digest),
+            e_tag: tag(file.digest),
             last_modified: timeless(),
             ..Default::default()
         }))
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
+        refuse_unsupported(&request.headers)?;
         let input = request.input;
         refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
-        let chunk = self.describe(&input.bucket, &input.key).await?;
-        check_conditions(&chunk, [input.if_match, input.if_none_match])?;
+        let file = self.locate(&input.bucket, &input.key).await?;
+        check_conditions(&file, [input.if_match, input.if_none_match])?;
+        let (range, content_range) = select(input.range, file.size)?;
         Ok(S3Response::new(HeadObjectOutput {
-            content_length: Some(chunk.size.into()),
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
             accept_ranges: Some("bytes".into()),
-            e_tag: tag(chunk.digest),
+            e_tag: tag(file.digest),
             last_modified: timeless(),
             ..Default::default()
         }))
@@ -145,9 +194,13 @@ impl S3 for Gateway {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Answer<DeleteObjectsOutput> {
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        if delete.objects.len() > MAX_KEYS as usize {
+            return Err(s3_error!(MalformedXML, "name {MAX_KEYS} objects at most"));
+        }
         let mut deleted = Vec::new();
-        for ObjectIdentifier { key, .. } in request.input.delete.objects {
-            self.delete(&request.input.bucket, &key).await?;
+        for ObjectIdentifier { key, .. } in delete.objects {
+            self.delete(&bucket, &key).await?;
             deleted.push(DeletedObject { key: Some(key), ..Default::default() });
         }
         Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), ..Default::default() }))
@@ -158,34 +211,48 @@ impl S3 for Gateway {
         request: S3Request<ListObjectsV2Input>,
     ) -> Answer<ListObjectsV2Output> {
         let input = request.input;
+        let encode: fn(&str) -> String = match input.encoding_type.as_ref().map(|it| it.as_str()) {
+            None => str::to_owned,
+            Some(EncodingType::URL) => url_encode,
+            Some(_) => return Err(s3_error!(InvalidArgument, "the only encoding type is url")),
+        };
+        let limit = input.max_keys.unwrap_or(MAX_KEYS).min(MAX_KEYS);
+        let count =
+            usize::try_from(limit).map_err(|_| s3_error!(InvalidArgument, "bad max-keys"))?;
         let root = format!("{}/", input.bucket);
-        let prefix = format!("{root}{}", input.prefix.as_deref().unwrap_or_default());
-        let after = input.continuation_token.as_ref().or(input.start_after.as_ref());
-        let after = format!("{root}{}", after.map_or("", String::as_str));
-        let limit = input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS);
-        let folding = (prefix.as_str(), input.delimiter.as_deref().unwrap_or_default());
-        let listing = list(&self.client, folding, &after, limit as usize).await.map_err(to_s3)?;
-        let key = |id: &str| Some(id[root.len()..].to_owned());
-        let object = |chunk: &Chunk| Object {
-            key: key(chunk.id.as_str()),
-            size: Some(chunk.size.into()),
-            e_tag: tag(chunk.digest),
+        let prefix = input.prefix.unwrap_or_default();
+        let delimiter = input.delimiter.filter(|it| !it.is_empty());
+        let token = input.continuation_token.as_ref().filter(|it| !it.is_empty());
+        let after = format!("{root}{}", token.or(input.start_after.as_ref()).map_or("", |it| it));
+        let folding = (&*format!("{root}{prefix}"), delimiter.as_deref().unwrap_or_default());
+        let listing = list(&self.files, folding, &after, count).await.map_err(to_s3)?;
+
+        let key = |id: &str| Some(encode(&id[root.len()..]));
+        let object = |file: &FileInfo| Object {
+            key: key(file.id().as_str()),
+            size: Some(file.size as i64),
+            e_tag: tag(file.digest),
             last_modified: timeless(),
+            storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+            owner: owner().filter(|_| input.fetch_owner == Some(true)),
             ..Default::default()
         };
         let folders = listing.folders.iter().map(|folder| CommonPrefix { prefix: key(folder) });
-        let resume_after = listing.resume_after.as_deref().filter(|_| limit > 0).and_then(key);
+        let resume_after = listing.resume_after.as_deref().filter(|_| limit > 0);
         Ok(S3Response::new(ListObjectsV2Output {
-            key_count: Some((listing.chunks.len() + listing.folders.len()) as i32),
-            contents: Some(listing.chunks.iter().map(object).collect()),
+            key_count: Some((listing.files.len() + listing.folders.len()) as i32),
+            contents: Some(listing.files.iter().map(object).collect()),
             common_prefixes: Some(folders.collect()),
             is_truncated: Some(resume_after.is_some()),
-            next_continuation_token: resume_after,
+            // Clients hand a token back as it is, so it is never encoded.
+            next_continuation_token: resume_after.map(|id| id[root.len()..].to_owned()),
             continuation_token: input.continuation_token,
+            start_after: input.start_after.as_deref().map(encode),
             max_keys: Some(limit),
             name: Some(input.bucket),
-            prefix: input.prefix,
-            delimiter: input.delimiter,
+            prefix: Some(encode(&prefix)),
+            delimiter: delimiter.as_deref().map(encode),
+            encoding_type: input.encoding_type,
             ..Default::default()
         }))
     }
@@ -194,32 +261,51 @@ impl S3 for Gateway {
         &self,
         request: S3Request<ListObjectsInput>,
     ) -> Answer<ListObjectsOutput> {
-        let marker = request.input.marker.clone();
-        let page = self.list_objects_v2(request.map_input(Into::into)).await?.output;
+        let prefix = request.input.prefix.clone().unwrap_or_default();
+        let as_version_2 = |input: ListObjectsInput| ListObjectsV2Input {
+            fetch_owner: Some(true),
+            ..input.into()
+        };
+        let page = self.list_objects_v2(request.map_input(as_version_2)).await?.output;
+        let encode = |it: String| if page.encoding_type.is_some() { url_encode(&it) } else { it };
         Ok(S3Response::new(ListObjectsOutput {
             contents: page.contents,
             common_prefixes: page.common_prefixes,
             is_truncated: page.is_truncated,
-            next_marker: page.next_continuation_token,
-            marker,
+            next_marker: page.next_continuation_token.map(encode),
+            marker: Some(page.start_after.unwrap_or_default()),
             max_keys: page.max_keys,
             name: page.name,
-            prefix: page.prefix,
+            // In this version clients do not decode the prefix.
+            prefix: Some(prefix),
             delimiter: page.delimiter,
+            encoding_type: page.encoding_type,
             ..Default::default()
         }))
     }
 
-    async fn list_buckets(&self, _: S3Request<ListBucketsInput>) -> Answer<ListBucketsOutput> {
-        let listing = list(&self.client, ("", "/"), "", MAX_BUCKETS).await.map_err(to_s3)?;
-        refuse_if(listing.resume_after.is_some(), "listing of so many buckets")?;
+    async fn list_buckets(
+        &self,
+        request: S3Request<ListBucketsInput>,
+    ) -> Answer<ListBucketsOutput> {
+        let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
+        let limit = max_buckets.unwrap_or(MAX_BUCKETS).clamp(1, MAX_BUCKETS) as usize;
+        let (start, after) =
+            (prefix.as_deref().unwrap_or(""), continuation_token.unwrap_or_default());
+        let listing = list(&self.files, (start, "/"), &after, limit).await.map_err(to_s3)?;
+        let is_cut_short = listing.resume_after.is_some() && max_buckets.is_none();
+        refuse_if(is_cut_short, "listing of so many buckets without max-buckets")?;
         let bucket = |folder: &String| Bucket {
             name: Some(folder.trim_end_matches('/').into()),
             creation_date: timeless(),
             ..Default::default()
         };
-        let buckets = Some(listing.folders.iter().map(bucket).collect());
-        Ok(S3Response::new(ListBucketsOutput { buckets, ..Default::default() }))
+        Ok(S3Response::new(ListBucketsOutput {
+            buckets: Some(listing.folders.iter().map(bucket).collect()),
+            continuation_token: listing.resume_after,
+            owner: owner(),
+            prefix,
+        }))
     }
 
     /// A bucket is only the start of an ID, so every one exists.
@@ -227,22 +313,50 @@ impl S3 for Gateway {
         Ok(S3Response::new(HeadBucketOutput::default()))
     }
 
-    async fn create_bucket(&self, _: S3Request<CreateBucketInput>) -> Answer<CreateBucketOutput> {
+    async fn get_bucket_location(
+        &self,
+        _: S3Request<GetBucketLocationInput>,
+    ) -> Answer<GetBucketLocationOutput> {
+        Ok(S3Response::new(GetBucketLocationOutput::default()))
+    }
+
+    /// A name for a new run must keep to Amazon's rules, because some tools cannot use any other.
+    async fn create_bucket(
+        &self,
+        request: S3Request<CreateBucketInput>,
+    ) -> Answer<CreateBucketOutput> {
+        refuse_unsupported(&request.headers)?;
+        let CreateBucketInput { bucket, object_lock_enabled_for_bucket, .. } = request.input;
+        refuse_if(object_lock_enabled_for_bucket == Some(true), "object locks")?;
+        if !s3s::path::check_bucket_name(&bucket) && self.is_empty(&bucket).await? {
+            return Err(s3_error!(InvalidBucketName));
+        }
         Ok(S3Response::new(CreateBucketOutput::default()))
+    }
+
+    async fn delete_bucket(
+        &self,
+        request: S3Request<DeleteBucketInput>,
+    ) -> Answer<DeleteBucketOutput> {
+        if !self.is_empty(&request.input.bucket).await? {
+            return Err(s3_error!(BucketNotEmpty, "an admin frees whole runs: chunkcast retire"));
+        }
+        Ok(S3Response::new(DeleteBucketOutput::default()))
     }
 
     async fn create_multipart_upload(
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        refuse_promises(&request)?;
-        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
-        let upload_id = Some(self.uploads().begin(id_of(&bucket, &key)?)?);
-        let (bucket, key) = (Some(bucket), Some(key));
+        refuse_unsupported(&request.headers)?;
+        let input = request.input;
+        let upload_id = uploads::name_of(&id_of(&input.bucket, &input.key)?, rand::random());
         Ok(S3Response::new(CreateMultipartUploadOutput {
-            bucket,
-            key,
-            upload_id,
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(upload_id),
+            checksum_algorithm: input.checksum_algorithm,
+            checksum_type: input.checksum_type,
             ..Default::default()
         }))
     }
@@ -251,33 +365,62 @@ impl S3 for Gateway {
         &self,
         mut request: S3Request<UploadPartInput>,
     ) -> Answer<UploadPartOutput> {
-        let input = &mut request.input;
-        let bytes = self.memory.receive(input.body.take(), input.content_length).await?;
-        verify(&request, &bytes)?;
-        let (input, digest) = (request.input, Digest::of(&bytes));
+        refuse_unsupported(&request.headers)?;
+        let stream = request.input.body.take();
+        let input = &request.input;
+        if !(1..=MAX_PARTS).contains(&input.part_number) {
+            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MAX_PARTS}"));
+        }
+        let body = Body::new(&request, stream, input.content_length, input.content_md5.as_deref())?;
         let id = id_of(&input.bucket, &input.key)?;
-        self.uploads().add(&input.upload_id, &id, input.part_number, (digest, bytes))?;
-        Ok(S3Response::new(UploadPartOutput { e_tag: tag(digest), ..Default::default() }))
+        let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        let (content, checksums) = self.store_parts(id, body).await?;
+        upload.add(input.part_number, &content).await?;
+        let output = UploadPartOutput { e_tag: tag(content.digest), ..Default::default() };
+        Ok(S3Response::with_headers(output, checksums))
     }
 
     async fn complete_multipart_upload(
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        refuse_promises(&request)?;
-        let CompleteMultipartUploadInput { bucket, key, upload_id, multipart_upload, .. } =
-            request.input;
-        let (id, named) = (id_of(&bucket, &key)?, multipart_upload.and_then(|it| it.parts));
-        let parts = self.uploads().gather(&upload_id, &id, &named.unwrap_or_default())?;
-        let room = self.memory.reserve(parts.iter().map(Bytes::len).sum()).await?;
-        let e_tag = self.write(id, room.fill(parts.concat().into())).await?;
-        self.uploads().end(&upload_id);
-        let (bucket, key) = (Some(bucket), Some(key));
-        Ok(S3Response::new(CompleteMultipartUploadOutput {
-            bucket,
-            key,
-            e_tag,
-            ..Default::default()
+        let S3Request { input, mut headers, .. } = request;
+        refuse_unsupported(&headers)?;
+        let id = id_of(&input.bucket, &input.key)?;
+        let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        let if_present = if_present(&headers, upload.token())?;
+        let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
+        let parts = upload.gather(&named).await?;
+        let size: u64 = parts.iter().map(|part| u64::from(part.size)).sum();
+        if input.mpu_object_size.is_some_and(|stated| stated as u64 != size) {
+            return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
+        }
+        uploads::verify_composite(&mut headers, &named)?;
+
+        // If the object is there already as one chunk, that is read whole.
+        let reservation = self.upload_memory.reserve(size.min(MAX_CHUNK_BYTES as u64)).await?;
+        let files = self.files.clone();
+        let complete = async move {
+            let content = upload.verify(parts, &headers).await?;
+            files.commit(id, &content, if_present).await.map_err(to_s3)?;
+            drop(reservation);
+            Ok(CompleteMultipartUploadOutput {
+                bucket: Some(input.bucket),
+                key: Some(input.key),
+                e_tag: tag(content.digest),
+                checksum_crc32: input.checksum_crc32,
+                checksum_crc32c: input.checksum_crc32c,
+                checksum_crc64nvme: input.checksum_crc64nvme,
+                checksum_sha1: input.checksum_sha1,
+                checksum_sha256: input.checksum_sha256,
+                checksum_type: input.checksum_type,
+                ..Default::default()
+            })
+        };
+        Ok(S3Response::new(if size > SLOW_COMPLETION_BYTES {
+            CompleteMultipartUploadOutput { future: Some(Box::pin(complete)), ..Default::default() }
+        } else {
+            complete.await?
         }))
     }
 
@@ -285,7 +428,8 @@ impl S3 for Gateway {
         &self,
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Answer<AbortMultipartUploadOutput> {
-        self.uploads().end(&request.input.upload_id);
+        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
+        Upload::open(&self.files, id_of(&bucket, &key)?, &upload_id).await?.abort().await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 }

@@ -1,32 +1,38 @@
 //! An S3 gateway to a chunkcast cluster, for tools that exist already.
 //!
-//! `bucket/key` is the chunk ID. The gateway keeps nothing but the parts of uploads under way, so
-//! any number of them can serve one cluster. `docs/s3.md` says what differs from other stores.
+//! `bucket/key` is the file's ID. The gateway keeps no state, not even for uploads under way, so any
+//! number of them can serve one cluster. `docs/s3.md` says what differs from other stores.
 
 mod body;
+mod connections;
 mod errors;
 mod gateway;
 mod listing;
+mod memory;
+mod metrics;
+mod objects;
+mod signatures;
 mod uploads;
 
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use chunkcast_client::Client;
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use chunkcast_files::Files;
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::S3ServiceBuilder;
-use tokio::sync::Semaphore;
+use s3s::validation::NameValidation;
 
+use self::connections::{Connections, RequireSignature};
 use self::gateway::Gateway;
+use self::memory::Pool;
+use self::metrics::{Counters, Metrics};
 
-/// Further connections wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 1024;
-const REST_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+/// Enough to complete an upload of 10,000 parts with their checksums.
+const MAX_XML_BYTES: usize = 4 << 20;
+const MAX_FORM_FIELD_BYTES: usize = 64 << 10;
 
 /// Who may use the gateway. Each has all the rights of the gateway's own chunkcast key.
 pub struct AccessKey {
@@ -34,42 +40,55 @@ pub struct AccessKey {
     pub secret: String,
 }
 
-/// Serves signed requests until the process ends.
-pub fn serve(listener: TcpListener, client: Client, keys: Vec<AccessKey>) -> io::Result<()> {
+/// Runs were named without Amazon's rules in mind, and `Run_42` must be readable too.
+struct AnyBucketName;
+
+impl NameValidation for AnyBucketName {
+    fn validate_bucket_name(&self, name: &str) -> bool {
+        !name.is_empty()
+    }
+}
+
+/// Serves signed requests until the process ends, and `/metrics` if there is a listener for it.
+pub fn serve(
+    listener: TcpListener,
+    metrics_listener: Option<TcpListener>,
+    client: Client,
+    keys: Vec<AccessKey>,
+) -> io::Result<()> {
     let mut auth = SimpleAuth::new();
     for key in keys {
         auth.register(key.id, key.secret.into());
     }
     let mut config = S3Config::default();
-    // A browser's form upload is gathered whole before we see it.
     config.post_object_max_file_size = chunkcast_wire::MAX_CHUNK_BYTES as u64;
-    let mut service = S3ServiceBuilder::new(Gateway::new(client));
-    service.set_auth(auth);
-    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    let service = service.build();
+    config.form_max_field_size = MAX_FORM_FIELD_BYTES;
+    config.form_max_fields_size = MAX_FORM_FIELD_BYTES;
+    config.xml_max_body_size = MAX_XML_BYTES;
 
+    // Uploads and downloads have a pool each, so that neither can starve the other.
+    let (upload_memory, download_memory) = (Pool::new(), Pool::new());
+    let counters = Arc::new(Counters::default());
+    let mut service = S3ServiceBuilder::new(Gateway {
+        files: Files::new(client),
+        upload_memory: upload_memory.clone(),
+        download_memory: download_memory.clone(),
+        counters: counters.clone(),
+    });
+    service.set_auth(auth);
+    service.set_access(RequireSignature);
+    service.set_validation(AnyBucketName);
+    service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+    let connections = Arc::new(Connections::new(service.build(), counters.clone()));
+
+    if let Some(listener) = metrics_listener {
+        let connections = connections.clone();
+        let metrics = Metrics { counters, connections, upload_memory, download_memory };
+        std::thread::Builder::new().name("metrics".into()).spawn(|| metrics.serve(listener))?;
+    }
     listener.set_nonblocking(true)?;
     tokio::runtime::Runtime::new()?.block_on(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((socket, _)) = listener.accept().await else {
-                tokio::time::sleep(REST_AFTER_FAILED_ACCEPT).await;
-                continue;
-            };
-            let service = service.clone();
-            tokio::spawn(async move {
-                let _ = socket.set_nodelay(true);
-                // With a timer, a connection that sends no request is closed after half a minute.
-                let mut http = http1::Builder::new();
-                let served =
-                    http.timer(TokioTimer::new()).serve_connection(TokioIo::new(socket), service);
-                if let Err(error) = served.await {
-                    tracing::debug!(%error, "a connection ended badly");
-                }
-                drop(place);
-            });
-        }
+        connections.accept_all(tokio::net::TcpListener::from_std(listener)?).await;
         Ok(())
     })
 }

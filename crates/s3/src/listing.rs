@@ -1,11 +1,12 @@
 //! Listings in which IDs that share a name up to a delimiter fold into one entry.
 
-use chunkcast_client::{ChunkId, Client, Error};
-use chunkcast_wire::{Chunk, MAX_ID_BYTES};
+use chunkcast_client::{ChunkId, Error, Located};
+use chunkcast_files::{FileInfo, Files, is_internal, resume_after};
+use chunkcast_wire::MAX_ID_BYTES;
 
 #[derive(Default)]
 pub struct Listing {
-    pub chunks: Vec<Chunk>,
+    pub files: Vec<FileInfo>,
     pub folders: Vec<String>,
     /// The last entry, if more follow it.
     pub resume_after: Option<String>,
@@ -13,7 +14,7 @@ pub struct Listing {
 
 /// The first `limit` entries under `prefix` that sort after `after`. All names are whole IDs.
 pub async fn list(
-    client: &Client,
+    files: &Files,
     (prefix, delimiter): (&str, &str),
     after: &str,
     limit: usize,
@@ -25,19 +26,26 @@ pub async fn list(
     let (mut listing, mut last) = (Listing::default(), after.to_owned());
     let mut cursor = ChunkId::new(&after[..after.floor_char_boundary(MAX_ID_BYTES)]).ok();
     loop {
-        let page = client.list(prefix, cursor.take()).await?;
+        let page = files.client().list(prefix, cursor.take()).await?;
         for record in page.records {
             let id = record.chunk.id.clone();
+            if is_internal(&id) {
+                cursor = Some(resume_after(&id));
+                continue;
+            }
             let folder = folder_of(id.as_str());
             let name = folder.as_deref().unwrap_or(id.as_str());
             if name > last.as_str() {
-                if listing.chunks.len() + listing.folders.len() == limit {
+                if listing.files.len() + listing.folders.len() == limit {
                     return Ok(Listing { resume_after: Some(last), ..listing });
                 }
                 last = name.to_owned();
                 match &folder {
                     Some(folder) => listing.folders.push(folder.clone()),
-                    None => listing.chunks.push(record.chunk),
+                    None => {
+                        let file = files.describe(Located { record, confirmed: true }).await?;
+                        listing.files.push(file);
+                    }
                 }
             }
             // A folder may hold millions, so the next page starts past it.
@@ -48,4 +56,9 @@ pub async fn list(
             return Ok(listing);
         }
     }
+}
+
+/// A name as `encoding-type=url` asks for it. Amazon leaves slashes as they are.
+pub fn url_encode(name: &str) -> String {
+    name.split('/').map(urlencoding::encode).collect::<Vec<_>>().join("/")
 }

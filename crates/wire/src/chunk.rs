@@ -18,6 +18,10 @@ pub enum BadChunk {
     ControlInId,
     #[error("the chunk is larger than {MAX_CHUNK_BYTES} bytes (64 MiB); split it into several")]
     TooLarge,
+    #[error(
+        "names that start with .chunkcast-part- are kept for the parts of files; choose another"
+    )]
+    ReservedId,
 }
 
 /// A chunk's name: 1 to 256 bytes of UTF-8, by convention `run/index`. Cheap to clone.

@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use chunkcast_wire::MAX_CHUNK_BYTES;
-
 use crate::lab::{Lab, run};
 
 /// A cluster's files, in `c`, with nothing running.
@@ -17,9 +15,7 @@ fn configured() -> tempfile::TempDir {
 fn bad_chunks_are_refused_before_any_server_is_asked() {
     let dir = configured();
     let run = |line: &str| run(dir.path(), &format!("--cluster c/cluster.toml {line}"));
-    let large = fs::File::create(dir.path().join("large")).unwrap();
-    large.set_len(MAX_CHUNK_BYTES as u64 + 1).unwrap();
-    run("put run/1 large").fails(2, "split it");
+    run("put run/.chunkcast-part-1 -").fails(2, "choose another");
     run("put run/1 absent").fails(2, "check the path");
     run(&format!("put {} -", "x".repeat(257))).fails(2, "shorten it");
     run("get bell\x07").fails(2, "remove it");

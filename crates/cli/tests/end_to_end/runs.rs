@@ -112,3 +112,21 @@ fn a_folder_goes_in_and_comes_out_and_either_way_resumes() {
     lab.run("put run in").fails(7, "f3.raw");
     lab.run("get other -r -o out").fails(3, "no ID starts with other/");
 }
+
+#[test]
+fn a_file_larger_than_a_chunk_is_one_file_to_every_command() {
+    let lab = Lab::up("--servers 3");
+    let bytes = [frame(1, 40_000_000), frame(2, 30_000_000)].concat();
+    lab.feed("put run/movie - --timeout 60", &bytes).ok();
+    lab.assert_holds("run/movie", &bytes);
+    assert_eq!(lab.run("ls").ok().text(), "run/movie\n");
+    assert_eq!(lab.run("follow --count 1").ok().text(), "run/movie\n");
+    assert_eq!(lab.run("locate run/movie --json").ok().json()["size"], bytes.len());
+    lab.feed("put run/movie -", b"other bytes").fails(7, "conflict");
+
+    assert_eq!(lab.run("get run -r -o out --json --timeout 60").ok().json()["copied"], 1);
+    assert_eq!(lab.run("get run -r -o out --json --timeout 60").ok().json()["skipped"], 1);
+    assert!(fs::read(lab.dir().join("out/movie")).unwrap() == bytes);
+    lab.run("retire run --yes").ok();
+    lab.await_status("the parts were retired too", |status| status["chunks"] == 0);
+}

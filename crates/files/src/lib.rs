@@ -1,0 +1,233 @@
+//! Files of any size, on top of the client's public calls.
+//!
+//! A file of up to 64 MiB is one ordinary chunk. A larger one is stored as *parts*, a list of those
+//! parts, and a small *manifest* under the file's own ID. The manifest is written last, so a reader
+//! finds the whole file or nothing, and the log's rule of one content for each ID covers files too.
+//! Parts are named by their digests and lie in the file's folder, so they are retired with it.
+//! `docs/files.md` has the format.
+//!
+//! Every call must run inside a Tokio runtime, because parts travel in tasks of their own.
+//!
+//! ```no_run
+//! # async fn example(client: chunkcast_client::Client) -> Result<(), chunkcast_client::Error> {
+//! let files = chunkcast_files::Files::new(client);
+//! let mut writer = files.writer("run42/movie.h5".parse()?)?;
+//! writer.write(b"as many bytes as there are, in as many calls as suits").await?;
+//! writer.finish().await?;
+//!
+//! let file = files.locate("run42/movie.h5".parse()?).await?;
+//! let mut reader = files.read(&file, 3..7).await?;
+//! while let Some(bytes) = reader.next().await? {
+//!     println!("{bytes:?}");
+//! }
+//! # Ok(()) }
+//! ```
+
+mod format;
+mod reader;
+mod writer;
+
+use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
+use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
+
+use self::format::{MANIFEST_BYTES, Manifest};
+pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
+pub use self::reader::{READ_MEMORY_BYTES, Reader};
+pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
+
+/// A client's view of its cluster in which an ID names a file of any size.
+#[derive(Clone)]
+pub struct Files {
+    client: Client,
+}
+
+/// A file that is stored.
+#[derive(Clone, Debug)]
+pub struct FileInfo {
+    pub size: u64,
+    /// The BLAKE3 hash of all its bytes, however they are stored.
+    pub digest: Digest,
+    /// The record of the chunk under the file's ID, which is the file itself or its manifest.
+    pub record: Record,
+    /// See [`Located::confirmed`].
+    pub confirmed: bool,
+    /// The digest of the list of parts, if the file has parts.
+    part_list: Option<Digest>,
+}
+
+impl FileInfo {
+    fn new(Located { record, confirmed }: Located, manifest: Option<Manifest>) -> FileInfo {
+        let (size, digest) = match &manifest {
+            Some(manifest) => (manifest.size, manifest.digest),
+            None => (record.chunk.size.into(), record.chunk.digest),
+        };
+        FileInfo { size, digest, record, confirmed, part_list: manifest.map(|it| it.part_list) }
+    }
+
+    pub fn id(&self) -> &ChunkId {
+        &self.record.chunk.id
+    }
+
+    pub fn has_parts(&self) -> bool {
+        self.part_list.is_some()
+    }
+}
+
+/// One page of a listing, in order of ID. It may be empty although more follow.
+pub struct Page {
+    pub files: Vec<FileInfo>,
+    /// What to pass as `after` for the next page, if there is one.
+    pub next: Option<ChunkId>,
+}
+
+/// Bytes that are stored as parts, but are not yet a file.
+#[derive(Clone, Debug)]
+pub struct Content {
+    pub parts: Vec<Part>,
+    pub digest: Digest,
+}
+
+impl Content {
+    pub fn size(&self) -> u64 {
+        self.parts.iter().map(|part| u64::from(part.size)).sum()
+    }
+}
+
+/// What a write does if its ID holds the same bytes already. Other bytes are always a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfPresent {
+    Succeed,
+    /// Of any number of writers that race, at most one succeeds, so the file can serve as a lock.
+    /// Each gives a random token other than zero. The winner may repeat its write with its own.
+    Conflict {
+        token: u128,
+    },
+}
+
+impl Files {
+    pub fn new(client: Client) -> Files {
+        Files { client }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Writes a file that is in memory. `Ok` means what it does for a chunk, for every part.
+    /// The placement is that of the chunk under `id`.
+    pub async fn put(&self, id: ChunkId, bytes: Bytes) -> Result<Placement, Error> {
+        check_name(&id)?;
+        // Bytes that would be taken for a manifest are stored as a part, which nothing interprets.
+        if bytes.len() > MAX_CHUNK_BYTES || Manifest::decode(&id, &bytes).is_some() {
+            let mut parts = self.part_writer(id.clone())?;
+            parts.write(&bytes).await?;
+            return self.commit(id, &parts.finish().await?, IfPresent::Succeed).await;
+        }
+        match self.client.put(id.clone(), bytes).await {
+            Err(failed) if failed.error == Error::Conflict => {
+                self.settle_conflict(id, Digest::of(&failed.bytes)).await
+            }
+            outcome => outcome.map_err(|failed| failed.error),
+        }
+    }
+
+    /// Begins a file whose bytes come bit by bit. Nothing is visible until the writer finishes.
+    pub fn writer(&self, id: ChunkId) -> Result<Writer, Error> {
+        Ok(Writer::new(self.clone(), self.part_writer(id)?))
+    }
+
+    /// Stores bytes as parts for the file `id`, however few they are. [`Files::commit`] follows.
+    pub fn part_writer(&self, id: ChunkId) -> Result<PartWriter, Error> {
+        check_name(&id)?;
+        Ok(PartWriter::new(self.client.clone(), id))
+    }
+
+    /// Makes a file of parts that are all acknowledged.
+    pub async fn commit(
+        &self,
+        id: ChunkId,
+        content: &Content,
+        if_present: IfPresent,
+    ) -> Result<Placement, Error> {
+        check_name(&id)?;
+        let list = Part::encode_list(&content.parts);
+        let manifest = Manifest {
+            size: content.size(),
+            digest: content.digest,
+            part_list: Digest::of(&list),
+            // Rivals' manifests differ in this, so the log lets only one of them commit.
+            nonce: match if_present {
+                IfPresent::Succeed => 0,
+                IfPresent::Conflict { token } => token,
+            },
+        };
+        let list_id = internal_id(&id, manifest.part_list)?;
+        self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
+        match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
+            Err(Error::Conflict) if if_present == IfPresent::Succeed => {
+                self.settle_conflict(id, content.digest).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The ID holds another chunk, but that may stand for the same bytes, cut into other parts. If
+    /// so, each of its chunks is written again, since only a write has three holders confirm it.
+    async fn settle_conflict(&self, id: ChunkId, digest: Digest) -> Result<Placement, Error> {
+        let file = self.locate(id.clone()).await?;
+        if file.digest != digest {
+            return Err(Error::Conflict);
+        }
+        let mut digests = Vec::from_iter(file.part_list);
+        if let Some(list) = file.part_list {
+            digests.extend(self.parts(&id, list, file.size).await?.iter().map(|part| part.digest));
+        }
+        for digest in digests {
+            self.rewrite(internal_id(&id, digest)?).await?;
+        }
+        self.rewrite(id).await
+    }
+
+    async fn rewrite(&self, id: ChunkId) -> Result<Placement, Error> {
+        let bytes = reader::get_existing(&self.client, id.clone()).await?;
+        self.client.put(id, bytes).await.map_err(|failed| failed.error)
+    }
+
+    pub async fn locate(&self, id: ChunkId) -> Result<FileInfo, Error> {
+        self.describe(self.client.locate(id).await?).await
+    }
+
+    /// Says which file a record stands for. Only a chunk of a manifest's exact size must be read.
+    pub async fn describe(&self, located: Located) -> Result<FileInfo, Error> {
+        let Chunk { id, size, .. } = &located.record.chunk;
+        let manifest = match *size as usize {
+            MANIFEST_BYTES => Manifest::decode(id, &self.client.get(id.clone()).await?),
+            _ => None,
+        };
+        Ok(FileInfo::new(located, manifest))
+    }
+
+    /// Lists the files whose IDs start with `prefix`. Their parts are left out.
+    pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
+        let page = self.client.list(prefix, after).await?;
+        let next = page.records.last().filter(|_| page.more).map(|it| resume_after(&it.chunk.id));
+        let mut files = Vec::with_capacity(page.records.len());
+        for record in page.records {
+            if !is_internal(&record.chunk.id) {
+                files.push(self.describe(Located { record, confirmed: true }).await?);
+            }
+        }
+        Ok(Page { files, next })
+    }
+}
+
+/// Where a listing goes on after `id`. The parts in a folder sort together, so all are skipped.
+pub fn resume_after(id: &ChunkId) -> ChunkId {
+    let past_parts = is_internal(id).then(|| internal_id(id, Digest([0xff; 32])).ok());
+    past_parts.flatten().filter(|past| past > id).unwrap_or_else(|| id.clone())
+}
+
+/// A file under a part's name would be missing from every listing.
+pub fn check_name(id: &ChunkId) -> Result<(), BadChunk> {
+    if is_internal(id) { Err(BadChunk::ReservedId) } else { Ok(()) }
+}

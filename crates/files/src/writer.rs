@@ -1,0 +1,133 @@
+//! Writing a file whose bytes come bit by bit, in bounded memory.
+
+use std::collections::VecDeque;
+
+use chunkcast_client::{ChunkId, Client, Error, Placement};
+use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Content, Files, IfPresent, PART_BYTES, Part, internal_id};
+
+const MAX_PARTS_IN_FLIGHT: usize = 4;
+/// The most that a [`PartWriter`] holds: the parts in flight, and the one that is being filled.
+pub const WRITE_MEMORY_BYTES: usize = (MAX_PARTS_IN_FLIGHT + 1) * PART_BYTES;
+
+/// Writes one file. It holds the first 64 MiB back, until it knows whether they need parts.
+///
+/// After an error, drop it. Parts that were stored stay until their run is retired, and writing the
+/// same file again uses them.
+pub struct Writer {
+    files: Files,
+    /// `None` once the file is too large for one chunk.
+    held: Option<Vec<u8>>,
+    parts: PartWriter,
+}
+
+impl Writer {
+    pub(crate) fn new(files: Files, parts: PartWriter) -> Writer {
+        Writer { files, held: Some(Vec::new()), parts }
+    }
+
+    pub async fn write(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        if let Some(held) = self.held.take_if(|held| held.len() + bytes.len() > MAX_CHUNK_BYTES) {
+            self.parts.write(&held).await?;
+        }
+        match &mut self.held {
+            Some(held) => held.extend_from_slice(bytes),
+            None => self.parts.write(bytes).await?,
+        }
+        Ok(())
+    }
+
+    /// Returns once the whole file is acknowledged. Only then can anyone read it.
+    pub async fn finish(self) -> Result<Written, Error> {
+        let id = self.parts.file.clone();
+        if let Some(bytes) = self.held {
+            let (size, digest) = (bytes.len() as u64, Digest::of(&bytes));
+            return Ok(Written {
+                size,
+                digest,
+                placement: self.files.put(id, bytes.into()).await?,
+            });
+        }
+        let content = self.parts.finish().await?;
+        let placement = self.files.commit(id, &content, IfPresent::Succeed).await?;
+        Ok(Written { size: content.size(), digest: content.digest, placement })
+    }
+}
+
+/// A file that is acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct Written {
+    pub size: u64,
+    pub digest: Digest,
+    /// Of the chunk under the file's ID.
+    pub placement: Placement,
+}
+
+/// Cuts bytes into parts, and stores several at once.
+pub struct PartWriter {
+    client: Client,
+    file: ChunkId,
+    filling: Vec<u8>,
+    in_flight: VecDeque<AbortOnDropHandle<Result<Part, Error>>>,
+    stored: Vec<Part>,
+    hasher: blake3::Hasher,
+}
+
+impl PartWriter {
+    pub(crate) fn new(client: Client, file: ChunkId) -> PartWriter {
+        PartWriter {
+            client,
+            file,
+            filling: Vec::new(),
+            in_flight: VecDeque::new(),
+            stored: Vec::new(),
+            hasher: blake3::Hasher::new(),
+        }
+    }
+
+    pub async fn write(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
+        while !bytes.is_empty() {
+            let (head, rest) = bytes.split_at(bytes.len().min(PART_BYTES - self.filling.len()));
+            self.filling.extend_from_slice(head);
+            bytes = rest;
+            if self.filling.len() == PART_BYTES {
+                self.send().await?;
+                self.filling.reserve_exact(PART_BYTES);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once every part is acknowledged.
+    pub async fn finish(mut self) -> Result<Content, Error> {
+        if !self.filling.is_empty() {
+            self.send().await?;
+        }
+        self.wait_until_in_flight(0).await?;
+        Ok(Content { parts: self.stored, digest: Digest(self.hasher.finalize().into()) })
+    }
+
+    async fn send(&mut self) -> Result<(), Error> {
+        self.hasher.update(&self.filling);
+        self.wait_until_in_flight(MAX_PARTS_IN_FLIGHT - 1).await?;
+        let (client, file) = (self.client.clone(), self.file.clone());
+        let bytes = std::mem::take(&mut self.filling);
+        self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+            let part = Part { digest: Digest::of(&bytes), size: bytes.len() as u32 };
+            let id = internal_id(&file, part.digest)?;
+            client.put(id, bytes).await.map(|_| part).map_err(|failed| failed.error)
+        })));
+        Ok(())
+    }
+
+    async fn wait_until_in_flight(&mut self, most: usize) -> Result<(), Error> {
+        while self.in_flight.len() > most
+            && let Some(oldest) = self.in_flight.pop_front()
+        {
+            self.stored.push(oldest.await.map_err(|_| Error::Stopped)??);
+        }
+        Ok(())
+    }
+}

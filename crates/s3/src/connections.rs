@@ -1,0 +1,179 @@
+//! HTTP connections, and the bounds on what someone with no key can make the gateway hold.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use http::{Method, Request};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::service::S3Service;
+use s3s::{Body, HttpError, HttpResponse, S3Error, S3Result, s3_error};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::metrics::Counters;
+use crate::signatures::check_expiry;
+
+/// When all are taken, a new connection replaces the oldest that has never made a signed request.
+/// If there is none, it waits.
+const MAX_CONNECTIONS: usize = 1024;
+/// For each connection. It also bounds a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
+/// `s3s` gathers a browser's form upload, of up to 64 MiB, before it checks who sent it.
+const MAX_FORM_UPLOADS: usize = 2;
+const FORM_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// A peer that takes no bytes for this long loses its connection, and the memory of its download.
+const STALLED_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
+
+pub struct Connections {
+    service: S3Service,
+    counters: Arc<Counters>,
+    slots: Arc<Semaphore>,
+    form_uploads: Semaphore,
+    unauthenticated: Mutex<Unauthenticated>,
+}
+
+#[derive(Default)]
+struct Unauthenticated {
+    /// By the connection's number, so the oldest is first. A notification closes the connection.
+    open: BTreeMap<u64, Arc<Notify>>,
+    evicted: u64,
+}
+
+pub struct Census {
+    pub open: u64,
+    pub evicted: u64,
+}
+
+/// Travels with each request, so that a good signature can vouch for its connection.
+#[derive(Clone)]
+struct Connection {
+    all: Arc<Connections>,
+    number: u64,
+}
+
+/// Admits only signed requests. `s3s` has verified the signature by then.
+pub struct RequireSignature;
+
+#[async_trait::async_trait]
+impl S3Access for RequireSignature {
+    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
+        if context.credentials().is_none() {
+            return Err(s3_error!(AccessDenied, "a signature is required"));
+        }
+        if let Some(connection) = context.extensions_mut().get::<Connection>() {
+            connection.all.unauthenticated().open.remove(&connection.number);
+        }
+        Ok(())
+    }
+}
+
+impl Connections {
+    pub fn new(service: S3Service, counters: Arc<Counters>) -> Connections {
+        Connections {
+            service,
+            counters,
+            slots: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
+            form_uploads: Semaphore::new(MAX_FORM_UPLOADS),
+            unauthenticated: Mutex::default(),
+        }
+    }
+
+    pub fn census(&self) -> Census {
+        let open = (MAX_CONNECTIONS - self.slots.available_permits()) as u64;
+        Census { open, evicted: self.unauthenticated().evicted }
+    }
+
+    pub async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        for number in 0.. {
+            let Ok((socket, _)) = listener.accept().await else {
+                tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                continue;
+            };
+            if self.slots.available_permits() == 0 {
+                self.evict_one();
+            }
+            let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+            let evicted = Arc::new(Notify::new());
+            self.unauthenticated().open.insert(number, evicted.clone());
+            let connection = Connection { all: self.clone(), number };
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = connection.serve(socket) => {}
+                    () = evicted.notified() => {}
+                }
+                connection.all.unauthenticated().open.remove(&number);
+                drop(slot);
+            });
+        }
+    }
+
+    fn evict_one(&self) {
+        let mut unauthenticated = self.unauthenticated();
+        if let Some((_, oldest)) = unauthenticated.open.pop_first() {
+            oldest.notify_one();
+            unauthenticated.evicted += 1;
+        }
+    }
+
+    fn unauthenticated(&self) -> MutexGuard<'_, Unauthenticated> {
+        self.unauthenticated.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    async fn respond(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {
+        if let Err(error) = check_expiry(request.uri(), request.headers(), SystemTime::now()) {
+            return refuse(error);
+        }
+        if !is_form_upload(&request) {
+            return self.service.call(request).await;
+        }
+        let Ok(_turn) = self.form_uploads.try_acquire() else {
+            return refuse(s3_error!(SlowDown, "too many form uploads at once"));
+        };
+        let response = tokio::time::timeout(FORM_UPLOAD_TIMEOUT, self.service.call(request)).await;
+        response.unwrap_or_else(|_| refuse(s3_error!(RequestTimeout)))
+    }
+}
+
+impl Connection {
+    async fn serve(&self, socket: TcpStream) {
+        let options = socket2::SockRef::from(&socket);
+        let configured = options
+            .set_tcp_nodelay(true)
+            .and_then(|()| options.set_tcp_user_timeout(Some(STALLED_PEER_TIMEOUT)));
+        if let Err(error) = configured {
+            return tracing::debug!(%error, "a connection could not be set up");
+        }
+        let service = service_fn(|mut request: Request<Incoming>| {
+            let all = self.all.clone();
+            request.extensions_mut().insert(self.clone());
+            async move {
+                let response = all.respond(request.map(Body::from)).await;
+                response.inspect(|response| all.counters.count_response(response.status()))
+            }
+        });
+        // With a timer, a connection that sends no request is closed after half a minute.
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
+        if let Err(error) = http.serve_connection(TokioIo::new(socket), service).await {
+            tracing::debug!(%error, "a connection ended badly");
+        }
+    }
+}
+
+fn is_form_upload(request: &Request<Body>) -> bool {
+    let is_multipart = |value: &http::HeaderValue| {
+        value.as_bytes().to_ascii_lowercase().trim_ascii_start().starts_with(b"multipart/")
+    };
+    request.method() == Method::POST
+        && request.headers().get_all("content-type").iter().any(is_multipart)
+}
+
+fn refuse(error: S3Error) -> Result<HttpResponse, HttpError> {
+    error.to_http_response().map_err(|error| HttpError::new(Box::new(error)))
+}

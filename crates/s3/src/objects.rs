@@ -1,0 +1,81 @@
+//! Moving an object's bytes between a request and the cluster.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use chunkcast_client::{ChunkId, Error};
+use chunkcast_files::{
+    Content, FileInfo, IfPresent, PART_BYTES, READ_MEMORY_BYTES, WRITE_MEMORY_BYTES,
+};
+use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http::HeaderMap;
+use s3s::S3Result;
+use s3s::dto::StreamingBlob;
+
+use crate::body::Body;
+use crate::errors::to_s3;
+use crate::gateway::Gateway;
+
+impl Gateway {
+    /// Stores the whole body as an object, or nothing. Returns its digest, and the checksums that
+    /// were verified.
+    pub async fn store(
+        &self,
+        id: ChunkId,
+        mut body: Body,
+        if_present: IfPresent,
+    ) -> S3Result<(Digest, HeaderMap)> {
+        let size = body.size();
+        if size > MAX_CHUNK_BYTES as u64 || if_present != IfPresent::Succeed {
+            let (content, checksums) = self.store_parts(id.clone(), body).await?;
+            self.files.commit(id, &content, if_present).await.map_err(to_s3)?;
+            return Ok((content.digest, checksums));
+        }
+        let _reservation = self.upload_memory.reserve(size).await?;
+        let mut all = Vec::with_capacity(size as usize);
+        while let Some(bytes) = body.next().await? {
+            all.extend_from_slice(&bytes);
+        }
+        let checksums = body.verify()?;
+        let digest = Digest::of(&all);
+        self.files.put(id, all.into()).await.map_err(to_s3)?;
+        self.counters.stored_bytes.fetch_add(size, Relaxed);
+        Ok((digest, checksums))
+    }
+
+    /// Stores a body as it arrives, as parts for the object `id`, which it does not yet create.
+    pub async fn store_parts(&self, id: ChunkId, mut body: Body) -> S3Result<(Content, HeaderMap)> {
+        let size = body.size();
+        let mut writer = self.files.part_writer(id).map_err(to_s3)?;
+        let _reservation = self.upload_memory.reserve(size.min(WRITE_MEMORY_BYTES as u64)).await?;
+        while let Some(bytes) = body.next().await? {
+            writer.write(&bytes).await.map_err(to_s3)?;
+        }
+        let checksums = body.verify()?;
+        let content = writer.finish().await.map_err(to_s3)?;
+        self.counters.stored_bytes.fetch_add(size, Relaxed);
+        Ok((content, checksums))
+    }
+
+    /// The first part is read before the response begins, so that most failures get a status. A
+    /// later failure breaks the connection, and the client sees that the body is too short.
+    pub async fn fetch(&self, file: &FileInfo, range: Range<u64>) -> S3Result<StreamingBlob> {
+        // The parts at both ends of a range are fetched whole.
+        let in_parts = (range.end - range.start + 2 * PART_BYTES as u64).min(file.size);
+        let need =
+            if file.has_parts() { in_parts.min(READ_MEMORY_BYTES as u64) } else { file.size };
+        let reservation = self.download_memory.reserve(need).await?;
+        let mut reader = self.files.read(file, range).await.map_err(to_s3)?;
+        let first = reader.next().await.map_err(to_s3)?;
+        let rest = stream::try_unfold(reader, async |mut reader| {
+            Ok::<_, Error>(reader.next().await?.map(|bytes| (bytes, reader)))
+        });
+        let counters = self.counters.clone();
+        let all = stream::iter(first.map(Ok)).chain(rest).map_ok(move |bytes| {
+            counters.served_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            reservation.attach_to(bytes)
+        });
+        Ok(StreamingBlob::wrap(all))
+    }
+}

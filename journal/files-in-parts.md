@@ -1,0 +1,41 @@
+# Files in parts, and a gateway with no state
+
+## The problem
+
+A file over 64 MiB went in by no route. And `s5cmd cp` of 24 files of 60 MB stored nothing in 300 s: the gateway held uploaded parts in its one
+pool of 1 GiB until their upload was completed, and completing needed as much memory again. These turned out to be one problem, as parts had nowhere to go.
+
+## Where an upload's parts wait
+
+| Option | For | Against |
+|---|---|---|
+| In memory, admitting an upload only if 128 MiB can be reserved for it | No garbage after an abort | Eight uploads at once, still 64 MiB each, and an abandoned one holds its share for ten minutes |
+| In a folder of the gateway's | Any size; no garbage | Each byte is written twice; a folder to size and clean; a client is tied to one gateway |
+| **In the cluster** | No state, so nothing to run out of; a completion can be repeated anywhere | An aborted upload keeps its space until its run is retired |
+
+We chose the third by argument, and did not build the others. A store that frees only whole runs already has garbage of this kind.
+A request now reserves its memory once, before it holds any, so there is no cycle to deadlock in.
+
+Completing an upload reads it back. That gives every file the same ETag by every route, its BLAKE3 digest, and checks a whole-object CRC, which the gateway
+used to accept unseen. A hash of the parts' hashes would save the read, but then the same bytes in other parts would be a conflict.
+
+## How a manifest is told from a file
+
+| Option | Against |
+|---|---|
+| Under an ID of its own, such as `name.manifest` | One name could then be both a chunk and a file, and the log could not prevent it |
+| A flag in the record | It changes the log, the wire and the store for something that only clients care about |
+| Under the file's ID, listing its parts | A listing would have to read every chunk to learn sizes |
+| **Under the file's ID, with a fixed size, pointing to the list** | One more small write and read for each large file |
+
+A listing reads only chunks of exactly 261 bytes. A manifest names its own ID, and a file that happens to be a valid one is stored as a part, so no content is misread.
+
+## Locks
+
+Two writers with `If-None-Match: *` and the same bytes both won, since the same bytes are never a conflict. Looking first would only narrow the race.
+Our first idea, a separate chunk as the lock, fails if its taker dies before writing the object. Instead a conditional write is always stored with a manifest that holds a
+random token. Rivals then differ, and the log picks one in the same step that creates the object.
+
+## What went wrong
+
+The Python binding aborted at its first large file. The hasher needs a stricter alignment than Python gives its objects, so writers and readers are boxed.
