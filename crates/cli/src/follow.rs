@@ -1,14 +1,11 @@
-//! `follow` and `retire`: the commands about a run as a whole.
-
-use std::io::{self, IsTerminal};
+//! `follow`: printing IDs as they commit.
 
 use anyhow::Result;
-use chunkcast_client::{Client, Commit, Cursor, Run};
+use chunkcast_client::{Commit, Cursor};
 use chunkcast_testbed::block_on;
 use serde_json::json;
 
 use crate::connection::{Connection, Patience};
-use crate::exit::bad_input;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -58,49 +55,6 @@ impl Follow {
             };
             output::write(commits.iter().take(left).map(line).collect::<String>())?;
             left = left.saturating_sub(commits.len());
-        }
-        Ok(())
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Retire {
-    /// Such as run42, which is every ID that starts with run42/
-    run: Run,
-    /// Do not ask for confirmation
-    #[arg(short, long)]
-    yes: bool,
-    #[command(flatten)]
-    patience: Patience,
-}
-
-impl Retire {
-    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        let client = connection.connect(self.patience.timeout)?;
-        if !self.yes {
-            self.confirm(&client)?;
-        }
-        block_on(client.retire(self.run.clone()))?;
-        if json {
-            return output::json(&json!({ "retired": self.run.to_string() }));
-        }
-        output::line(format_args!("{} is retired; the servers are freeing its space", self.run))
-    }
-
-    fn confirm(&self, client: &Client) -> Result<()> {
-        let run = &self.run;
-        if io::stdin().is_terminal() {
-            let page = block_on(client.list(run.prefix(), None))?;
-            let count = format!("{}{}", if page.more { "over " } else { "" }, page.records.len());
-            output::note(format_args!(
-                "This deletes {count} chunks under {}, and refuses those IDs for ever.\n\
-                 Type the run's name to go on:",
-                run.prefix()
-            ));
-        }
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-        if Run::new(answer.trim()).as_ref() != Ok(run) {
-            return Err(bad_input(format_args!("nothing was retired; type {run}, or pass --yes")));
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod bench;
 mod bench_log;
 mod chunks;
 mod connection;
+mod deleting;
 mod dev;
 mod doctor;
 mod examiner;
@@ -72,7 +73,7 @@ enum Command {
     /// Print IDs as they commit, each once and in order
     Follow(follow::Follow),
     /// Delete a run and free its space, for ever
-    Retire(follow::Retire),
+    Retire(deleting::Retire),
     /// Show the cluster's health, once or as a web page
     Status(status::Status),
     /// Test multicast, the MTU, buffers and disks, and say what to change
@@ -81,6 +82,8 @@ enum Command {
     Drain(status::Drain),
     /// Have servers verify all their copies now
     Scrub(status::Scrub),
+    /// Delete the copies that a server keeps although the log cannot explain them
+    Discard(deleting::Discard),
 
     /// Write the files and keys of a new cluster of real machines
     Configure(setup::Configure),
@@ -147,6 +150,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Doctor(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),
+        Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
         Command::Keys(it) => it.run(&connection),
         Command::Init(it) => it.run(),

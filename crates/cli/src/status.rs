@@ -1,5 +1,6 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
+mod custody;
 mod page;
 
 use std::net::SocketAddr;
@@ -40,8 +41,9 @@ impl Status {
             output::json(&to_json(&status))
         } else {
             output::line(format_args!(
-                "{}\n\n{}",
+                "{}\n{}\n{}",
                 summary(&status),
+                custody::lines(&status.custody),
                 server_table(&status, self.all)
             ))
         };
@@ -75,12 +77,14 @@ fn health(status: &ClusterStatus) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
     match short {
         _ if status.leader.is_none() => "no-majority",
+        _ if !status.custody.foreign.is_empty() => "foreign-servers",
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
+        _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ => "healthy",
     }
 }
@@ -163,6 +167,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         "chunks": status.chunks,
         "bytes": status.bytes,
         "pending_claims": status.pending_claims,
+        "custody": custody::to_json(&status.custody),
         "healing": {
             "surveyed": surveyed,
             "short_of_copies": none + one + two,

@@ -13,7 +13,7 @@ use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, H
 use chunkcast_transfer::{SenderConfig, SenderCounters, Transport};
 use chunkcast_wire::{
     BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record, Reply, Request,
-    Role, Run, ServerId,
+    Retirable, Role, Run, ServerId,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -86,6 +86,7 @@ pub struct Client {
 }
 
 struct Inner {
+    credential: Credential,
     handle: Handle<Command>,
     thread: Option<JoinHandle<()>>,
     shared: Arc<Shared>,
@@ -132,6 +133,7 @@ impl Client {
         })?;
         let memory_bytes = u32::try_from(options.memory_bytes).unwrap_or(u32::MAX).max(1);
         let inner = Inner {
+            credential,
             handle,
             thread: Some(thread),
             shared,
@@ -215,8 +217,33 @@ impl Client {
 
     /// Deletes every chunk of a run. Its IDs answer [`Error::Retired`] from then on, for ever, and
     /// the servers free its space in the background. Needs an admin's key.
+    ///
+    /// If the run has no chunk, the answer is [`Error::NotFound`] and its name stays free.
     pub async fn retire(&self, run: Run) -> Result<(), Error> {
-        self.reply_to(Call::AskVoter(Request::Retire(run))).await.map(drop)
+        self.sign_and_retire(Retirable::Run(run)).await
+    }
+
+    /// The same for one chunk that belongs to no run. A chunk of a run goes only with its run.
+    pub async fn retire_chunk(&self, id: ChunkId) -> Result<(), Error> {
+        self.sign_and_retire(Retirable::Chunk(id)).await
+    }
+
+    async fn sign_and_retire(&self, target: Retirable) -> Result<(), Error> {
+        if !target.is_valid() {
+            return Err(BadChunk::BelongsToRun.into());
+        }
+        let request = Request::Retire(self.inner.credential.sign(target));
+        match self.reply_to(Call::AskVoter(request)).await? {
+            Reply::Done => Ok(()),
+            Reply::Located(None) => Err(Error::NotFound),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Has a server delete the copies that the log cannot account for, which `status` counts. The
+    /// server reads its whole disk, so set a timeout to suit. Needs an admin's key.
+    pub async fn discard_unexplained(&self, server: ServerId) -> Result<(), Error> {
+        self.call(Instant::now(), Call::AskServer(server, Request::Discard)).await.map(drop)
     }
 
     /// Has a server verify all its copies now, and returns when the log knows of every damaged one.

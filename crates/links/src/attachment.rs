@@ -160,7 +160,7 @@ impl Attachment {
     ) -> Heard {
         if self.seeker.owns(stream) {
             if let Some(update) = self.seeker.on_stream(now, stream, event, net) {
-                self.apply(update);
+                self.apply(update, None, net);
             }
             return Heard::Handled;
         }
@@ -185,7 +185,11 @@ impl Attachment {
             StreamEvent::Message(Message::NewPulse(it)) => {
                 self.on_pulse(now, index, it, false, net)
             }
-            StreamEvent::Message(Message::Map(update)) => self.apply(update),
+            // A voter sends its map before anything else, so nothing of another log is ever heard.
+            StreamEvent::Message(Message::Map(update)) if !self.map.is_continued_by(&update) => {
+                self.hang_up(net, |line| line.stream == stream);
+            }
+            StreamEvent::Message(Message::Map(update)) => self.apply(update, Some(stream), net),
             StreamEvent::Message(message) => return Heard::FromVoter(message),
         }
         Heard::Handled
@@ -327,7 +331,8 @@ impl Attachment {
             let Some(location) = self.map.location(voter) else { continue };
             if self.lines.iter().all(|line| line.voter != voter) {
                 let stream = net.open(location.voter_addr());
-                net.send(stream, Message::Attach { map_version: self.map.version });
+                let (map_version, founding) = (self.map.version, self.map.founding);
+                net.send(stream, Message::Attach { map_version, founding });
                 let (asked_at, ping_by) = (Some(now), Time::NEVER);
                 self.lines.push(Line {
                     stream,
@@ -354,8 +359,14 @@ impl Attachment {
         }
     }
 
-    fn apply(&mut self, update: MapUpdate) {
+    /// `from` is the line that brought the update, if one did.
+    pub fn apply(&mut self, update: MapUpdate, from: Option<StreamId>, net: &mut NetOut) {
+        let founding = self.map.founding;
         self.map_changed |= self.map.apply(update);
+        // Voters that have answered so far belong to the log that was just replaced.
+        if founding.is_some() && self.map.founding != founding {
+            self.hang_up(net, |line| Some(line.stream) != from);
+        }
     }
 
     fn current_line(&self) -> Option<&Line> {

@@ -4,6 +4,7 @@
 
 mod authority;
 mod credential;
+mod signing;
 
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;

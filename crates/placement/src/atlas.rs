@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chunkcast_wire::{ClusterMap, Group, GroupId, MapUpdate, Member, Run, Seat, SeatId, ServerId};
+use chunkcast_wire::{
+    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Seat, SeatId, ServerId,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::groups;
+use crate::{format3, groups};
 
 /// A peer that has missed more changes than this gets the whole map.
 const MAX_REMEMBERED_CHANGES: usize = 2048;
@@ -14,7 +16,6 @@ const MAX_REMEMBERED_CHANGES: usize = 2048;
 enum Change {
     Member(ServerId),
     Group(GroupId),
-    Retired(Run),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +39,22 @@ impl Atlas {
         atlas
     }
 
+    /// The history of changes is dropped, so peers get the whole map once.
+    pub(crate) fn upgrade(old: format3::Atlas) -> Atlas {
+        let format3::Atlas {
+            version,
+            multicast,
+            members,
+            groups,
+            seats,
+            next_group,
+            last_seat,
+            ..
+        } = old;
+        let map = ClusterMap { version, multicast, members, groups, seats, founding: None };
+        Atlas { map, changes: VecDeque::new(), remembered_since: version, next_group, last_seat }
+    }
+
     pub fn map(&self) -> &ClusterMap {
         &self.map
     }
@@ -56,19 +73,18 @@ impl Atlas {
             return Some(self.map.whole());
         }
         let recent = self.changes.iter().rev().take_while(|(version, _)| *version > since);
-        let (mut members, mut groups, mut retired) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut members, mut groups) = (Vec::new(), Vec::new());
         for change in recent.map(|(_, change)| change.clone()).collect::<BTreeSet<_>>() {
             match change {
                 Change::Member(server) => members.extend(self.map.members.get(&server)),
-                Change::Retired(run) => retired.push(run),
                 Change::Group(id) => {
                     let gone = Group { members: Vec::new() };
                     groups.push((id, self.map.groups.get(&id).cloned().unwrap_or(gone)));
                 }
             }
         }
-        let seats = self.map.seats.clone();
-        Some(MapUpdate { since, version: self.map.version, members, groups, seats, retired })
+        let (seats, founding) = (self.map.seats.clone(), self.map.founding);
+        Some(MapUpdate { since, version: self.map.version, members, groups, seats, founding })
     }
 
     pub(crate) fn set_member(&mut self, member: Member) {
@@ -86,10 +102,18 @@ impl Atlas {
         }
     }
 
-    pub(crate) fn retire(&mut self, run: Run) {
-        self.map.retired.0.insert(run.clone());
+    /// Voters that were upgraded at different log indexes remember different changes, so all start
+    /// afresh here.
+    pub(crate) fn set_founding(&mut self, founding: Founding) {
+        self.map.founding = Some(founding);
         self.map.version += 1;
-        self.remember(Change::Retired(run));
+        self.changes.clear();
+        self.remembered_since = self.map.version;
+    }
+
+    /// Format 3 counted a retirement as a change of the map, and replaying its entries must too.
+    pub(crate) fn raise_version(&mut self) {
+        self.map.version += 1;
     }
 
     pub(crate) fn set_seats(&mut self, seats: Vec<Seat>) {

@@ -1,7 +1,9 @@
 //! What goes into the rule, and what comes out.
 
 use chunkcast_wire::codec::{self, DecodeError};
-use chunkcast_wire::{Admission, ChunkId, Claims, Outcome, Registration, Run, ServerId, Session};
+use chunkcast_wire::{
+    Admission, ChunkId, Claims, Founding, Outcome, Registration, Retirement, Run, ServerId, Session,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Condition;
@@ -24,12 +26,30 @@ pub enum Command {
         server: ServerId,
         draining: bool,
     },
-    Retire(Run),
+    /// As logs had it before retirements were signed. It does nothing after `Found`.
+    RetireUnsigned(Run),
     /// Remove some more of the records of retired runs.
     Purge,
+    /// Give the log this identity, unless it has one.
+    Found(Founding),
+    /// The rule does not look at the signature: keys may be replaced, and a voter that replays an
+    /// entry must decide as it did before. The leader verifies it before it proposes the command.
+    Retire(Retirement),
+    /// This server has a disk of another founding.
+    Foreign(ServerId),
+    /// This server keeps so many copies that the log cannot account for.
+    Unexplained {
+        server: ServerId,
+        copies: u64,
+    },
 }
 
 impl Command {
+    /// Whether the command counts only in an entry that the leader made after verifying it.
+    pub fn needs_verifying(&self) -> bool {
+        matches!(self, Command::Retire(_))
+    }
+
     /// Appends the command to a batch. Batches have no frame, so two join by concatenation.
     pub fn append_to(&self, batch: &mut Vec<u8>) {
         codec::encode_into(self, batch);

@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::{Deref, DerefMut};
 
-use chunkcast_wire::{Chunk, ChunkId, ClusterMap, Digest, Placement, REPLICAS, Record};
+use chunkcast_wire::{
+    Chunk, ChunkId, ClusterMap, Digest, Placement, REPLICAS, Record, Retirable, Retirement,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::{SignatureHash, signature_hash};
 
 /// A record without its ID. Encoded, it takes about 47 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,9 +99,52 @@ pub trait Records {
     ) -> io::Result<(Vec<Record>, bool)>;
     /// The ID is the log's commit of this number. Numbers come in order, from 0.
     fn announce(&mut self, _number: u64, _id: ChunkId) {}
+    /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
+    fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
+    /// The newest signature under which exactly this [name](Retirable::name) was retired, if any.
+    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>>;
+
+    /// Whether the ID is retired, by itself or with any run that it belongs to.
+    fn is_retired(&self, id: &str) -> io::Result<bool> {
+        for name in Retirable::names_covering(id) {
+            if self.signature_of(name)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
-impl Records for BTreeMap<ChunkId, Entry> {
+/// Records in memory alone, for tests and models of the rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryRecords {
+    entries: BTreeMap<ChunkId, Entry>,
+    retired: BTreeMap<String, SignatureHash>,
+}
+
+impl Deref for MemoryRecords {
+    type Target = BTreeMap<ChunkId, Entry>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl DerefMut for MemoryRecords {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.entries
+    }
+}
+
+impl Records for MemoryRecords {
+    fn add_retirement(&mut self, _number: Option<u64>, retirement: &Retirement) {
+        self.retired.insert(retirement.target.name().into(), signature_hash(retirement));
+    }
+
+    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
+        Ok(self.retired.get(name).copied())
+    }
+
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
         Ok(BTreeMap::get(self, id).copied())
     }

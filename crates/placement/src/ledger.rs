@@ -1,9 +1,9 @@
 //! The rule itself.
 
-use std::collections::BTreeMap;
+mod custody;
 mod retiring;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use chunkcast_wire::{
@@ -12,9 +12,10 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::custody::Custody;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
-use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing};
+use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, format3};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
@@ -45,6 +46,7 @@ pub struct Ledger {
     upheavals: u64,
     /// Whether a record ever needed work for a reason that `upheavals` does not count.
     ever_flagged: bool,
+    custody: Custody,
 }
 
 impl Ledger {
@@ -61,6 +63,24 @@ impl Ledger {
             last_placing_index: 0,
             upheavals: 0,
             ever_flagged: false,
+            custody: Custody::default(),
+        }
+    }
+
+    pub(crate) fn upgrade(mut old: format3::Ledger) -> Ledger {
+        let unnumbered = std::mem::take(&mut old.atlas.retired);
+        Ledger {
+            index: old.index,
+            term: old.term,
+            atlas: Atlas::upgrade(old.atlas),
+            accounts: old.accounts,
+            pending: old.pending,
+            to_purge: old.to_purge,
+            counters: old.counters,
+            last_placing_index: old.last_placing_index,
+            upheavals: old.upheavals,
+            ever_flagged: old.ever_flagged,
+            custody: Custody { unnumbered, ..Custody::default() },
         }
     }
 
@@ -150,7 +170,11 @@ impl Ledger {
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
-            Command::Retire(run) => self.retire(run, notices),
+            Command::Found(founding) => self.set_founding(founding, records),
+            Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
+            Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
+            Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
+            Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
             Command::Purge => self.purge(records)?,
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {
@@ -204,6 +228,7 @@ impl Ledger {
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
             incarnations = account.admit(incarnations, &request.disks);
             self.accounts.insert(server, account);
+            self.custody.foreign.remove(&server);
             self.pending.take(|claim| claim.holder.server == server);
             let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
             self.set_member(Member { location, incarnations, fenced: false, draining });
@@ -232,7 +257,7 @@ impl Ledger {
         for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
-            if self.map().retired.covers(id.as_str()) {
+            if records.is_retired(id.as_str())? {
                 notices.push(tell(&claim, Outcome::Retired));
                 continue;
             }

@@ -3,7 +3,7 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, Run, ServerId, Session};
+use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, Retirable, ServerId, Session};
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::fingerprint;
@@ -79,8 +79,8 @@ impl Pending {
         }
     }
 
-    pub fn take_under(&mut self, run: &Run) -> Vec<PendingClaim> {
-        let taken = self.0.extract_if(.., |key, _| key.1.as_str().starts_with(run.prefix()));
+    pub fn take_under(&mut self, target: &Retirable) -> Vec<PendingClaim> {
+        let taken = self.0.extract_if(.., |key, _| target.covers(key.1.as_str()));
         taken.flat_map(|(_, claims)| claims).collect()
     }
 

@@ -9,16 +9,17 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, View};
-use chunkcast_wire::{Chunk, ChunkId, Record, codec};
+use chunkcast_wire::{Chunk, ChunkId, Record, Retirement, codec};
 
 use crate::feed::{self, Stretch};
 use crate::fingerprint::fingerprint;
+use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::vacancies::Vacancies;
-use crate::{Entry, Ledger, Records};
+use crate::{Entry, Ledger, Records, SignatureHash, format3};
 
 const LEDGER_KEY: &[u8] = &[0];
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 type Layer = BTreeMap<ChunkId, Entry>;
 
@@ -35,6 +36,7 @@ pub struct RecordStore {
     saving_news: Arc<Stretch>,
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
+    retirements: RetirementRows,
 }
 
 /// The state as of one log index, to be written on any thread.
@@ -44,13 +46,25 @@ pub struct Checkpoint {
     records: Arc<Layer>,
     removed: Vec<ChunkId>,
     news: Arc<Stretch>,
+    retirements: RetirementChanges,
 }
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
         let (fresh, removed, news, saving, saving_news, fingerprints, vacancies) =
             Default::default();
-        RecordStore { table, fresh, removed, news, saving, saving_news, fingerprints, vacancies }
+        let retirements = RetirementRows::default();
+        RecordStore {
+            table,
+            fresh,
+            removed,
+            news,
+            saving,
+            saving_news,
+            fingerprints,
+            vacancies,
+            retirements,
+        }
     }
 
     /// The ledger of the last checkpoint, if there was one.
@@ -117,6 +131,7 @@ impl RecordStore {
             records,
             removed,
             news,
+            retirements: self.retirements.begin_checkpoint(),
         })
     }
 
@@ -132,6 +147,11 @@ impl RecordStore {
         recent.map_or_else(|| feed::read_saved(&*self.table, from), Ok)
     }
 
+    /// The number must be below [`Ledger::retirements`].
+    pub fn retirement(&self, number: u64) -> io::Result<Retirement> {
+        self.retirements.numbered(&*self.table, number)
+    }
+
     /// Newest first.
     fn layers(&self) -> impl Iterator<Item = &Layer> {
         std::iter::once(&self.fresh).chain(self.saving.as_deref())
@@ -139,6 +159,14 @@ impl RecordStore {
 }
 
 impl Records for RecordStore {
+    fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement) {
+        self.retirements.add(number, retirement);
+    }
+
+    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
+        self.retirements.signature_of(&*self.table, name)
+    }
+
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
         let recent = self.recent(id);
         if recent.is_some() || self.vacancies.covers(id) {
@@ -214,6 +242,7 @@ impl Checkpoint {
         codec::encode_into(&self.ledger, &mut ledger);
         let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
         changes.extend(extra);
+        changes.extend(self.retirements.to_changes());
         changes.extend(self.news.pages(&*self.table)?);
         changes.extend(self.removed.iter().map(|id| (id.as_str().as_bytes().to_vec(), None)));
         changes.extend(self.records.iter().map(|(id, entry)| row(id, entry)));
@@ -259,6 +288,7 @@ fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
 fn decode_ledger(bytes: &[u8]) -> io::Result<Ledger> {
     match bytes.split_first() {
         Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map_err(damaged),
+        Some((&format3::VERSION, old)) => codec::decode(old).map(Ledger::upgrade).map_err(damaged),
         _ => Err(io::Error::new(
             io::ErrorKind::InvalidData,
             "the placement table was written by another version of chunkcast; run that version",

@@ -4,8 +4,6 @@
 //! times or never, which covers loss, repetition and reordering at once. The log is a single
 //! [`Ledger`]: that all voters apply the same order is Raft's promise, and is tested with it.
 
-use std::collections::BTreeMap;
-
 use chunkcast_placement::{Command, Entry, Ledger, Notice};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::*;
@@ -78,7 +76,7 @@ enum Action {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
     ledger: Ledger,
-    records: BTreeMap<ChunkId, Entry>,
+    records: chunkcast_placement::MemoryRecords,
     servers: [Server; SERVERS],
     sent: std::collections::BTreeSet<Sent>,
     told: std::collections::BTreeSet<(usize, Told)>,
@@ -131,7 +129,7 @@ impl World {
         let locations: Vec<_> = (0..SERVERS).map(location).collect();
         let mut world = World {
             ledger: Ledger::found(ClusterMap::seed(locations[0].addr, &locations, &[])),
-            records: BTreeMap::new(),
+            records: Default::default(),
             servers: Default::default(),
             sent: Default::default(),
             told: Default::default(),

@@ -11,12 +11,13 @@ use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Fi
 use chunkcast_lab::{self as lab, Action, Host, Load, Payload, READ_TIMEOUT};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Role, Run, ServerId, Time,
+    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Retirable, Role, Run,
+    ServerId, SimulatedAdmin, Time,
 };
 use rand::Rng;
 
 use crate::hollow;
-use crate::machine::seed_map;
+use crate::machine::{CLUSTER, seed_map};
 use crate::network::Socket;
 use crate::process::{Pid, Program, running};
 use crate::world::World;
@@ -126,7 +127,8 @@ impl World {
                 Action::Retire => {
                     let run = Run::new(request.id.as_str()).expect("a load names only valid runs");
                     self.client(host).retirements.insert(request.token);
-                    Call::AskVoter(Request::Retire(run))
+                    let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::Run(run));
+                    Call::AskVoter(Request::Retire(retirement))
                 }
             };
             self.start_call(host, request.token, call, request.timeout);
@@ -158,8 +160,11 @@ impl World {
             (Some(chunk), Err(Error::NoMajority)) => self.pry(host, chunk),
             _ => {}
         }
-        let retired = self.client(host).retirements.remove(&token) && result.is_ok();
-        let outcome = if retired { Outcome::Retired } else { self.outcome(result) };
+        let outcome = match (self.client(host).retirements.remove(&token), result) {
+            (true, Ok(Answer::Reply(Reply::Done))) => Outcome::Retired,
+            (true, Ok(Answer::Reply(Reply::Located(None)))) => Outcome::NotFound,
+            (_, result) => self.outcome(result),
+        };
         tracing::debug!("token {token} ends: {outcome:?}");
         self.client(host)
             .load

@@ -51,7 +51,11 @@ struct JobLane {
 fn lane_and_bytes(job: &Job) -> (usize, u64) {
     match job {
         Job::Keep { chunk, .. } => (KEEPS, chunk.size.into()),
-        Job::Note(_) | Job::Free(_) | Job::SaveIdentity(_) | Job::SaveMap(_) => (CHANGES, 0),
+        Job::Note(_)
+        | Job::Free(_)
+        | Job::SaveIdentity(_)
+        | Job::SaveMap(_)
+        | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::Lookup(_) | Job::List { .. } => (LOOKUPS, 0),
     }

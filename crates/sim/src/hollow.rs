@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use chunkcast_lab::{Payload, mix};
-use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered};
+use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered, Standing};
 use chunkcast_wire::{
     Assembler, Assembly, Chunk, ChunkId, Digest, MAX_CHUNK_BYTES, Mark, Placement, Record,
 };
@@ -58,6 +58,7 @@ pub struct HollowStore {
     identity: Identity,
     writes: u64,
     map: Option<Bytes>,
+    standing: Standing,
 }
 
 impl HollowStore {
@@ -65,7 +66,14 @@ impl HollowStore {
         let undecided = self.copies.iter().filter(|(_, held)| held.noted.is_none());
         let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
         let (identity, map) = (self.identity, self.map.clone());
-        Recovered { identity, mark: self.mark(), map, undecided, read_only: false }
+        Recovered {
+            identity,
+            mark: self.mark(),
+            map,
+            standing: self.standing,
+            undecided,
+            read_only: false,
+        }
     }
 
     /// Adds what the real store would have written to `bytes_written`.
@@ -82,7 +90,7 @@ impl HollowStore {
             Job::Keep { chunk, .. } if self.used_bytes + record_bytes(&chunk) > capacity => {
                 Err(Failure::Full)
             }
-            Job::SaveMap(_) if capacity == 0 => Err(Failure::Full),
+            Job::SaveMap(_) | Job::SaveStanding { .. } if capacity == 0 => Err(Failure::Full),
             Job::Keep { chunk, .. } => {
                 *bytes_written += record_bytes(&chunk);
                 if !self.copies.contains_key(&chunk) {
@@ -120,6 +128,10 @@ impl HollowStore {
             }
             Job::SaveIdentity(identity) => {
                 self.identity = identity;
+                Ok(Done::Saved)
+            }
+            Job::SaveStanding { standing, .. } => {
+                self.standing = standing;
                 Ok(Done::Saved)
             }
             Job::SaveMap(map) => {

@@ -9,7 +9,9 @@ use chunkcast_fabric::Class;
 use chunkcast_lab::{Host, Workload};
 use chunkcast_server::{ServerConfig, ServerCore, ServerEffect};
 use chunkcast_voter::{self as voter, Genesis, VoterConfig, VoterCore, VoterDisk, VoterEffect};
-use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, Time, VOTERS};
+use chunkcast_wire::{
+    Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, SimulatedAdmin, Time, VOTERS,
+};
 use rand::Rng;
 
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
@@ -158,7 +160,7 @@ impl World {
         let config = ServerConfig {
             socket_bytes: SOCKET_BYTES,
             link_bits: (link_bits > 0).then_some(link_bits),
-            ..ServerConfig::new(at, self.rng.random())
+            ..ServerConfig::new(at, SimulatedAdmin.verifier(CLUSTER), self.rng.random())
         };
         let map = seed_map(&self.workload);
         let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));
@@ -172,6 +174,7 @@ impl World {
         let config = VoterConfig {
             cluster: CLUSTER,
             me: ServerId(number),
+            verifier: SimulatedAdmin.verifier(CLUSTER),
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
             trust_disk: false,

@@ -1,8 +1,10 @@
 //! What a server asks of its store, as data, so that threads or a simulator can carry it out.
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, ChunkId, Incarnation, Mark, Placement, Record, Session};
+use chunkcast_wire::{Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Session};
 use serde::{Deserialize, Serialize};
+
+use crate::Standing;
 
 /// Jobs may finish in any order. The server never has two jobs open that change one chunk, nor two
 /// that save the same thing.
@@ -28,6 +30,9 @@ pub enum Job {
     SaveIdentity(Identity),
     /// Durably replaces the server's encoded map. Ends in [`Done::Saved`].
     SaveMap(Bytes),
+    /// Durably archives `retirements`, which are numbered from `first`, and replaces the standing.
+    /// Ends in [`Done::Saved`].
+    SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,6 +90,7 @@ pub struct Recovered {
     /// At least every mark that a job ever returned from this history of the disk.
     pub mark: Mark,
     pub map: Option<Bytes>,
+    pub standing: Standing,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,
     /// The file system is read-only. The store serves its copies, and every change fails.

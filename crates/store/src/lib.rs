@@ -16,6 +16,7 @@ mod record;
 #[cfg(feature = "faults")]
 mod rot;
 mod segments;
+mod standing;
 mod store;
 mod workers;
 
@@ -27,6 +28,7 @@ pub use config::{Meter, OpenError, StoreConfig, VoterSpace};
 pub use job::*;
 #[cfg(feature = "faults")]
 pub use rot::rot;
+pub use standing::Standing;
 pub use store::Store;
 pub use workers::Workers;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use chunkcast_consensus::PeerMessage;
-use chunkcast_wire::{Addr, ClusterStatus, Message, Record, ServerId, codec};
+use chunkcast_wire::{Addr, ClusterStatus, Message, Record, Retirement, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 1;
@@ -43,6 +43,9 @@ pub(crate) enum Council {
         transfer: u64,
         next: u64,
     },
+
+    /// To the leader, which verifies it again.
+    Retire(Retirement),
 }
 
 impl Council {

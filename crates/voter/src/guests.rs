@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_placement::{Atlas, Notice};
-use chunkcast_wire::{Message, NetOut, Outcome, Pulse, Role, ServerId, Session, StreamId, Time};
+use chunkcast_wire::{
+    Founding, Message, NetOut, Outcome, Pulse, Role, ServerId, Session, StreamId, Time,
+};
 
 const MAX_GUESTS: usize = 16_384;
 /// Everyone pings several times a second, so a stream this silent has lost its other end.
@@ -17,6 +19,8 @@ struct Guest {
     heard: Time,
     /// The version that it has, once it has attached.
     map_version: Option<u64>,
+    /// The log that the version is of.
+    founding: Option<Founding>,
 }
 
 #[derive(Default)]
@@ -29,12 +33,15 @@ pub(crate) struct Guests {
     pulse: Pulse,
     pushed_version: u64,
     next_push: Time,
+    /// Servers that have just shown a disk of another founding.
+    pub foreign: BTreeSet<ServerId>,
 }
 
 impl Guests {
     pub fn arrive(&mut self, now: Time, stream: StreamId, role: Role, net: &mut NetOut) {
         if self.streams.len() < MAX_GUESTS {
-            self.streams.insert(stream, Guest { role, heard: now, map_version: None });
+            self.streams
+                .insert(stream, Guest { role, heard: now, map_version: None, founding: None });
         } else {
             net.close(stream);
         }
@@ -60,9 +67,16 @@ impl Guests {
         Some(guest.role)
     }
 
-    pub fn attach(&mut self, stream: StreamId, map_version: u64, net: &mut NetOut) {
+    pub fn attach(
+        &mut self,
+        stream: StreamId,
+        map_version: u64,
+        founding: Option<Founding>,
+        net: &mut NetOut,
+    ) {
         let Some(guest) = self.streams.get_mut(&stream) else { return };
         guest.map_version = Some(map_version);
+        guest.founding = founding;
         if let Role::Server(server) = guest.role
             && let Some(old) = self.servers.insert(server, stream).filter(|&old| old != stream)
         {
@@ -129,9 +143,20 @@ impl Guests {
     }
 
     fn update_map(&mut self, stream: StreamId, atlas: &Atlas, net: &mut NetOut) {
-        if let Some(Guest { map_version: Some(version), .. }) = self.streams.get_mut(&stream)
-            && let Some(update) = atlas.update_since(*version)
+        let Some(Guest { map_version: Some(version), founding, role, .. }) =
+            self.streams.get_mut(&stream)
+        else {
+            return;
+        };
+        let Some(ours) = atlas.map().founding else { return };
+        if let Role::Server(server) = *role
+            && !ours.continues(*founding)
         {
+            self.foreign.insert(server);
+        }
+        // A guest of another founding hangs up when it sees this map.
+        let since = if founding.replace(ours) == Some(ours) { *version } else { 0 };
+        if let Some(update) = atlas.update_since(since) {
             *version = update.version;
             net.send(stream, Message::Map(update));
         }

@@ -12,7 +12,7 @@ use std::io;
 use std::time::Duration;
 
 use backlog::Backlog;
-use chunkcast_placement::Condition;
+use chunkcast_placement::{Condition, Records};
 use chunkcast_wire::{ChunkId, Healing, Record, ServerId, Time};
 use errands::{Choice, Errands};
 use survey::Survey;
@@ -131,7 +131,8 @@ impl Healer {
             if self.errands.has(&id) {
                 continue;
             }
-            let entry = machine.records.find(&id)?.filter(|_| !map.retired.covers(id.as_str()));
+            let retired = machine.records.is_retired(id.as_str())?;
+            let entry = machine.records.find(&id)?.filter(|_| !retired);
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {
                 self.backlog.set(id, Condition::Settled);

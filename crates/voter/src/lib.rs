@@ -20,6 +20,7 @@ mod node;
 mod office;
 mod peers;
 mod queries;
+mod retirements;
 mod seating;
 mod snapshot;
 mod work;
@@ -27,7 +28,7 @@ mod work;
 use std::time::Duration;
 
 pub use chunkcast_consensus::{OpenError, seat_on};
-use chunkcast_wire::{ClusterId, ServerId};
+use chunkcast_wire::{ClusterId, RetirementVerifier, ServerId};
 pub use folder::{Genesis, found, inherit, join};
 pub use node::VoterCore;
 pub use work::{LANES, VoterDisk, Work, Worked};
@@ -36,6 +37,7 @@ pub use work::{LANES, VoterDisk, Work, Worked};
 pub struct VoterConfig {
     pub cluster: ClusterId,
     pub me: ServerId,
+    pub verifier: RetirementVerifier,
     /// Must differ at every opening.
     pub seed: u64,
     /// How long a server or a seat may be silent before it is replaced. The leader's value counts.

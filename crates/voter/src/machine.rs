@@ -16,6 +16,9 @@ use crate::work::Job;
 /// The first byte of each log entry. It covers the rule too: voters that would apply an entry
 /// differently must stop rather than disagree.
 const ENTRY_VERSION: u8 = 3;
+/// The first byte of an entry whose commands the leader has verified. Only the leader writes that
+/// byte, so a batch that another voter forwards can never pass for one, and need not be inspected.
+const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
 const POSITION_KEY: &[u8] = b"\0position";
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
@@ -41,6 +44,13 @@ pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
     [&[ENTRY_VERSION], batch].concat().into()
 }
 
+/// An entry with a command that the leader has verified.
+pub(crate) fn verified_entry(command: &Command) -> Bytes {
+    let mut entry = vec![VERIFIED_ENTRY];
+    command.append_to(&mut entry);
+    entry.into()
+}
+
 /// An entry that goes with a change of seats. `joining` is for the learner that it adds, if any.
 pub(crate) fn seating_entry(joining: Option<Incarnation>) -> Bytes {
     batch_entry(&codec::encode(&joining))
@@ -57,8 +67,9 @@ impl Machine {
                         the cluster will replace the seat";
             io::Error::new(io::ErrorKind::InvalidData, text)
         };
-        let records = RecordStore::new(table);
+        let mut records = RecordStore::new(table);
         let ledger = records.saved_ledger()?.ok_or_else(incomplete)?;
+        ledger.restore_unnumbered(&mut records);
         let position = records.table().get(POSITION_KEY)?;
         let position: Option<Position> =
             position.map(|bytes| codec::decode(&bytes).map_err(|_| incomplete())).transpose()?;
@@ -70,7 +81,7 @@ impl Machine {
     pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
         let body = match entry.command.split_first() {
             None => &[],
-            Some((&ENTRY_VERSION, body)) => body,
+            Some((&(ENTRY_VERSION | VERIFIED_ENTRY), body)) => body,
             Some((version, _)) => {
                 let text = format!("the log has an entry of format {version}; upgrade this server");
                 return Err(io::Error::other(text));
@@ -81,8 +92,12 @@ impl Machine {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
             return Ok(());
         }
+        let verified = entry.command.first() == Some(&VERIFIED_ENTRY);
         for command in Command::read_batch(body) {
             match command {
+                Ok(command) if command.needs_verifying() && !verified => {
+                    tracing::error!(entry.index, "skipped a retirement that nobody had verified");
+                }
                 Ok(command) => self.ledger.apply(command, &mut self.records, notices)?,
                 // Every voter skips the same bytes. Stopping would stop them all, for ever.
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),

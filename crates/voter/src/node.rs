@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
-use chunkcast_placement::Notice;
+use chunkcast_placement::{Command, Notice};
 use chunkcast_wire::{
-    Bustle, Core, Message, NetOut, Pulse, Reply, SeatId, ServerId, StreamEvent, StreamId, Time,
+    Bustle, Core, Founding, Message, NetOut, Pulse, Reply, Retirement, SeatId, ServerId,
+    StreamEvent, StreamId, Time,
 };
 
 use crate::council::Council;
@@ -20,10 +21,11 @@ use crate::gauge::Gauge;
 use crate::guests::Guests;
 use crate::intake::Intake;
 use crate::liveness::REPORT_COVERS;
-use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry};
+use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry, verified_entry};
 use crate::office::Office;
 use crate::peers::Peers;
 use crate::queries::Queries;
+use crate::retirements::RetirementWatchers;
 use crate::snapshot::{Inbound, Outbound, Progress};
 use crate::work::{Done, Job};
 use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
@@ -47,6 +49,9 @@ pub struct VoterCore {
     guests: Guests,
     intake: Intake,
     queries: Queries,
+    watchers: RetirementWatchers,
+    /// The term in which this voter proposed an identity for the log.
+    founding_proposed_in: Option<u64>,
     gauge: Gauge,
     bustle: Bustle,
     outbound: Outbound,
@@ -94,6 +99,8 @@ impl VoterCore {
             guests: Guests::default(),
             intake: Intake::default(),
             queries: Queries::default(),
+            watchers: RetirementWatchers::default(),
+            founding_proposed_in: None,
             gauge: Gauge::default(),
             bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
@@ -199,6 +206,17 @@ impl VoterCore {
         self.bustle.count(now, self.machine.ledger.counters().commits - decided);
         self.carry_out_outputs(now, out);
         unfinished |= self.queries.answer(now, &self.machine, &mut self.intake, &mut out.net)?;
+        unfinished |= self.watchers.answer(&self.machine, &mut out.net)?;
+        for retirement in std::mem::take(&mut self.queries.retirements) {
+            self.pass_on_retirement(now, retirement, &mut out.net);
+            unfinished = true;
+        }
+        for server in std::mem::take(&mut self.guests.foreign) {
+            if !self.machine.ledger.is_foreign(server) {
+                tracing::error!(%server, "a server has a disk of another founding; see `status`");
+                self.intake.push(&Command::Foreign(server));
+            }
+        }
         // A commit may just have made room for the next batch.
         unfinished |= self.pass_on_commands(now, &mut out.net);
 
@@ -212,7 +230,7 @@ impl VoterCore {
             unfinished = true;
         }
         let pulse = self.pulse(now, &mut out.net);
-        let atlas = self.has_state.then(|| self.machine.ledger.atlas());
+        let atlas = self.can_serve().then(|| self.machine.ledger.atlas());
         wake = wake.min(self.guests.flush(now, pulse, atlas, &mut out.net));
         Ok(if unfinished { now } else { wake })
     }
@@ -265,10 +283,40 @@ impl VoterCore {
         }
     }
 
+    /// Whether this voter has a state from the log, and the log an identity.
+    fn can_serve(&self) -> bool {
+        self.has_state && self.machine.ledger.founding().is_some()
+    }
+
+    /// The signature has been verified here. If the retirement is lost, the admin repeats it.
+    fn pass_on_retirement(&mut self, now: Time, retirement: Retirement, net: &mut NetOut) {
+        if let Some(leader) = self.other_leader() {
+            self.say(now, leader, &Council::Retire(retirement), net);
+        } else if self.can_serve()
+            && let Err(reason) = self.replica.propose(verified_entry(&Command::Retire(retirement)))
+        {
+            tracing::debug!(%reason, "a retirement cannot be proposed now");
+        }
+    }
+
+    /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
+    fn propose_founding(&mut self) -> bool {
+        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        Command::Found(Founding::first(self.config.seed)).append_to(&mut batch);
+        let proposed =
+            self.founding_proposed_in != term && self.replica.propose(batch_entry(&batch)).is_ok();
+        if proposed {
+            self.founding_proposed_in = term;
+        }
+        proposed
+    }
+
     /// Returns whether it proposed anything.
     fn pass_on_commands(&mut self, now: Time, net: &mut NetOut) -> bool {
         let mut proposed = false;
-        if self.replica.is_leader() {
+        if self.replica.is_leader() && !self.can_serve() {
+            proposed = self.propose_founding();
+        } else if self.replica.is_leader() {
             while let Some(batch) =
                 self.intake.due(self.replica.last_index() - self.replica.commit_index())
                 && self.replica.propose(batch_entry(batch)).is_ok()
@@ -360,7 +408,7 @@ impl VoterCore {
         if self.gauge.measure(backlog, &self.machine) && leading {
             self.send_beacons(now, net);
         }
-        let useful = self.has_state && !self.gauge.lags(now, applied);
+        let useful = self.can_serve() && !self.gauge.lags(now, applied);
         Pulse {
             leader_term: self.replica.leader_in_touch().filter(|_| useful),
             overloaded: self.gauge.is_overloaded(leading),

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use chunkcast_placement::{Command, Ledger, oldest_in_feed};
+use chunkcast_placement::{Command, Records, oldest_in_feed};
 use chunkcast_wire::{
     ClusterStatus, Commit, Cursor, MAX_PAGE_RECORDS, Message, NetOut, Refusal, Reply, Request,
-    StreamId, Time,
+    Retirement, StreamId, Time,
 };
 
 use crate::intake::Intake;
@@ -45,6 +45,8 @@ pub(crate) struct Queries {
     /// In `fresh`, `confirming` and `confirmed`.
     reads: usize,
     last_token: u64,
+    /// For the leader to verify and propose. Each is also among the `orders`.
+    pub retirements: Vec<Retirement>,
 }
 
 impl Queries {
@@ -103,24 +105,30 @@ impl Queries {
                 {
                     Command::Drain { server, draining }
                 }
-                Request::Retire(run) if ledger.has_room_to_retire() => Command::Retire(run),
+                Request::Retire(retirement)
+                    if machine.records.is_retired(retirement.target.name())?
+                        || ledger.has_chunks_of(&machine.records, &retirement.target)? =>
+                {
+                    Command::Retire(retirement)
+                }
                 request => {
                     asker.reply(look_up(machine, request, &mut cost)?, net);
                     continue;
                 }
             };
-            intake.push(&order);
+            match &order {
+                Command::Retire(retirement) => self.retirements.push(retirement.clone()),
+                order => intake.push(order),
+            }
             self.orders.push((asker, order, now + ORDER_WITHIN));
         }
-        self.orders.retain(|(asker, order, deadline)| {
-            let reply = match is_in_force(ledger, order) {
-                true => Reply::Done,
-                false if now >= *deadline => Reply::Refused(Refusal::NoMajority),
-                false => return true,
-            };
-            asker.reply(reply, net);
-            false
-        });
+        for (asker, order, deadline) in std::mem::take(&mut self.orders) {
+            match is_in_force(machine, &order)? {
+                true => asker.reply(Reply::Done, net),
+                false if now >= deadline => asker.reply(Reply::Refused(Refusal::NoMajority), net),
+                false => self.orders.push((asker, order, deadline)),
+            }
+        }
         Ok(!self.confirmed.is_empty())
     }
 
@@ -144,22 +152,31 @@ impl Queries {
     }
 }
 
-fn is_in_force(ledger: &Ledger, order: &Command) -> bool {
-    match order {
+fn is_in_force(Machine { ledger, records, .. }: &Machine, order: &Command) -> io::Result<bool> {
+    Ok(match order {
         Command::Drain { server, draining } => {
             ledger.map().members.get(server).is_some_and(|member| member.draining == *draining)
         }
-        Command::Retire(run) => ledger.map().retired.covers(run.prefix()),
+        Command::Retire(retirement) => ledger.has_retirement(records, retirement)?,
         _ => false,
-    }
+    })
 }
 
 /// Adds to `cost` about as much as looking up that many records would take.
 fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<Reply> {
     let Machine { ledger, records, .. } = machine;
+    let not_found = || match ledger.knows_every_chunk() {
+        true => Reply::Located(None),
+        false => Reply::Refused(Refusal::Unavailable),
+    };
     Ok(match request {
-        Request::Locate(id) if ledger.map().retired.covers(id.as_str()) => Reply::Retired,
-        Request::Locate(id) => Reply::Located(records.find(&id)?.map(|entry| entry.record(id))),
+        Request::Locate(id) if records.is_retired(id.as_str())? => Reply::Retired,
+        Request::Locate(id) => match records.find(&id)? {
+            Some(entry) => Reply::Located(Some(entry.record(id))),
+            None => not_found(),
+        },
+        // A listing that leaves a chunk out says that there is no such chunk.
+        Request::List { .. } if !ledger.knows_every_chunk() => Reply::Refused(Refusal::Unavailable),
         Request::List { prefix, after, limit } => {
             let limit = limit.min(MAX_PAGE_RECORDS) as usize;
             let (records, more) = ledger.list(records, &prefix, after, limit)?;
@@ -168,13 +185,13 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
         }
         Request::Follow { prefix, from } => follow(machine, &prefix, from, cost)?,
         Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),
-        Request::Retire(_) => Reply::Refused(Refusal::NoSpace),
+        Request::Retire(_) => not_found(),
         _ => Reply::Refused(Refusal::Unavailable),
     })
 }
 
 fn follow(machine: &Machine, prefix: &str, from: Cursor, cost: &mut usize) -> io::Result<Reply> {
-    let (newest, retired) = (machine.ledger.counters().commits, &machine.ledger.map().retired);
+    let newest = machine.ledger.counters().commits;
     let oldest = oldest_in_feed(newest);
     let from = match from {
         Cursor::Oldest => oldest,
@@ -194,7 +211,7 @@ fn follow(machine: &Machine, prefix: &str, from: Cursor, cost: &mut usize) -> io
         *cost += ids.len() / 8;
         for id in ids {
             next += 1;
-            if id.as_str().starts_with(prefix) && !retired.covers(id.as_str()) {
+            if id.as_str().starts_with(prefix) && !machine.records.is_retired(id.as_str())? {
                 commits.push(Commit { id, cursor: next });
             }
         }

@@ -18,6 +18,8 @@ pub enum BadChunk {
     ControlInId,
     #[error("the chunk is larger than {MAX_CHUNK_BYTES} bytes (64 MiB); split it into several")]
     TooLarge,
+    #[error("the chunk belongs to a run, and can be deleted only by retiring that whole run")]
+    BelongsToRun,
     #[error(
         "names that start with .chunkcast-part- are kept for the parts of files; choose another"
     )]

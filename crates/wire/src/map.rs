@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Incarnation, Incarnations, Retired, Run, ServerId};
+use crate::{Addr, Founding, Incarnation, Incarnations, ServerId};
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,7 +81,8 @@ pub struct ClusterMap {
     pub members: BTreeMap<ServerId, Member>,
     pub groups: BTreeMap<GroupId, Group>,
     pub seats: Vec<Seat>,
-    pub retired: Retired,
+    /// The log whose versions these are. `None` until the node has heard from one.
+    pub founding: Option<Founding>,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -93,7 +94,7 @@ pub struct MapUpdate {
     /// A group with no members is gone.
     pub groups: Vec<(GroupId, Group)>,
     pub seats: Vec<Seat>,
-    pub retired: Vec<Run>,
+    pub founding: Option<Founding>,
 }
 
 impl ClusterMap {
@@ -106,7 +107,7 @@ impl ClusterMap {
             multicast,
             members: servers.iter().map(|at| (at.server, member(*at))).collect(),
             groups: BTreeMap::new(),
-            retired: Retired::default(),
+            founding: None,
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -114,9 +115,19 @@ impl ClusterMap {
         }
     }
 
+    /// Whether `update` comes from this map's log, or from a successor of that log.
+    pub fn is_continued_by(&self, update: &MapUpdate) -> bool {
+        update.founding.map_or(self.founding.is_none(), |it| it.continues(self.founding))
+    }
+
     /// Applies `update` if it is newer and leaves no gap. Returns whether it did.
     pub fn apply(&mut self, update: MapUpdate) -> bool {
-        if update.since > self.version || update.version <= self.version {
+        let fits = match update.founding == self.founding {
+            true => update.since <= self.version && update.version > self.version,
+            // The versions of two logs cannot be compared.
+            false => update.since == 0 && self.is_continued_by(&update),
+        };
+        if !fits {
             return false;
         }
         if update.since == 0 {
@@ -127,7 +138,7 @@ impl ClusterMap {
         self.groups.extend(update.groups);
         self.groups.retain(|_, group| !group.members.is_empty());
         self.seats = update.seats;
-        self.retired.0.extend(update.retired);
+        self.founding = update.founding;
         self.version = update.version;
         true
     }
@@ -140,7 +151,7 @@ impl ClusterMap {
             members: self.members.values().copied().collect(),
             groups: self.groups.iter().map(|(id, group)| (*id, group.clone())).collect(),
             seats: self.seats.clone(),
-            retired: self.retired.0.iter().cloned().collect(),
+            founding: self.founding,
         }
     }
 
@@ -174,7 +185,18 @@ mod tests {
     fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
-        MapUpdate { since, version, members: vec![], groups, seats: vec![], retired: vec![] }
+        MapUpdate { since, version, members: vec![], groups, seats: vec![], founding: None }
+    }
+
+    #[test]
+    fn a_map_gives_way_to_a_successor_and_never_to_another_founding() {
+        let mut map = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &[], &[]);
+        let first = Founding::first(1);
+        let whole = |it, version| MapUpdate { founding: Some(it), ..update(0, version, &[0]) };
+        assert!(map.apply(whole(first, 5)));
+        assert!(!map.apply(whole(Founding::first(2), 9)));
+        assert!(map.apply(whole(Founding { recoveries: 1, ..first }, 2)));
+        assert!(!map.apply(whole(first, 9)));
     }
 
     #[test]

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Chunk, ChunkId, Claims, MapUpdate, Member, Outcome, Record, Registration, Run, Seat,
-    ServerId, Session,
+    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
+    Registration, Retirement, Seat, ServerId, Session,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -17,6 +17,8 @@ pub enum Message {
     /// the map and a `Pulse`, and from then on sends both whenever they change.
     Attach {
         map_version: u64,
+        /// The log that the version is of. A voter of any other sends its whole map.
+        founding: Option<Founding>,
     },
     /// Asks a voter, or a holder that is read from, for a `Pulse`. From a server to its voter it is
     /// also its sign of life.
@@ -58,6 +60,11 @@ pub enum Message {
 
     /// Between voters, who alone know its format.
     Council(Bytes),
+
+    /// From a server, repeated: it keeps this many copies that the log cannot account for.
+    Unexplained {
+        copies: u64,
+    },
 }
 
 /// How a voter sees the log.
@@ -78,8 +85,9 @@ pub enum Request {
     List { prefix: String, after: Option<ChunkId>, limit: u32 },
     /// To a voter, likewise: the IDs that start with `prefix` among the next commits.
     Follow { prefix: String, from: Cursor },
-    /// To a voter, from an admin: delete a run, and refuse its IDs for ever.
-    Retire(Run),
+    /// To a voter, from an admin: delete a run, and refuse its IDs for ever. If there is no such
+    /// chunk, nothing happens and the answer is `Located(None)`.
+    Retire(Retirement),
     /// To a voter.
     Status,
     /// To a voter, from an admin: start or stop emptying a server.
@@ -91,6 +99,10 @@ pub enum Request {
     Scrub,
     /// To a server: its last known map, for a peer that finds no voter.
     Map,
+    /// To a voter, from a server: the retirements from this number on. Answered once there is one.
+    Retirements { from: u64 },
+    /// To a server, from an admin: delete the copies that the log cannot account for.
+    Discard,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +130,11 @@ pub enum Reply {
     Bytes(Bytes),
     Map(MapUpdate),
     Refused(Refusal),
+    /// Consecutive retirements. The log numbers them from 0.
+    Retirements {
+        first: u64,
+        page: Vec<Retirement>,
+    },
     /// The cursor lies beyond the `newest` commit, so this log never gave it out.
     CursorInFuture {
         newest: u64,
@@ -178,6 +195,7 @@ pub struct ClusterStatus {
     /// Leaders that the log has had.
     pub leaders: u64,
     pub healing: Healing,
+    pub custody: CustodyStatus,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,4 +120,6 @@ pub enum Verdict {
     Short(Placement),
     /// The ID is committed with other bytes.
     Conflict,
+    /// The ID's run is retired.
+    Retired,
 }

@@ -1,7 +1,6 @@
 //! Runs: the chunks whose IDs share a folder-like prefix, and are retired together.
 
 use std::borrow::Borrow;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -73,30 +72,13 @@ impl fmt::Display for Run {
     }
 }
 
-/// The runs that are retired. It only grows, so even an old copy of it is never wrong.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Retired(pub BTreeSet<Run>);
-
-impl Retired {
-    /// The retired runs that `id` belongs to, outermost first.
-    pub fn runs_of<'a>(&'a self, id: &'a str) -> impl Iterator<Item = &'a Run> {
-        id.match_indices('/').filter_map(|(slash, _)| self.0.get(&id[..=slash]))
-    }
-
-    pub fn covers(&self, id: &str) -> bool {
-        !self.0.is_empty() && self.runs_of(id).next().is_some()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_run_covers_whole_names_only() {
-        let retired = Retired(["run1", "beam/7/"].map(|name| Run::new(name).unwrap()).into());
-        assert!(retired.covers("run1/0") && retired.covers("beam/7/a/0"));
-        assert!(!["run10/0", "run1", "beam/70/0", "beam/0"].iter().any(|id| retired.covers(id)));
+    fn a_run_has_a_name() {
+        assert_eq!(Run::new("beam/7/"), Run::new("beam/7"));
         assert!(Run::new("").is_err() && Run::new("/").is_err());
     }
 }

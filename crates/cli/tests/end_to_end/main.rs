@@ -1,5 +1,6 @@
 //! The real binary, run as a user would run it.
 
+mod authority;
 mod bad_input;
 mod benchmarks;
 mod by_hand;
@@ -9,3 +10,4 @@ mod lab;
 mod operators;
 mod real_machines;
 mod runs;
+mod upgrade;

@@ -181,10 +181,7 @@ impl ClientCore {
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
         let (attachment, sweeps) = (&self.attachment, &mut self.sweeps);
         let means = &mut Means { attachment, sender, fetcher, sweeps, net };
-        let retired = &self.attachment.map().retired;
-        let is_retired = open.task.id().is_some_and(|id| retired.covers(id.as_str()));
         let ending = match &mut open.task {
-            _ if is_retired => Ending::Now(Err(Error::Retired)),
             _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
             Task::Put(put) => put.advance(turn, means),

@@ -28,6 +28,7 @@ enum State {
     /// A holder named by the verdict has lost its disk since. A new attempt makes up for it.
     StartOver,
     Conflict,
+    Retired,
 }
 
 impl Put {
@@ -47,6 +48,7 @@ impl Put {
     pub fn on_verdict(&mut self, now: Time, by: ServerId, verdict: Verdict) {
         match (&self.state, verdict) {
             (State::Sending, Verdict::Conflict) => self.state = State::Conflict,
+            (State::Sending, Verdict::Retired) => self.state = State::Retired,
             (State::Sending, Verdict::Placed(placement)) => {
                 self.state = State::Placed(RollCall::new(now, placement));
             }
@@ -73,6 +75,7 @@ impl Put {
         let Turn { now, token, .. } = *turn;
         match &mut self.state {
             State::Conflict => return Ending::Now(Err(Error::Conflict)),
+            State::Retired => return Ending::Now(Err(Error::Retired)),
             // The chunk is committed, so no deadline fails the write any more.
             State::Placed(call) => {
                 for server in call.take_due(now) {

@@ -33,6 +33,7 @@ pub struct Read {
 enum State {
     Locating,
     Confirmed(Option<Record>),
+    Retired,
     Fetching,
     Fetched(Record, Bytes),
 }
@@ -54,7 +55,7 @@ impl Read {
     pub fn on_reply(&mut self, now: Time, reply: Reply) {
         match (&self.state, reply) {
             (State::Locating, Reply::Located(record)) => self.state = State::Confirmed(record),
-            // With `Retired` comes a map that says so, which ends the read.
+            (_, Reply::Retired) => self.state = State::Retired,
             _ => self.question.repeat_soon(now),
         }
     }
@@ -87,6 +88,7 @@ impl Read {
             State::Fetched(Record { chunk, .. }, bytes) => {
                 return Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })));
             }
+            State::Retired => return Ending::Now(Err(Error::Retired)),
             State::Confirmed(None) => return Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if !self.wants_bytes => {
                 return Ending::Now(Ok(Answer::Located(Located { record, confirmed: true })));

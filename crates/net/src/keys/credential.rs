@@ -2,7 +2,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chunkcast_wire::{ClusterId, KeyId, Role};
+use chunkcast_wire::{ClusterId, KeyId, Retirable, Retirement, RetirementVerifier, Role};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -10,6 +10,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use super::signing::{AdminCheck, Signer};
 use super::{KeyError, Secret};
 
 /// The version of all that a stream carries, agreed in the handshake.
@@ -23,6 +24,8 @@ pub struct Credential {
     pub(crate) datagrams: DatagramKeys,
     pub(crate) opening: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
+    pub(super) signer: Arc<Signer>,
+    verifier: RetirementVerifier,
 }
 
 #[derive(Clone, Debug)]
@@ -74,7 +77,18 @@ impl Credential {
         };
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
-        Ok(Credential { cluster: file.cluster, role, datagrams, opening, accepting })
+        let (cluster, signer) = (file.cluster, Arc::new(Signer::new(&file)?));
+        let verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file)?);
+        Ok(Credential { cluster, role, datagrams, opening, accepting, signer, verifier })
+    }
+
+    /// Any key can sign, but only an admin's signature is accepted.
+    pub fn sign(&self, target: Retirable) -> Retirement {
+        self.signer.sign(self.cluster, target)
+    }
+
+    pub fn verifier(&self) -> RetirementVerifier {
+        self.verifier.clone()
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -2,19 +2,48 @@
 
 use std::io;
 
-use chunkcast_wire::{ChunkId, Outcome, Record, Run};
+use chunkcast_wire::{ChunkId, Outcome, Record, Retirable, Retirement, Run};
 
+use super::custody::unsigned;
 use super::{Ledger, tell};
-use crate::{Notice, Records};
+use crate::{Notice, Records, signature_hash};
 
-/// Every node keeps every retired name for ever, and the whole map must fit in one message.
-const MAX_RETIRED_BYTES: usize = 4 << 20;
 /// One step takes a few milliseconds, and a few steps a second outrun the ingest.
 const PURGE_STEP_RECORDS: usize = 4096;
 
 impl Ledger {
-    pub fn has_room_to_retire(&self) -> bool {
-        self.map().retired.0.iter().map(|run| run.prefix().len()).sum::<usize>() < MAX_RETIRED_BYTES
+    /// How many retirements servers can read. They are numbered from 0.
+    pub fn retirements(&self) -> u64 {
+        self.custody.retirements
+    }
+
+    /// Whether the log would make nothing of this retirement, because it has the same already or
+    /// has retired an enclosing run. Another admin's signature for a retired run does count:
+    /// servers that could not verify the first one are still keeping their copies.
+    pub fn has_retirement(
+        &self,
+        records: &impl Records,
+        retirement: &Retirement,
+    ) -> io::Result<bool> {
+        let name = retirement.target.name();
+        match records.signature_of(name)? {
+            Some(signature) => Ok(signature == signature_hash(retirement)),
+            None => records.is_retired(name),
+        }
+    }
+
+    /// Whether any chunk would be deleted.
+    pub fn has_chunks_of(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
+        let (first, _) = self.list(records, target.name(), None, 1)?;
+        Ok(first.iter().any(|record| target.covers(record.chunk.id.as_str())))
+    }
+
+    /// Puts back the names of [`Custody::unnumbered`](super::custody::Custody), which a table of
+    /// format 3 has no rows for.
+    pub fn restore_unnumbered(&self, records: &mut impl Records) {
+        for run in &self.custody.unnumbered {
+            records.add_retirement(None, &unsigned(run.clone()));
+        }
     }
 
     /// Whether [`Command::Purge`](crate::Command::Purge) would do anything.
@@ -33,22 +62,79 @@ impl Ledger {
         self.list_skipping(records, (prefix, after), limit, |_| true)
     }
 
-    pub(super) fn retire(&mut self, run: Run, notices: &mut Vec<Notice>) {
-        if self.map().retired.covers(run.prefix()) || !self.has_room_to_retire() {
-            return;
+    pub(super) fn retire(
+        &mut self,
+        retirement: &Retirement,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if !retirement.target.is_valid() || self.has_retirement(records, retirement)? {
+            return Ok(());
         }
-        let released = self.pending.take_under(&run);
+        if !records.is_retired(retirement.target.name())? {
+            self.forget(&retirement.target, records, notices)?;
+        }
+        self.number_retirement(retirement, records);
+        Ok(())
+    }
+
+    pub(super) fn retire_unsigned(
+        &mut self,
+        run: Run,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if self.founding().is_none() && !records.is_retired(run.prefix())? {
+            let retirement = unsigned(run.clone());
+            self.forget(&retirement.target, records, notices)?;
+            records.add_retirement(None, &retirement);
+            self.custody.unnumbered.insert(run);
+            self.atlas.raise_version();
+        }
+        Ok(())
+    }
+
+    pub(super) fn number_retirement(
+        &mut self,
+        retirement: &Retirement,
+        records: &mut impl Records,
+    ) {
+        records.add_retirement(Some(self.custody.retirements), retirement);
+        self.custody.retirements += 1;
+    }
+
+    /// Releases the pending claims, and drops the records, of something that was not retired yet.
+    fn forget(
+        &mut self,
+        target: &Retirable,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let released = self.pending.take_under(target);
         notices.extend(released.iter().map(|claim| tell(claim, Outcome::Retired)));
         // The healer forgets what it meant to rebuild.
         self.upheavals += u64::from(!self.never_troubled());
+        match target {
+            Retirable::Run(run) => self.drop_records(run),
+            Retirable::Chunk(id) => {
+                if let Some(entry) = records.get(id)? {
+                    self.counters.chunks -= 1;
+                    self.counters.bytes -= u64::from(entry.size);
+                    records.remove(id.clone());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn drop_records(&mut self, run: &Run) {
         self.to_purge.push_back((run.clone(), None));
-        self.atlas.retire(run);
     }
 
     pub(super) fn purge(&mut self, records: &mut impl Records) -> io::Result<()> {
         let Some((run, after)) = self.to_purge.front().cloned() else { return Ok(()) };
         // Voters drop purged records from their tables at different times, so none may be looked at.
-        let is_purged = |inner: &Run| self.to_purge.iter().all(|(waiting, _)| waiting != inner);
+        let is_purged = |inner: &str| self.to_purge.iter().all(|(run, _)| run.prefix() != inner);
         let (doomed, _) =
             self.list_skipping(records, (run.prefix(), after), PURGE_STEP_RECORDS, is_purged)?;
         match doomed.last().filter(|_| doomed.len() == PURGE_STEP_RECORDS) {
@@ -69,22 +155,34 @@ impl Ledger {
         records: &impl Records,
         (prefix, mut after): (&str, Option<ChunkId>),
         limit: usize,
-        skip: impl Fn(&Run) -> bool,
+        skip: impl Fn(&str) -> bool,
     ) -> io::Result<(Vec<Record>, bool)> {
-        let skipped =
-            |id: &ChunkId| self.map().retired.runs_of(id.as_str()).find(|it| skip(it)).cloned();
+        let skipped = |id: &ChunkId| {
+            for name in Retirable::names_covering(id.as_str()) {
+                if skip(name) && records.signature_of(name)?.is_some() {
+                    return Ok(Retirable::from_name(name));
+                }
+            }
+            io::Result::Ok(None)
+        };
         let mut found = Vec::new();
         loop {
-            let (mut page, more) = records.list(prefix, after.as_ref(), limit - found.len())?;
+            let (page, more) = records.list(prefix, after.as_ref(), limit - found.len())?;
             let Some(last) = page.last().map(|record| record.chunk.id.clone()) else {
                 return Ok((found, more));
             };
-            page.retain(|record| skipped(&record.chunk.id).is_none());
-            found.extend(page);
+            for record in page {
+                if skipped(&record.chunk.id)?.is_none() {
+                    found.push(record);
+                }
+            }
             if !more || found.len() == limit {
                 return Ok((found, more));
             }
-            after = skipped(&last).map(|run| run.far_id()).max(Some(last));
+            after = Some(match skipped(&last)? {
+                Some(Retirable::Run(run)) => run.far_id().max(last),
+                _ => last,
+            });
         }
     }
 }

@@ -1,17 +1,16 @@
 //! The cases that `tests/model.rs` leaves out, or that deserve to be read as examples.
 
-use std::collections::BTreeMap;
-
 use chunkcast_wire::{Digest, Location};
 
-use chunkcast_wire::{DiskState, Mark};
+use chunkcast_wire::{ClusterId, DiskState, Mark, Retirable, SimulatedAdmin};
 
 use super::*;
+use crate::MemoryRecords;
 use ClaimKind::{Damaged, Holds};
 
 struct Log {
     ledger: Ledger,
-    records: BTreeMap<ChunkId, Entry>,
+    records: MemoryRecords,
     number: u64,
 }
 
@@ -23,7 +22,7 @@ impl Log {
     /// Six servers that join by registering.
     fn new() -> Log {
         let ledger = Ledger::found(ClusterMap::seed(location(0).addr, &[], &[]));
-        let mut log = Log { ledger, records: BTreeMap::new(), number: 0 };
+        let mut log = Log { ledger, records: MemoryRecords::default(), number: 0 };
         for server in 0..6 {
             log.register(server, 0, Mark::default());
         }
@@ -172,14 +171,15 @@ fn a_late_fence_spares_a_server_that_has_returned() {
 }
 
 fn retire(log: &mut Log, run: &str) -> Vec<(u16, Outcome)> {
-    outcomes(log.apply(Command::Retire(run.parse().unwrap())))
+    let target = Retirable::from_name(run).unwrap();
+    outcomes(log.apply(Command::Retire(SimulatedAdmin.retire(ClusterId(1), target))))
 }
 
 #[test]
 fn retiring_a_run_releases_its_pending_claims_and_every_later_one() {
     let mut log = Log::new();
     (0..2).for_each(|server| drop(log.claim(server, 1, Holds)));
-    assert_eq!(retire(&mut log, "run"), [(0, Outcome::Retired), (1, Outcome::Retired)]);
+    assert_eq!(retire(&mut log, "run/"), [(0, Outcome::Retired), (1, Outcome::Retired)]);
     assert_eq!(log.claim(2, 1, Holds), [(2, Outcome::Retired)]);
     assert!(log.records.is_empty());
 }
@@ -194,13 +194,13 @@ fn purging_counts_each_record_once_though_runs_nest_and_removed_records_linger()
     log.ledger.counters.bytes += 10_000 * u64::from(entry.size);
     let all = log.records.clone();
 
-    retire(&mut log, "a/b");
-    retire(&mut log, "a");
+    retire(&mut log, "a/b/");
+    retire(&mut log, "a/");
     let (page, more) = log.ledger.list(&log.records, "", None, 10).unwrap();
     assert_eq!((page.len(), page[0].chunk.id.as_str(), more), (1, "run/1", false));
     while log.ledger.has_records_to_purge() {
         log.apply(Command::Purge);
-        log.records.clone_from(&all);
+        (*log.records).clone_from(&all);
     }
     assert_eq!((log.ledger.counters.chunks, log.ledger.counters.bytes), (1, entry.size.into()));
 }

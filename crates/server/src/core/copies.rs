@@ -5,6 +5,10 @@
 //!                     │                  └──released──► Freeing ──► gone
 //!                     └───bad──► Damaged ──released──► Freeing
 //! ```
+//!
+//! A release that rests on the log having *no* record of these bytes is not evidence against a copy
+//! that is marked committed: it is the log that has lost something. So such a release first goes
+//! through `Releasing`, which reads the copy's mark, and a marked copy is kept.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,7 +35,7 @@ pub enum Want {
     Reclaim,
     /// Verify the copy on the disk, and tell the log only if it is bad.
     Inspect,
-    /// The log has retired its run.
+    /// An admin has retired its run, and the signature is verified.
     Discard,
 }
 
@@ -44,6 +48,10 @@ pub struct Copies {
     pub reports: Vec<(Ticket, Stage)>,
     /// Rises with every damaged copy found.
     pub damage_found: u64,
+    /// Committed copies that were kept although the log has no record of them.
+    pub unexplained: u64,
+    /// An admin has ordered such copies to be deleted.
+    pub may_discard: bool,
     writers_waiting: usize,
 }
 
@@ -74,6 +82,10 @@ enum Phase {
     Unnoted {
         record: Record,
         verdict: Verdict,
+    },
+    /// The log has released it without naming other holders of these bytes.
+    Releasing {
+        retired: bool,
     },
     Freeing,
     /// The disk was too full to record the release. It is tried again: the copy may have an old
@@ -189,6 +201,19 @@ impl Copies {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let mut deferred = std::mem::take(&mut copy.deferred);
         let next = match (&copy.phase, result) {
+            (&Phase::Releasing { retired }, Ok(Done::Listed(listed))) => {
+                if listed.iter().any(|it| it.chunk == chunk && it.noted.is_some()) {
+                    // A retired copy goes when the server has the retirement and has verified it.
+                    if !retired {
+                        tracing::error!(id = %chunk.id, "keeping a copy that the log does not know");
+                        self.unexplained += 1;
+                    }
+                    None
+                } else {
+                    jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
+                    Some(Phase::Freeing)
+                }
+            }
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
@@ -261,9 +286,16 @@ impl Copies {
             }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Placed(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
-            Outcome::Expired | Outcome::Retired => Stage::Failed(Refusal::Unavailable),
+            Outcome::Retired => Stage::Decided(Verdict::Retired),
+            Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
-        self.free(chunk, stage, jobs);
+        if self.may_discard || matches!(outcome, Outcome::Surplus { .. }) {
+            return self.free(chunk, stage, jobs);
+        }
+        copy.phase = Phase::Releasing { retired: outcome == Outcome::Retired };
+        let mut tickets = std::mem::take(&mut copy.tickets);
+        self.tell_last(&mut tickets, stage);
+        jobs.submit(Job::List { after: Some(just_before(&chunk)), limit: 1 }, Purpose::Copy(chunk));
     }
 
     fn free(&mut self, chunk: Chunk, stage: Stage, jobs: &mut Jobs) {
@@ -314,6 +346,18 @@ impl Copies {
         self.writers_waiting -= tickets.len();
         self.reports.extend(tickets.drain(..).map(|ticket| (ticket, stage)));
     }
+}
+
+/// No copy sorts between this and `chunk`, since one digest has one size.
+fn just_before(chunk: &Chunk) -> Chunk {
+    let mut digest = chunk.digest;
+    for byte in digest.0.iter_mut().rev() {
+        *byte = byte.wrapping_sub(1);
+        if *byte != u8::MAX {
+            break;
+        }
+    }
+    Chunk { id: chunk.id.clone(), digest, size: u32::MAX }
 }
 
 #[cfg(test)]
@@ -376,11 +420,35 @@ mod tests {
         bench.finish(Ok(Done::Saved));
         let (number, _) = bench.claim().unwrap();
         bench.outcome(number, Outcome::Expired);
+        bench.finish(Ok(Done::Listed(Vec::new())));
         bench.keep();
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
         assert_eq!(bench.claim(), None);
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
         assert!(bench.claim().is_some());
+    }
+
+    #[test]
+    fn a_committed_copy_outlives_a_log_that_has_no_record_of_it_until_an_admin_says_otherwise() {
+        for outcome in [Outcome::Expired, Outcome::Conflict, Outcome::Retired] {
+            let mut bench = Bench::default();
+            let release = |bench: &mut Bench| {
+                bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+                bench.finish(Ok(Done::Saved));
+                let (number, _) = bench.claim().unwrap();
+                bench.outcome(number, outcome);
+            };
+            release(&mut bench);
+            let marked = chunkcast_store::Copy { chunk: chunk(1), noted: Some(placement()) };
+            let job = bench.finish(Ok(Done::Listed(vec![marked])));
+            assert!(matches!(job, Job::List { after: Some(after), .. } if after < chunk(1)));
+            assert_eq!((bench.jobs.drain_new().count(), bench.copies.len()), (0, 0));
+            assert_eq!(bench.copies.unexplained, u64::from(outcome != Outcome::Retired));
+
+            bench.copies.may_discard = true;
+            release(&mut bench);
+            assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
+        }
     }
 
     #[test]

@@ -19,6 +19,8 @@ pub enum Purpose {
     },
     Patrol,
     Purge,
+    Retirement,
+    Standing(DiskNumber),
     Identity(DiskNumber),
     Map,
 }

@@ -6,6 +6,7 @@
 
 mod claims;
 mod copies;
+mod custody;
 mod health;
 mod jobs;
 mod pace;
@@ -14,8 +15,10 @@ mod purge;
 mod reads;
 mod rebuilder;
 mod registrar;
+mod retirements;
 mod serving;
 mod shelves;
+mod standing;
 mod tally;
 
 use std::collections::BTreeSet;
@@ -26,19 +29,24 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Holding, Location,
-    Message, NetOut, Outbox, Refusal, SeatId, Session, Source, StreamEvent, StreamId, Time, codec,
+    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Founding, Holding,
+    Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier, SeatId, Session, Source,
+    StreamEvent, StreamId, Time,
 };
 
 use self::copies::{Copies, Want};
+use self::custody::UnexplainedReport;
 use self::jobs::{Jobs, Purpose};
 use self::patrol::{Errand, Patrol, Rates};
 use self::purge::Purge;
 use self::reads::ReadQueue;
 use self::rebuilder::Rebuilder;
 use self::registrar::Registrar;
+use self::retirements::Retirements;
 use self::serving::ScrubRequest;
 use self::shelves::Shelves;
+use self::standing::Standings;
+pub(crate) use self::standing::founding_of;
 use self::tally::Tally;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
@@ -53,9 +61,10 @@ const YIELD_TO_INGEST: u64 = 4;
 /// Reads get this fraction of the memory, and writes the rest.
 const READ_MEMORY_SHARE: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ServerConfig {
     pub location: Location,
+    pub verifier: RetirementVerifier,
     /// For chunks on their way in and out.
     pub memory_bytes: usize,
     /// The receive buffer that the datagram socket really has.
@@ -71,9 +80,10 @@ pub struct ServerConfig {
 
 impl ServerConfig {
     /// The defaults, for a socket with a buffer of 4 MiB.
-    pub fn new(location: Location, seed: u64) -> ServerConfig {
+    pub fn new(location: Location, verifier: RetirementVerifier, seed: u64) -> ServerConfig {
         ServerConfig {
             location,
+            verifier,
             memory_bytes: 256 << 20,
             socket_bytes: 4 << 20,
             link_bits: None,
@@ -113,6 +123,9 @@ pub struct ServerCore {
     rebuilder: Rebuilder,
     patrol: Patrol,
     purge: Purge,
+    standings: Standings,
+    retirements: Retirements,
+    unexplained_report: UnexplainedReport,
     reads: ReadQueue,
     jobs: Jobs,
     admins: BTreeSet<StreamId>,
@@ -122,7 +135,7 @@ pub struct ServerCore {
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
     disks: Shelves,
-    saved_map_version: u64,
+    saved_map_version: (Option<Founding>, u64),
     saving_map: bool,
     tick_at: Time,
     bustle: Bustle,
@@ -142,8 +155,13 @@ impl ServerCore {
         let ServerConfig { location, socket_bytes, link_bits, seed, .. } = config;
         let me = location.server;
         let opened = || (0..).zip(&recovered).filter_map(|(disk, it)| Some((disk, it.as_ref()?)));
-        for saved in opened().filter_map(|(_, it)| codec::decode(it.map.as_ref()?).ok()) {
-            map.apply(saved);
+        let standings = Standings::new(&recovered);
+        // Disks that belong to no log yet may join any, whichever maps they have seen.
+        if let founding @ Some(_) = standings.founding() {
+            map.founding = founding;
+            for saved in opened().filter_map(|(_, it)| standing::saved_map(it)) {
+                map.apply(saved);
+            }
         }
         let mut disks = Shelves::new(opened().map(|(disk, _)| disk));
         for (disk, _) in opened().filter(|(_, it)| it.read_only) {
@@ -160,8 +178,11 @@ impl ServerCore {
             copies.want(chunk, Want::Reclaim, &mut jobs);
         }
         ServerCore {
+            retirements: Retirements::new(config.verifier.clone(), standings.swept()),
+            standings,
+            unexplained_report: UnexplainedReport::default(),
             config,
-            saved_map_version: map.version,
+            saved_map_version: (map.founding, map.version),
             attachment: Attachment::new(map, Some(me), me.0.into(), now),
             registrar: Registrar::new(location, &recovered, seed),
             receiver,
@@ -226,6 +247,9 @@ impl ServerCore {
                     self.copies.on_outcome(now, number, outcome, &mut self.jobs);
                 }
             }
+            Message::Reply { reply: Reply::Retirements { first, page }, .. } => {
+                self.retirements.on_page(first, page, &mut self.standings);
+            }
             Message::Rebuild(records) => self.rebuilder.advise(now, records),
             _ => {}
         }
@@ -239,11 +263,14 @@ impl ServerCore {
             self.registrar.on_route_changed();
         }
         self.registrar.save_if_changed(now, &mut self.jobs);
-        let Some(route) = self.attachment.route() else { return };
+        let Some(route) = self.attachment.route().filter(|_| self.standings.is_bound()) else {
+            return;
+        };
         if let Some(registration) = self.registrar.take_registration(now) {
             net.send(route, Message::Register(registration));
         }
         let Some(session) = session else { return };
+        self.send_custody_messages(now, route, net);
         while let Some((disk, claims)) = self.copies.claims.take_batch(now) {
             let (server, mark) = (self.config.location.server, self.registrar.mark(disk));
             net.send(route, Message::Claims(Claims { server, session, disk, mark, claims }));
@@ -262,6 +289,7 @@ impl ServerCore {
         for disk in self.disks.dropped.drain(..) {
             self.registrar.on_disk_dropped(disk);
             self.copies.on_disk_dropped(disk);
+            self.standings.on_disk_dropped(disk);
         }
     }
 
@@ -291,6 +319,13 @@ impl ServerCore {
                     if let Ok(Done::Listed(copies)) = result { copies } else { Vec::new() };
                 self.purge.on_listed(listed, &mut self.copies, &mut self.jobs);
             }
+            (Purpose::Retirement, result) => {
+                let listed =
+                    if let Ok(Done::Listed(copies)) = result { Some(copies) } else { None };
+                let (purge, copies, jobs) = (&mut self.purge, &mut self.copies, &mut self.jobs);
+                self.retirements.on_listed(now, listed, purge, copies, jobs);
+            }
+            (Purpose::Standing(disk), result) => self.standings.on_saved(now, disk, result.is_ok()),
             (Purpose::Map, _) => self.saving_map = false,
         }
     }
@@ -300,7 +335,8 @@ impl ServerCore {
             if let Errand::Reclaim { lapses } = errand {
                 self.registrar.made_good(lapses);
             }
-            self.answer_scrub_requests(walk, net);
+            self.on_walk_finished(errand);
+            self.answer_scrub_requests(errand, walk, net);
         }
         let under_way = self.patrol.errand();
         let reclaim = self.registrar.lapses_to_make_good().map(|lapses| Errand::Reclaim { lapses });
@@ -310,9 +346,8 @@ impl ServerCore {
             self.patrol.request(errand);
         }
 
-        // A free raises the disk's mark, which before registering could hide that it is old.
         if self.registrar.session().is_some() {
-            self.purge.poll(&self.copies, &mut self.jobs);
+            self.carry_out_retirements(now);
         }
 
         let share = if self.receiver.is_busy() { YIELD_TO_INGEST } else { 1 };
@@ -338,9 +373,10 @@ impl ServerCore {
             self.dismiss(stream, &mut out.net);
         }
         let map = self.attachment.map();
-        if map.version != self.saved_map_version && !self.saving_map {
-            (self.saved_map_version, self.saving_map) = (map.version, true);
-            self.jobs.submit(Job::SaveMap(codec::encode(&map.whole()).into()), Purpose::Map);
+        if (map.founding, map.version) != self.saved_map_version && !self.saving_map {
+            self.saved_map_version = (map.founding, map.version);
+            self.saving_map = true;
+            self.jobs.submit(Job::SaveMap(standing::encode_map(map).into()), Purpose::Map);
         }
         let me = self.config.location.server;
         let joining @ Some(_) = self.registrar.first_incarnation() else { return };
@@ -401,7 +437,6 @@ impl Core for ServerCore {
         if let Some(map) = self.attachment.take_new_map() {
             let me = self.config.location.server;
             net.joins = Some(map.joins(me));
-            self.purge.on_map(&map.retired);
             let newest = map.seats.iter().map(|seat| seat.id).max();
             let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
@@ -419,6 +454,7 @@ impl Core for ServerCore {
         }
         let mut wake = self.tick_at;
         if !self.disks.is_broken() {
+            self.follow_founding(now);
             wake = wake.min(self.heal(now, net));
             self.talk_to_log(now, net);
             let waiting = self.copies.claims.waiting() || self.copies.writers_waiting();
@@ -448,3 +484,5 @@ impl Core for ServerCore {
 
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tests_of_authority;

@@ -24,6 +24,15 @@ pub enum Errand {
     Urgent,
     /// Verify and claim. This also frees the copies that were rebuilt elsewhere meanwhile.
     Reclaim { lapses: u32 },
+    /// Verify and claim, and free even the committed copies that the log has no record of. Only an
+    /// admin asks for this.
+    Discard,
+}
+
+impl Errand {
+    pub fn claims_every_copy(self) -> bool {
+        matches!(self, Errand::Reclaim { .. } | Errand::Discard)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -100,14 +109,17 @@ impl Patrol {
         if self.listing {
             return Time::NEVER;
         }
-        self.begin_if_due(now);
+        self.begin_if_due(now, copies);
+        copies.may_discard = self.errand() == Some(Errand::Discard);
         let Some(walk) = &mut self.walk else { return self.routine_at };
         while walk.has_room() && now >= self.pace.ready_at() {
             let Some(chunk) = walk.page.pop_front() else { break };
             let (want, rate) = match walk.errand {
                 Errand::Routine => (Want::Inspect, rates.routine_bytes_per_s),
                 Errand::Urgent => (Want::Inspect, rates.urgent_bytes_per_s),
-                Errand::Reclaim { .. } => (Want::Reclaim, rates.urgent_bytes_per_s),
+                Errand::Reclaim { .. } | Errand::Discard => {
+                    (Want::Reclaim, rates.urgent_bytes_per_s)
+                }
             };
             self.pace.charge(now, chunk.size, rate);
             walk.open.push(chunk.clone());
@@ -123,7 +135,7 @@ impl Patrol {
         if walk.has_room() && !walk.page.is_empty() { self.pace.ready_at() } else { Time::NEVER }
     }
 
-    fn begin_if_due(&mut self, now: Time) {
+    fn begin_if_due(&mut self, now: Time, copies: &mut Copies) {
         if self.walk.is_none() && now >= self.routine_at {
             self.request(Errand::Routine);
         }
@@ -132,6 +144,10 @@ impl Patrol {
         let Some(errand) = self.wanted.take_if(|&mut wanted| Some(wanted) > under_way) else {
             return;
         };
+        if errand.claims_every_copy() {
+            // The walk meets each of them again.
+            copies.unexplained = 0;
+        }
         self.walks_begun += 1;
         self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         self.pace = Pace::default();

@@ -1,9 +1,9 @@
 //! Freeing the copies of retired runs.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Chunk, Digest, Retired, Run};
+use chunkcast_wire::{Chunk, Digest, Run};
 
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
@@ -11,13 +11,9 @@ use super::jobs::{Jobs, Purpose};
 /// Most runs have no copy here, or none left, so the first page of each is a single copy.
 const PAGE_COPIES: usize = 512;
 
-/// A retired run in the map is the log's release of all its copies.
-///
-/// Each run is swept once after every start, since a crash or an old disk can bring freed copies
-/// back. A copy that is stored behind the sweep is claimed, and the log releases it singly.
+/// Frees every copy of a run whose retirement has been verified.
 #[derive(Default)]
 pub struct Purge {
-    known: BTreeSet<Run>,
     /// The first is being swept, and has come this far.
     waiting: VecDeque<Run>,
     after: Option<Chunk>,
@@ -26,11 +22,13 @@ pub struct Purge {
 }
 
 impl Purge {
-    pub fn on_map(&mut self, retired: &Retired) {
-        if retired.0.len() != self.known.len() {
-            self.waiting.extend(retired.0.difference(&self.known).cloned());
-            self.known.clone_from(&retired.0);
-        }
+    pub fn start(&mut self, run: Run) {
+        self.waiting.push_back(run);
+    }
+
+    /// Whether every run that was started is durably gone.
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
     }
 
     pub fn poll(&mut self, copies: &Copies, jobs: &mut Jobs) {
@@ -68,7 +66,7 @@ mod tests {
     fn only_the_copies_of_the_retired_run_are_freed() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
         let mut purge = Purge::default();
-        purge.on_map(&Retired([Run::new("run").unwrap()].into()));
+        purge.start(Run::new("run").unwrap());
         purge.poll(copies, jobs);
         let neighbour = Chunk::of("run2/0".parse().unwrap(), b"").unwrap();
         let listed = [chunk(1), neighbour].map(|chunk| Copy { chunk, noted: None });

@@ -120,6 +120,10 @@ impl Registrar {
     /// Registering without the disk tells the log, in one entry, that all its copies are lost.
     pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
         self.disks[usize::from(disk)] = None;
+        self.end_session();
+    }
+
+    pub fn end_session(&mut self) {
         let (State::Asking { replaces: last, .. } | State::Admitted { session: last, .. }) =
             self.state;
         self.ask_anew(last);

@@ -25,6 +25,7 @@ pub struct ScrubRequest {
     stream: StreamId,
     number: u64,
     walk: u64,
+    errand: Errand,
 }
 
 impl ServerCore {
@@ -61,25 +62,33 @@ impl ServerCore {
     fn on_request(&mut self, stream: StreamId, number: u64, request: Request) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
         match request {
-            Request::Read(chunk) if self.attachment.map().retired.covers(chunk.id.as_str()) => {
-                Some(Reply::Retired)
-            }
             Request::Read(chunk) => {
                 (!self.reads.push(Read { stream, number, chunk })).then_some(busy)
             }
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
-            Request::Scrub if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS => Some(busy),
-            Request::Scrub if self.admins.contains(&stream) => {
-                let walk = self.patrol.request(Errand::Urgent);
-                self.scrub_requests.push(ScrubRequest { stream, number, walk });
+            Request::Scrub | Request::Discard
+                if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>
+            {
+                Some(busy)
+            }
+            // Only the log that the disks belong to can say which copies it has no record of.
+            Request::Discard if self.registrar.session().is_none() => {
+                Some(Reply::Refused(Refusal::Unavailable))
+            }
+            Request::Scrub | Request::Discard if self.admins.contains(&stream) => {
+                let errand =
+                    if request == Request::Scrub { Errand::Urgent } else { Errand::Discard };
+                let walk = self.patrol.request(errand);
+                self.scrub_requests.push(ScrubRequest { stream, number, walk, errand });
                 None
             }
             _ => Some(Reply::Refused(Refusal::Denied)),
         }
     }
 
-    pub(super) fn answer_scrub_requests(&mut self, walk: u64, net: &mut NetOut) {
-        for request in self.scrub_requests.extract_if(.., |request| request.walk <= walk) {
+    pub(super) fn answer_scrub_requests(&mut self, errand: Errand, walk: u64, net: &mut NetOut) {
+        let is_done = |request: &mut ScrubRequest| request.walk <= walk && request.errand <= errand;
+        for request in self.scrub_requests.extract_if(.., is_done) {
             net.send(request.stream, Message::Reply { number: request.number, reply: Reply::Done });
         }
     }

@@ -1,7 +1,8 @@
 //! A whole server against a scripted voter and disk.
 
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Holder, Outcome, Placement, Pulse, Request, ServerId, StreamOp,
+    Admission, Chunk, ChunkId, ClusterId, Holder, Outcome, Placement, Pulse, Request, ServerId,
+    SimulatedAdmin, StreamOp,
 };
 
 use super::*;
@@ -38,8 +39,10 @@ impl Rig {
     fn registered() -> Rig {
         let (server, now) = (ServerId(0), Time::ZERO);
         let location = Location { server, rack: 0, addr: "10.0.0.1:7000".parse().unwrap() };
-        let map = ClusterMap::seed(location.addr, &[location], &[server]);
-        let (config, assembler) = (ServerConfig::new(location, 1), chunkcast_store::assembler());
+        let mut map = ClusterMap::seed(location.addr, &[location], &[server]);
+        map.founding = Some(Founding::first(1));
+        let config = ServerConfig::new(location, SimulatedAdmin.verifier(ClusterId(1)), 1);
+        let assembler = chunkcast_store::assembler();
         let core = ServerCore::new(config, map, vec![Some(Recovered::default())], assembler, now);
         let mut rig = Rig { core, out: Outbox::default(), now, heard_at: now, jobs: Vec::new() };
         rig.run(1, empty_disk);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use chunkcast_net::ClusterFile;
 use chunkcast_store::StoreConfig;
-use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, MAX_DISKS, ServerId};
+use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, MAX_DISKS, RetirementVerifier, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::ServerError;
@@ -133,8 +133,13 @@ impl ServerFile {
         StoreConfig { capacity_bytes, ..StoreConfig::new(cluster.id, self.id) }
     }
 
-    pub(super) fn config(&self, location: Location, socket_bytes: usize) -> ServerConfig {
-        let usual = ServerConfig::new(location, rand::random());
+    pub(super) fn config(
+        &self,
+        location: Location,
+        verifier: RetirementVerifier,
+        socket_bytes: usize,
+    ) -> ServerConfig {
+        let usual = ServerConfig::new(location, verifier, rand::random());
         let million = |count: u64| count * 1_000_000;
         ServerConfig {
             socket_bytes,

@@ -24,6 +24,7 @@ use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
 use self::seat::SeatHost;
+use crate::core::founding_of;
 use crate::{JobDone, ServerCore, ServerEffect};
 
 /// Within the data folder.
@@ -45,6 +46,8 @@ pub enum ServerError {
     WrongKey { server: ServerId, key: Role },
     #[error("{} has been used; `init` is only for a new cluster, so just start the server", .0.display())]
     NotNew(PathBuf),
+    #[error("{} and {} belong to different foundings of the cluster; take one of them out", .0.display(), .1.display())]
+    MixedFoundings(PathBuf, PathBuf),
     #[error("cannot use the folder {}: {error}", path.display())]
     Folder { path: PathBuf, error: io::Error },
     #[error("cannot serve metrics on {0}: {1}; set `metrics` to a free port of this machine")]
@@ -126,7 +129,7 @@ pub fn run(
     };
     complain(host.resume());
 
-    let config = file.config(location, endpoint.socket_bytes());
+    let config = file.config(location, credential.verifier(), endpoint.socket_bytes());
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
@@ -168,7 +171,25 @@ fn open_stores(
             Err(error) => return Err(error),
         }
     }
+    check_one_lineage(file, &stores)?;
     trouble.filter(|_| stores.iter().all(Option::is_none)).map_or(Ok(stores), Err)
+}
+
+/// A server answers to one log, which must not get to decide about another log's disk.
+fn check_one_lineage(
+    file: &ServerFile,
+    stores: &[Option<(Store, Recovered)>],
+) -> Result<(), ServerError> {
+    let disks = [&file.data].into_iter().chain(&file.more_data).zip(stores);
+    let bound: Vec<_> =
+        disks.filter_map(|(path, it)| Some((path, founding_of(&it.as_ref()?.1)?))).collect();
+    let Some(&(path, newest)) = bound.iter().max_by_key(|(_, it)| it.recoveries) else {
+        return Ok(());
+    };
+    match bound.iter().find(|&&(_, founding)| !newest.continues(Some(founding))) {
+        Some(&(other, _)) => Err(ServerError::MixedFoundings(path.clone(), other.clone())),
+        None => Ok(()),
+    }
 }
 
 fn is_failed_disk(error: &ServerError) -> bool {

@@ -107,6 +107,7 @@ impl SeatHost<'_> {
         let config = VoterConfig {
             cluster: self.cluster.id,
             me: self.location.server,
+            verifier: self.credential.verifier(),
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
             trust_disk: self.trust_disk,

@@ -9,14 +9,15 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::Disk;
-use chunkcast_wire::{Chunk, ChunkId, Mark, Record};
+use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement};
 
 pub(crate) use self::commit::{Change, Staged};
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
 use crate::label::{self, MAP_FILE};
 use crate::segments::Segments;
-use crate::{Copy, Done, Failure, Job, Meter, StoreConfig};
+use crate::standing::SavedStanding;
+use crate::{Copy, Done, Failure, Job, Meter, Standing, StoreConfig};
 
 pub(crate) type Outcome = Result<Done, Failure>;
 
@@ -30,6 +31,7 @@ pub struct Store {
     /// The first error that left the disk in doubt. Nothing is written after it.
     failure: OnceLock<Failure>,
     tidying: Mutex<()>,
+    standing: Mutex<SavedStanding>,
 }
 
 /// Jobs by what they wait for.
@@ -46,6 +48,7 @@ pub(crate) enum Errand {
     Lookup(ChunkId),
     List { after: Option<Chunk>, limit: usize },
     SaveMap(Bytes),
+    SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
 }
 
 impl From<Job> for Task {
@@ -60,6 +63,9 @@ impl From<Job> for Task {
             Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
             Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
             Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
+            Job::SaveStanding { standing, first, retirements } => {
+                Task::Errand(Errand::SaveStanding { standing, first, retirements })
+            }
         }
     }
 }
@@ -119,6 +125,13 @@ impl Store {
                 let copies = self.index.list(after.as_ref(), limit).map_err(|e| self.fail(e))?;
                 let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
                 Ok(Done::Listed(copies.into_iter().map(copy).collect()))
+            }
+            Errand::SaveStanding { standing, first, retirements } => {
+                self.check_writable()?;
+                crate::lock(&self.standing)
+                    .save(&*self.disk, standing, first, &retirements)
+                    .map_err(|e| self.fail_unless_full(e))?;
+                Ok(Done::Saved)
             }
             Errand::SaveMap(map) => {
                 self.check_writable()?;

@@ -11,6 +11,7 @@ use crate::index::{self, Index};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE};
 use crate::segments::{self, Segments};
+use crate::standing::SavedStanding;
 use crate::{Identity, Meter, OpenError, Recovered, StoreConfig};
 
 impl Store {
@@ -78,8 +79,12 @@ impl Store {
         index.replay(&tail)?;
         let unused = index.head().unused_segment;
         let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused)?;
+        let standing = Mutex::new(SavedStanding::load(&*disk)?);
         let (failure, tidying) = (OnceLock::new(), Mutex::default());
-        Ok((Store { disk, config, meter, index, journal, segments, failure, tidying }, tail))
+        Ok((
+            Store { disk, config, meter, index, journal, segments, failure, tidying, standing },
+            tail,
+        ))
     }
 
     fn report(self) -> Result<(Store, Recovered), OpenError> {
@@ -95,6 +100,7 @@ impl Store {
             identity: store.index.head().identity,
             mark: store.mark(),
             map,
+            standing: crate::lock(&store.standing).standing,
             undecided: store.index.undecided()?,
             read_only: false,
         };

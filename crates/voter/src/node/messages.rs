@@ -53,7 +53,10 @@ impl VoterCore {
     ) {
         match event {
             StreamEvent::Up { peer } => self.guests.arrive(now, stream, peer, net),
-            StreamEvent::Closed { .. } => self.guests.leave(stream),
+            StreamEvent::Closed { .. } => {
+                self.guests.leave(stream);
+                self.watchers.on_closed(stream);
+            }
             StreamEvent::BytesSent(_) => {}
             StreamEvent::Message(message) => {
                 if let Some(role) = self.guests.hear(now, stream)
@@ -76,7 +79,9 @@ impl VoterCore {
         net: &mut NetOut,
     ) -> bool {
         match (message, role) {
-            (Message::Attach { map_version }, _) => self.guests.attach(stream, map_version, net),
+            (Message::Attach { map_version, founding }, _) => {
+                self.guests.attach(stream, map_version, founding, net);
+            }
             (Message::Ping, _) => {
                 self.guests.ping(stream);
                 // The server may have been attached elsewhere, or nowhere, when it was fenced.
@@ -96,6 +101,11 @@ impl VoterCore {
             }
             (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
                 self.intake.push_claims(claims);
+            }
+            (Message::Unexplained { copies }, Role::Server(server)) => {
+                if self.machine.ledger.unexplained_copies(server) != copies {
+                    self.intake.push(&Command::Unexplained { server, copies });
+                }
             }
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(Council::Probe) => net.send(stream, Council::Echo.message()),
@@ -117,6 +127,11 @@ impl VoterCore {
     ) {
         let refusal = match request {
             Request::Drain { .. } | Request::Retire(_) if role != Role::Admin => Refusal::Denied,
+            Request::Retire(ref it) if !self.config.verifier.verify(it) => Refusal::Denied,
+            Request::Retirements { from } if matches!(role, Role::Server(_)) => {
+                return self.watchers.watch(asker, from);
+            }
+            Request::Retirements { .. } => Refusal::Denied,
             _ if self.queries.is_full() => Refusal::Busy,
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);
@@ -137,10 +152,12 @@ impl VoterCore {
                 let token = self.queries.await_status(now, asker);
                 return self.say(now, leader, &Council::AskStatus(token), net);
             }
-            Request::Map if self.has_state => {
+            Request::Map if self.can_serve() => {
                 return asker.reply(Reply::Map(self.machine.ledger.map().whole()), net);
             }
-            Request::Map | Request::Read(_) | Request::Scrub => Refusal::Unavailable,
+            Request::Map | Request::Read(_) | Request::Scrub | Request::Discard => {
+                Refusal::Unavailable
+            }
         };
         asker.reply(Reply::Refused(refusal), net);
     }
@@ -154,6 +171,13 @@ impl VoterCore {
             Council::Raft(message) => self.replica.on_message(now, from, message),
             Council::Forward(batch) if seated && self.replica.is_leader() => {
                 self.intake.push_batch(&batch);
+            }
+            Council::Retire(retirement) if seated && self.replica.is_leader() => {
+                if self.config.verifier.verify(&retirement) {
+                    self.pass_on_retirement(now, retirement, net);
+                } else {
+                    tracing::error!(%from, "a voter passed on a retirement that no admin signed");
+                }
             }
             Council::Alive(servers) if seated => {
                 if let Some(office) = &mut self.office {
@@ -209,6 +233,7 @@ impl VoterCore {
             batches: counters.batches,
             leaders: counters.leaders,
             healing: office.map_or(unknown, |office| office.healer.report(&self.machine)),
+            custody: ledger.custody_status(),
         })
     }
 }

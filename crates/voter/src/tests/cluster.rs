@@ -11,7 +11,7 @@ use super::guest::Guest;
 use crate::*;
 
 pub const REPAIR_AFTER: Duration = Duration::from_secs(3);
-const CLUSTER: ClusterId = ClusterId(1);
+pub const CLUSTER: ClusterId = ClusterId(1);
 const CLIENT: u16 = 999;
 
 /// A machine's number, and whether this is its voter rather than its guest.
@@ -98,6 +98,7 @@ impl Cluster {
         let config = VoterConfig {
             cluster: CLUSTER,
             me,
+            verifier: SimulatedAdmin.verifier(CLUSTER),
             seed,
             repair_after: REPAIR_AFTER,
             trust_disk: false,

@@ -124,7 +124,8 @@ impl Guest {
             self.stream.inspect(|&stream| self.net.close(stream));
             self.attempts += 1;
             let voter = self.map.seats[self.attempts % self.map.seats.len()].server;
-            let attach = Message::Attach { map_version: self.map.version };
+            let attach =
+                Message::Attach { map_version: self.map.version, founding: self.map.founding };
             self.stream =
                 Some(self.say_aside(self.map.location(voter).unwrap().voter_addr(), attach));
             self.leave_at = now + Duration::from_secs(1);

@@ -1,5 +1,6 @@
 //! Whole voters, together.
 
+mod authority;
 mod chaos;
 mod cluster;
 mod guest;

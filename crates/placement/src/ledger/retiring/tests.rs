@@ -73,7 +73,7 @@ fn run(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let (mut voters, mut log) =
         ([Voter::new(), Voter::new()], Vec::from_iter((0..3).map(register)));
-    let (mut committed, mut retired) = (Vec::new(), Retired::default());
+    let (mut committed, mut retired) = (Vec::new(), Vec::new());
     for step in 0..60 {
         let run = Run::new(RUNS[rng.random_range(0..RUNS.len())]).unwrap();
         if step < 14 {
@@ -82,8 +82,9 @@ fn run(seed: u64) {
             log.extend((0..3).map(|server| claim_all(server, step * 1500, &ids)));
             committed.extend(ids);
         } else if step < 40 && rng.random_ratio(1, 6) {
-            retired.0.insert(run.clone());
-            log.push(Command::Retire(run));
+            let target = Retirable::Run(run);
+            retired.push(target.clone());
+            log.push(Command::Retire(SimulatedAdmin.retire(ClusterId(1), target)));
         } else {
             log.push(Command::Purge);
         }
@@ -93,7 +94,8 @@ fn run(seed: u64) {
         }
         assert!(voters[0].ledger == voters[1].ledger, "seed {seed}, step {step}");
     }
-    let mut left = Vec::from_iter(committed.iter().filter(|id| !retired.covers(id.as_str())));
+    let is_left = |id: &&ChunkId| !retired.iter().any(|run| run.covers(id.as_str()));
+    let mut left = Vec::from_iter(committed.iter().filter(is_left));
     left.sort();
     for Voter { ledger, records, .. } in &voters {
         let (listed, _) = ledger.list(records, "", None, committed.len()).unwrap();

@@ -1,0 +1,127 @@
+//! `retire` and `discard`: the two commands with which an operator deletes chunks.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
+use chunkcast_testbed::block_on;
+use chunkcast_wire::Retirable;
+use serde_json::json;
+
+use crate::connection::{Connection, Patience, seconds};
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The order is signed with the admin's key, and each server checks that signature before it deletes.
+If there is nothing to delete, it exits 3 and the name stays free.")]
+pub struct Retire {
+    /// Such as run42, which is every ID that starts with run42/
+    run: String,
+    /// RUN is the ID of one chunk that belongs to no run, such as frame.raw
+    #[arg(long)]
+    chunk: bool,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Retire {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let target = match self.chunk {
+            true => Retirable::Chunk(ChunkId::new(&self.run)?),
+            false => Retirable::Run(Run::new(&self.run)?),
+        };
+        let client = connection.connect(self.patience.timeout)?;
+        if !self.yes {
+            confirm(&target.to_string(), || describe(&client, &target))?;
+        }
+        let outcome = match target.clone() {
+            Retirable::Run(run) => block_on(client.retire(run)),
+            Retirable::Chunk(id) => block_on(client.retire_chunk(id)),
+        };
+        if outcome == Err(Error::NotFound) {
+            return Err(self.explain_absence(&client, &target));
+        }
+        outcome?;
+        if json {
+            return output::json(&json!({ "retired": target.to_string() }));
+        }
+        output::line(format_args!("{target} is retired; the servers are freeing its space"))
+    }
+
+    /// The usual slip is to give a chunk's ID for a run's name.
+    fn explain_absence(&self, client: &Client, target: &Retirable) -> anyhow::Error {
+        let id = ChunkId::new(&self.run).ok().filter(|_| !self.chunk);
+        match id.filter(|id| block_on(client.locate(id.clone())).is_ok()).map(Retirable::Chunk) {
+            Some(chunk) if chunk.is_valid() => bad_input(format_args!(
+                "nothing was retired: {chunk} is a chunk, not a run; to delete it, pass --chunk"
+            )),
+            Some(chunk) => bad_input(format_args!(
+                "nothing was retired: {chunk} is a chunk, and can be deleted only with its run"
+            )),
+            None => anyhow::Error::new(Error::NotFound)
+                .context(format!("nothing was retired, and the name {target} is still free")),
+        }
+    }
+}
+
+fn describe(client: &Client, target: &Retirable) -> Result<String> {
+    let Retirable::Run(run) = target else {
+        return Ok(format!("This deletes the chunk {target}, and refuses its ID for ever."));
+    };
+    let page = block_on(client.list(run.prefix(), None))?;
+    let count = format!("{}{}", if page.more { "over " } else { "" }, page.records.len());
+    Ok(format!("This deletes {count} chunks under {run}/, and refuses those IDs for ever."))
+}
+
+/// Reads `name` back from standard input. A person is first told what will happen.
+fn confirm(name: &str, describe: impl FnOnce() -> Result<String>) -> Result<()> {
+    if io::stdin().is_terminal() {
+        output::note(format_args!("{}\nType {name} to go on:", describe()?));
+    }
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    let answer = answer.trim();
+    if answer != name && answer.strip_suffix('/') != Some(name) {
+        return Err(bad_input(format_args!("nothing was deleted; type {name}, or pass --yes")));
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A server keeps a committed copy that the log has no record of, or whose retirement has no valid
+signature, and `status` counts those. They may be the last copies of acknowledged chunks, so read
+docs/runbooks.md first. The server's log names each.")]
+pub struct Discard {
+    /// Such as server:3
+    server: ServerId,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
+    /// How long to wait for the server, which reads its whole disk
+    #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
+    timeout: Duration,
+}
+
+impl Discard {
+    pub fn run(self, connection: &Connection) -> Result<()> {
+        let (client, server) = (connection.connect(Options::default().timeout)?, self.server);
+        if block_on(client.status())?.custody.foreign.contains(&server) {
+            return Err(bad_input(format_args!(
+                "{server} belongs to another founding, whose chunks this log cannot judge; to give \
+                 them all up, stop it, empty its data folders and start it again"
+            )));
+        }
+        if !self.yes {
+            let words = format!("This deletes every copy on {server} that the log cannot explain.");
+            confirm(&server.to_string(), || Ok(words))?;
+        }
+        block_on(client.with_timeout(self.timeout).discard_unexplained(server)).context(server)?;
+        output::line(format_args!("{server} has deleted the copies that the log cannot explain."))
+    }
+}

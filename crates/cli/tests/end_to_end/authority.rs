@@ -1,0 +1,115 @@
+//! Whose word deletes a copy: never another founding's, and never without an admin's signature.
+
+use std::collections::BTreeSet;
+
+use crate::lab::{Lab, eventually, frame};
+
+const VOTERS: &str = "server:0,server:1,server:2,server:3,server:4";
+
+/// The IDs of the copies on one server's disk. The cluster must be down.
+pub fn copies_on(lab: &Lab, server: u16) -> BTreeSet<String> {
+    let folder = lab.dir().join(format!("server-{server}/data/chunks"));
+    let audit = chunkcast_store::audit(&chunkcast_disk::RealDisk::open(folder).unwrap()).unwrap();
+    audit.copies.iter().map(|copy| copy.chunk.id.to_string()).collect()
+}
+
+#[test]
+fn a_second_init_deletes_nothing_and_denies_no_chunk() {
+    let lab = Lab::up("--servers 9 --repair-after 1");
+    (0..12).for_each(|n| drop(lab.put(&format!("run/{n}"), &frame(n, 10_000))));
+    lab.run("dev down .").ok();
+    let before: Vec<_> = (5..9).map(|server| copies_on(&lab, server)).collect();
+    lab.run("dev up .").ok();
+
+    lab.run(&format!("dev fault . wipe {VOTERS}")).ok();
+    (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
+    (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
+    lab.await_status("the other servers are reported, and have been fenced", |status| {
+        let servers = status["servers"].as_array().unwrap();
+        status["health"] == "foreign-servers"
+            && status["custody"]["foreign_servers"].as_array().unwrap().len() == 4
+            && servers[5..].iter().all(|server| server["state"] == "fenced")
+    });
+    for line in ["get run/0", "get run/never", "ls run/"] {
+        lab.run(&format!("{line} --timeout 1")).exits(4);
+    }
+    lab.run("discard server:5 --yes").fails(2, "another founding");
+
+    lab.run("dev down .").ok();
+    assert_eq!(Vec::from_iter((5..9).map(|server| copies_on(&lab, server))), before);
+}
+
+#[test]
+fn retire_deletes_only_what_exists_and_can_delete_a_chunk_with_no_run() {
+    let lab = Lab::up("--servers 5");
+    for id in ["frame.raw", "frame.raw2", "run/1"] {
+        lab.put(id, b"frame");
+    }
+    lab.run("retire run7 --yes").fails(3, "still free");
+    lab.run("retire frame.raw --yes").fails(2, "--chunk");
+    lab.run("retire run/1 --yes").fails(2, "only with its run");
+    lab.run("retire run/1 --chunk --yes").fails(2, "belongs to a run");
+    lab.run("retire frame --chunk --yes").fails(3, "still free");
+    for id in ["run7/0", "frame.raw/0", "run/1/0", "frame"] {
+        lab.put(id, b"the name is still free");
+    }
+
+    lab.run("retire frame.raw --chunk --yes").ok();
+    lab.run("get frame.raw").fails(8, "retired");
+    lab.feed("put frame.raw -", b"frame").fails(8, "retired");
+    assert_eq!(lab.run("ls frame").ok().text(), "frame\nframe.raw/0\nframe.raw2\n");
+    eventually("its copies are gone, and no others", || {
+        lab.run("dev down .").ok();
+        let ids: BTreeSet<_> = (0..5).flat_map(|server| copies_on(&lab, server)).collect();
+        lab.run("dev up .").ok();
+        !ids.contains("frame.raw") && ids.len() == 6
+    });
+}
+
+/// The voters go back to a backup that lacks a chunk, which is more than the log can survive.
+#[test]
+fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
+    let lab = Lab::up("--servers 5 --repair-after 1");
+    lab.put("run/early", b"frame");
+    lab.run("dev down .").ok();
+    let voter = |n: u16, name: &str| lab.dir().join(format!("server-{n}/data/{name}"));
+    for n in 0..5 {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-a")
+                .arg(voter(n, "voter"))
+                .arg(voter(n, "backup"))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    lab.run("dev up .").ok();
+    let holder = lab.put("run/late", b"frame").remove(0);
+    lab.run("dev down .").ok();
+    for n in 0..5 {
+        std::fs::remove_dir_all(voter(n, "voter")).unwrap();
+        std::fs::rename(voter(n, "backup"), voter(n, "voter")).unwrap();
+    }
+    lab.run("dev up .").ok();
+
+    // A server that returns from a fence claims all its copies again.
+    let number: u16 = holder["server:".len()..].parse().unwrap();
+    lab.run(&format!("dev fault . pause {holder}")).ok();
+    lab.await_status("it is fenced", |it| it["servers"][usize::from(number)]["state"] == "fenced");
+    lab.run("dev down .").ok();
+    lab.run("dev up .").ok();
+    lab.await_status("the copy is reported", |it| {
+        it["custody"]["unexplained_copies"][&holder] == 1
+    });
+    lab.run("dev down .").ok();
+    assert!(copies_on(&lab, number).contains("run/late"));
+    lab.run("dev up .").ok();
+
+    lab.run(&format!("discard {holder} --yes --key keys/writer.key")).fails(9, "denied");
+    lab.run(&format!("discard {holder} --yes")).ok();
+    lab.await_status("none is left", |it| it["custody"]["unexplained_copies"][&holder].is_null());
+    lab.assert_holds("run/early", b"frame");
+    lab.run("dev down .").ok();
+    assert!(!copies_on(&lab, number).contains("run/late"));
+}

@@ -1,0 +1,99 @@
+//! Signing retirements with the key of an admin's certificate, and checking such signatures.
+
+use std::time::Duration;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
+use bytes::Bytes;
+use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck};
+use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
+
+use super::credential::CredentialFile;
+
+pub(super) struct Signer {
+    key: Ed25519KeyPair,
+    certificate: Bytes,
+}
+
+impl Signer {
+    pub fn new(file: &CredentialFile) -> Result<Signer, String> {
+        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(&file.private_key)
+            .map_err(|error| format!("its private key is not Ed25519: {error}"))?;
+        Ok(Signer { key, certificate: file.certificate.clone().into() })
+    }
+
+    pub fn sign(&self, cluster: ClusterId, target: Retirable) -> Retirement {
+        let signature = Bytes::copy_from_slice(self.key.sign(&target.statement(cluster)).as_ref());
+        Retirement { target, certificate: self.certificate.clone(), signature }
+    }
+}
+
+/// Accepts the signatures of keys that the cluster's authority certified as an admin's.
+#[derive(Clone, Debug)]
+pub(super) struct AdminCheck(TrustAnchor<'static>);
+
+impl AdminCheck {
+    pub fn new(file: &CredentialFile) -> Result<AdminCheck, String> {
+        let authority = CertificateDer::from(&file.authority[..]);
+        let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(|it| it.to_string())?;
+        Ok(AdminCheck(anchor.to_owned()))
+    }
+
+    fn verify(
+        &self,
+        statement: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &[u8],
+    ) -> Result<(), webpki::Error> {
+        // Our certificates are valid at every date, so any will do and no clock is read.
+        let date = UnixTime::since_unix_epoch(Duration::from_secs(1 << 30));
+        let (anchors, usage) = (std::slice::from_ref(&self.0), KeyUsage::client_auth());
+        let signer = EndEntityCert::try_from(certificate)?;
+        signer.verify_for_usage(&[ED25519], anchors, &[], date, usage, None, None)?;
+        signer.verify_signature(ED25519, statement, signature)
+    }
+}
+
+impl SignatureCheck for AdminCheck {
+    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+        let certificate = CertificateDer::from(certificate);
+        super::role_in(&certificate) == Some(Role::Admin)
+            && self.verify(statement, &certificate, signature).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::ServerId;
+
+    use super::*;
+    use crate::keys::{self, Credential};
+
+    #[test]
+    fn only_this_clusters_admin_can_sign_and_only_for_the_run_named() {
+        let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let server = Role::Server(ServerId(0));
+        keys::create(&ours, ClusterId(7)).unwrap().issue(server).unwrap();
+        keys::create(&theirs, ClusterId(7)).unwrap();
+        let load = |folder, role| Credential::load(keys::path(folder, role)).unwrap();
+        let run = |name: &str| Retirable::Run(name.parse().unwrap());
+        let (verifier, admin) = (load(&ours, server).verifier(), load(&ours, Role::Admin));
+
+        let signed = admin.sign(run("run1"));
+        assert!(verifier.verify(&signed));
+        let by_server = load(&ours, server).sign(run("run1"));
+        let forgeries = [
+            Retirement { target: run("run2"), ..signed.clone() },
+            Retirement { target: Retirable::Chunk("run1".parse().unwrap()), ..signed.clone() },
+            Retirement { signature: Bytes::new(), ..signed.clone() },
+            Retirement { certificate: signed.certificate.clone(), ..by_server.clone() },
+            by_server,
+            load(&ours, Role::Writer).sign(run("run1")),
+            load(&theirs, Role::Admin).sign(run("run1")),
+            admin.signer.sign(ClusterId(8), run("run1")),
+        ];
+        for (number, forgery) in forgeries.iter().enumerate() {
+            assert!(!verifier.verify(forgery), "forgery {number}");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The ledger as format 3 saved it, when retired runs were in the map and logs had no identity.
+//!
+//! The encoding has no field tags, so these definitions must never change.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use chunkcast_wire::{Addr, ChunkId, Group, GroupId, Member, Run, Seat, SeatId, ServerId};
+use serde::Deserialize;
+
+use crate::Counters;
+use crate::account::Account;
+use crate::pending::Pending;
+
+pub(crate) const VERSION: u8 = 3;
+
+#[derive(Deserialize)]
+pub(crate) struct Ledger {
+    pub index: u64,
+    pub term: u64,
+    pub atlas: Atlas,
+    pub accounts: BTreeMap<ServerId, Account>,
+    pub pending: Pending,
+    pub to_purge: VecDeque<(Run, Option<ChunkId>)>,
+    pub counters: Counters,
+    pub last_placing_index: u64,
+    pub upheavals: u64,
+    pub ever_flagged: bool,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct Atlas {
+    pub version: u64,
+    pub multicast: Addr,
+    pub members: BTreeMap<ServerId, Member>,
+    pub groups: BTreeMap<GroupId, Group>,
+    pub seats: Vec<Seat>,
+    pub retired: BTreeSet<Run>,
+    _changes: Vec<(u64, Change)>,
+    _remembered_since: u64,
+    pub next_group: u16,
+    pub last_seat: SeatId,
+}
+
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it is decoded only to get past it")]
+enum Change {
+    Member(ServerId),
+    Group(GroupId),
+    Retired(Run),
+}

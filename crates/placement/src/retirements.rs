@@ -1,0 +1,165 @@
+//! The retirements, as rows of the voters' table.
+//!
+//! A facility may retire a run every second for years, so the set is never held in memory, sent or
+//! saved whole. Each retirement adds two rows, which checkpoints and snapshots carry like any other:
+//! one under the retired name, for the rule, and one under the retirement's number, for the servers
+//! that read them in order. Each signer's certificate is stored once.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chunkcast_disk::{Changes, View};
+use chunkcast_wire::{Digest, Retirable, Retirement, codec};
+
+/// The rule asks about the same few runs for every claim. When the cache is full it starts afresh.
+const MAX_CACHED_NAMES: usize = 16_384;
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Tells the signatures for one name apart.
+pub type SignatureHash = [u8; 8];
+
+pub fn signature_hash(retirement: &Retirement) -> SignatureHash {
+    *Digest::of(&retirement.signature).0.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// Reads retirements from a table, and holds those that no checkpoint has written yet.
+#[derive(Default)]
+pub struct RetirementRows {
+    unsaved: Rows,
+    saving: Arc<Rows>,
+    cache: RefCell<HashMap<Box<str>, Option<SignatureHash>>>,
+}
+
+/// The rows that one checkpoint writes.
+pub(crate) struct RetirementChanges(Arc<Rows>);
+
+impl RetirementChanges {
+    pub fn to_changes(&self) -> Changes {
+        self.0.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect()
+    }
+}
+
+impl RetirementRows {
+    /// With no number, the name is retired but servers are not told.
+    pub(crate) fn add(&mut self, number: Option<u64>, retirement: &Retirement) {
+        let Retirement { target, certificate, signature } = retirement;
+        self.unsaved.insert(name_key(target.name()), signature_hash(retirement).to_vec());
+        self.cache.get_mut().remove(target.name());
+        if let Some(number) = number {
+            let signer = Digest::of(certificate);
+            self.unsaved.insert(signer_key(signer), codec::encode(certificate));
+            self.unsaved.insert(number_key(number), codec::encode(&(target, signer, signature)));
+        }
+    }
+
+    /// The newest signature under which exactly this name was retired, if it was.
+    pub fn signature_of(&self, table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
+        if let Some(&known) = self.cache.borrow().get(name) {
+            return Ok(known);
+        }
+        let row = self.row(table, &name_key(name))?;
+        let hash =
+            row.map(|row| SignatureHash::try_from(row).map_err(|_| damaged())).transpose()?;
+        let mut cache = self.cache.borrow_mut();
+        if cache.len() >= MAX_CACHED_NAMES {
+            cache.clear();
+        }
+        cache.insert(name.into(), hash);
+        Ok(hash)
+    }
+
+    /// Whether the ID is retired, by itself or with any run that it belongs to.
+    pub fn covers(&self, table: &dyn View, id: &str) -> io::Result<bool> {
+        for name in Retirable::names_covering(id) {
+            if self.signature_of(table, name)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The caller knows that the log has a retirement of this number.
+    pub(crate) fn numbered(&self, table: &dyn View, number: u64) -> io::Result<Retirement> {
+        let row = self.row(table, &number_key(number))?.ok_or_else(damaged)?;
+        let (target, signer, signature): (Retirable, Digest, Bytes) =
+            codec::decode(&row).map_err(|_| damaged())?;
+        let row = self.row(table, &signer_key(signer))?.ok_or_else(damaged)?;
+        let certificate = codec::decode(&row).map_err(|_| damaged())?;
+        Ok(Retirement { target, certificate, signature })
+    }
+
+    /// The previous checkpoint must have been written.
+    pub(crate) fn begin_checkpoint(&mut self) -> RetirementChanges {
+        self.saving = Arc::new(std::mem::take(&mut self.unsaved));
+        RetirementChanges(self.saving.clone())
+    }
+
+    fn row(&self, table: &dyn View, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        match self.unsaved.get(key).or_else(|| self.saving.get(key)) {
+            Some(row) => Ok(Some(row.clone())),
+            None => table.get(key),
+        }
+    }
+}
+
+fn name_key(name: &str) -> Vec<u8> {
+    [b"\0retired", name.as_bytes()].concat()
+}
+
+fn number_key(number: u64) -> Vec<u8> {
+    [&b"\0retirement"[..], &number.to_be_bytes()].concat()
+}
+
+fn signer_key(signer: Digest) -> Vec<u8> {
+    [&b"\0signer"[..], &signer.0].concat()
+}
+
+fn damaged() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the placement table has a damaged retirement")
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_wire::{ClusterId, ClusterMap, Founding, Run, SimulatedAdmin};
+
+    use super::*;
+    use crate::{Command, Ledger, RecordStore, Records};
+
+    /// The names take 10 MB, and once 4 MiB were all that could be retired.
+    #[test]
+    fn any_number_of_runs_can_be_retired_and_the_ledger_does_not_grow() {
+        const RUNS: u64 = 50_000;
+        let retirement = |number| {
+            let run = Run::new(&format!("{number:0>200}")).unwrap();
+            SimulatedAdmin.retire(ClusterId(1), Retirable::Run(run))
+        };
+        let table = SimDisk::new(1).shared().table("t", 0).unwrap();
+        let mut records = RecordStore::new(table.clone());
+        let mut ledger = Ledger::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
+        ledger.apply(Command::Found(Founding::first(1)), &mut records, &mut Vec::new()).unwrap();
+        let map = ledger.map().clone();
+        for number in 0..RUNS {
+            for command in [Command::Retire(retirement(number)), Command::Purge] {
+                ledger.apply(command, &mut records, &mut Vec::new()).unwrap();
+            }
+            if number % 5000 == 4999 {
+                records.begin_checkpoint(&ledger).unwrap().write(Vec::new()).unwrap();
+                records.end_checkpoint();
+            }
+        }
+        assert_eq!((ledger.map(), ledger.retirements()), (&map, RUNS));
+        assert!(codec::encode(&ledger).len() < 200);
+
+        let records = RecordStore::new(table);
+        for number in [0, 777, RUNS - 1] {
+            assert_eq!(records.retirement(number).unwrap(), retirement(number));
+            assert!(records.is_retired(&format!("{number:0>200}/frame")).unwrap());
+        }
+        assert!(!records.is_retired(&format!("{RUNS:0>200}/frame")).unwrap());
+    }
+}

@@ -1,0 +1,75 @@
+//! The server's side of the rule that bytes leave a disk only on positive evidence.
+//!
+//! This joins the parts that decide whose word counts: the log that the disks are bound to, the
+//! signed retirements, and the count of copies that nothing explains. `docs/promises.md` lists every
+//! path by which a copy is deleted.
+
+use std::time::Duration;
+
+use chunkcast_wire::{Message, NetOut, StreamId, Time};
+
+use super::ServerCore;
+use super::patrol::Errand;
+
+/// The log may drop a report, and does not answer one.
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+/// Telling the log how many unexplained copies the server keeps.
+///
+/// The count lives in memory, and the log remembers the last one across this server's restarts. So
+/// a count of 0 is reported only after a walk that has claimed every copy, or after it was higher.
+#[derive(Default)]
+pub struct UnexplainedReport {
+    count_is_known: bool,
+    send_at: Time,
+}
+
+impl ServerCore {
+    /// Binds the disks to the log whose map the server has. The map only ever passes from no
+    /// founding to one, or from a founding to its successor.
+    pub(super) fn follow_founding(&mut self, now: Time) {
+        if let Some(founding) = self.attachment.map().founding
+            && Some(founding) != self.standings.founding()
+            // A new disk waits for a log that has a leader: any peer may have given it the map.
+            && (self.standings.founding().is_some() || self.attachment.route().is_some())
+        {
+            tracing::info!(%founding, "binding the disks to the log");
+            self.standings.bind(founding);
+            self.retirements.start_over();
+            self.registrar.end_session();
+        }
+        self.standings.poll(now, &mut self.jobs);
+    }
+
+    /// Call only with a session. A deletion raises the disk's mark, which before registering could
+    /// hide that the disk is an old copy.
+    pub(super) fn carry_out_retirements(&mut self, now: Time) {
+        let (copies, jobs) = (&self.copies, &mut self.jobs);
+        self.purge.poll(copies, jobs);
+        self.retirements.poll(now, &mut self.standings, &self.purge, copies, jobs);
+    }
+
+    /// Call only with a session.
+    pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
+        if let Some(request) = self.retirements.take_request(now, self.attachment.route_changes()) {
+            net.send(route, request);
+        }
+        let copies = self.copies.unexplained + self.retirements.copies_kept();
+        let report = &mut self.unexplained_report;
+        report.count_is_known |= copies > 0;
+        if report.count_is_known && now >= report.send_at {
+            report.send_at = now + REPORT_EVERY;
+            net.send(route, Message::Unexplained { copies });
+        }
+    }
+
+    pub(super) fn on_walk_finished(&mut self, errand: Errand) {
+        if errand == Errand::Discard {
+            self.retirements.forget_unverified();
+        }
+        if errand.claims_every_copy() {
+            self.unexplained_report =
+                UnexplainedReport { count_is_known: true, send_at: Time::ZERO };
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Following the log's retirements, and deleting only what an admin has signed for.
+//!
+//! The log numbers its retirements, and each disk records how far it has carried them out. So a
+//! server needs no memory of retired runs, and a restart costs nothing however many there are. For
+//! each page of retirements, the server
+//!
+//! 1. archives it on every disk, where `recover` can find it;
+//! 2. looks in its index for a copy under each retirement, which most servers do not have;
+//! 3. if there is one, verifies the signature, and only then deletes.
+//!
+//! One retirement is handled at a time and each waits for a disk job, so a long backlog of
+//! signatures never holds up the server's thread. A copy that is stored after its run was swept is
+//! never marked committed: the log releases its claim, and it is freed like any other such copy.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chunkcast_store::{Copy, Job};
+use chunkcast_wire::{
+    Chunk, ChunkId, Digest, Message, Request, Retirable, Retirement, RetirementVerifier, Time,
+};
+
+use super::copies::{Copies, Want};
+use super::jobs::{Jobs, Purpose};
+use super::purge::Purge;
+use super::standing::Standings;
+
+/// A voter holds the request until it has an answer, and a new route repeats it at once. This
+/// timer is for a disk that could not be read or written, and for a request that went astray.
+const REPEAT_AFTER: Duration = Duration::from_secs(2);
+/// Enough to find all the rival contents of one ID.
+const COPIES_LOOKED_AT: usize = 64;
+/// Further retirements that fail verification are logged and not carried out, but not counted.
+const MAX_UNVERIFIED: usize = 4096;
+
+pub struct Retirements {
+    verifier: RetirementVerifier,
+    /// The number of the first retirement in `page`, or of the next to fetch.
+    next: u64,
+    page: VecDeque<Retirement>,
+    step: Step,
+    /// When to ask or look again, unless the route to the log is no longer `asked_by`.
+    repeat_at: Time,
+    asked_by: Option<u64>,
+    /// A disk could not archive the retirements from this number on, so they are fetched again.
+    unarchived: Option<u64>,
+    page_began_at: u64,
+    /// Retirements with no valid signature under which there are copies: their number, and how
+    /// many copies were seen. The saved cursor stays below them, so that a restart finds them again.
+    unverified: BTreeMap<Retirable, (u64, u64)>,
+}
+
+/// For the first retirement of the page.
+enum Step {
+    New,
+    Looking,
+    /// The index is being read for a retirement that is no longer wanted.
+    Abandoned,
+    /// These copies are being freed, or else those of a run by the [`Purge`].
+    Deleting(Vec<Chunk>),
+}
+
+impl Retirements {
+    pub fn new(verifier: RetirementVerifier, swept: u64) -> Retirements {
+        Retirements {
+            verifier,
+            next: swept,
+            page: VecDeque::new(),
+            step: Step::New,
+            repeat_at: Time::ZERO,
+            asked_by: None,
+            unarchived: None,
+            page_began_at: swept,
+            unverified: BTreeMap::new(),
+        }
+    }
+
+    /// A successor log numbers its retirements anew.
+    pub fn start_over(&mut self) {
+        let listing = matches!(self.step, Step::Looking | Step::Abandoned);
+        let step = if listing { Step::Abandoned } else { Step::New };
+        *self = Retirements { step, ..Retirements::new(self.verifier.clone(), 0) };
+    }
+
+    /// At least so many copies are kept because their retirement has no valid signature.
+    pub fn copies_kept(&self) -> u64 {
+        self.unverified.values().map(|(_, copies)| copies).sum()
+    }
+
+    /// An operator has had those copies deleted.
+    pub fn forget_unverified(&mut self) {
+        self.unverified.clear();
+    }
+
+    /// The request to send to the voter now, if one is due. `route` tells routes to the log apart.
+    pub fn take_request(&mut self, now: Time, route: u64) -> Option<Message> {
+        if !self.page.is_empty() || (self.asked_by == Some(route) && now < self.repeat_at) {
+            return None;
+        }
+        if self.asked_by.replace(route) == Some(route) {
+            self.next = self.unarchived.take().unwrap_or(self.next);
+        }
+        self.repeat_at = now + REPEAT_AFTER;
+        Some(Message::Request { number: 0, request: Request::Retirements { from: self.next } })
+    }
+
+    pub fn on_page(&mut self, first: u64, page: Vec<Retirement>, standings: &mut Standings) {
+        if first != self.next || !self.page.is_empty() {
+            return;
+        }
+        let unverified = self.unverified.values().map(|&(number, _)| number);
+        let swept = unverified.chain(self.unarchived).fold(first, u64::min);
+        standings.archive(swept, first, page.clone());
+        self.page = page.into();
+        self.page_began_at = first;
+        self.asked_by = None;
+        self.repeat_at = Time::ZERO;
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Time,
+        standings: &mut Standings,
+        purge: &Purge,
+        copies: &Copies,
+        jobs: &mut Jobs,
+    ) {
+        // A full disk must not stop the deleting, which is what gives it room again.
+        if standings.take_failure() {
+            self.unarchived.get_or_insert(self.page_began_at);
+        }
+        if let Step::Deleting(chunks) = &self.step
+            && purge.is_idle()
+            && !chunks.iter().any(|chunk| copies.in_progress(chunk))
+        {
+            self.advance();
+        }
+        if let (Step::New, Some(retirement)) = (&self.step, self.page.front())
+            && !standings.is_saving()
+            && now >= self.repeat_at
+        {
+            let id = ChunkId::new(retirement.target.name()).expect("a target's name is an ID");
+            // No bytes have this digest, so it sorts before every copy with the ID.
+            let after = Some(Chunk { id, digest: Digest([0; 32]), size: 0 });
+            jobs.submit(Job::List { after, limit: COPIES_LOOKED_AT }, Purpose::Retirement);
+            self.step = Step::Looking;
+        }
+    }
+
+    /// `listed` is `None` if the index could not be read.
+    pub fn on_listed(
+        &mut self,
+        now: Time,
+        listed: Option<Vec<Copy>>,
+        purge: &mut Purge,
+        copies: &mut Copies,
+        jobs: &mut Jobs,
+    ) {
+        let wanted = matches!(std::mem::replace(&mut self.step, Step::New), Step::Looking);
+        let Some(retirement) = self.page.front().filter(|_| wanted) else { return };
+        let Some(listed) = listed else {
+            self.repeat_at = now + REPEAT_AFTER;
+            return;
+        };
+        let target = retirement.target.clone();
+        let chunks = listed.into_iter().map(|copy| copy.chunk);
+        let held: Vec<Chunk> = chunks.filter(|chunk| target.covers(chunk.id.as_str())).collect();
+        if held.is_empty() {
+            return self.advance();
+        }
+        if !self.verifier.verify(retirement) {
+            tracing::error!(%target, "keeping copies whose retirement has no valid signature");
+            if self.unverified.len() < MAX_UNVERIFIED {
+                self.unverified.entry(target).or_insert((self.next, held.len() as u64));
+            }
+            return self.advance();
+        }
+        self.unverified.retain(|earlier, _| !target.covers(earlier.name()));
+        self.step = match target {
+            Retirable::Run(run) => {
+                purge.start(run);
+                Step::Deleting(Vec::new())
+            }
+            Retirable::Chunk(_) => {
+                held.iter().for_each(|chunk| copies.want(chunk.clone(), Want::Discard, jobs));
+                Step::Deleting(held)
+            }
+        };
+    }
+
+    fn advance(&mut self) {
+        self.page.pop_front();
+        self.next += 1;
+        self.step = Step::New;
+    }
+}

@@ -1,0 +1,136 @@
+//! Binding the server's disks to one log, and recording on each how far it has followed that log.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_store::{Job, Recovered, Standing};
+use chunkcast_wire::{
+    ClusterMap, DiskNumber, Founding, Group, GroupId, MapUpdate, Member, Retirement, Run, Seat,
+    Time, codec,
+};
+
+use super::jobs::{Jobs, Purpose};
+
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+/// The log that a disk belongs to, if it has ever registered with one.
+pub fn founding_of(disk: &Recovered) -> Option<Founding> {
+    let fallback = || saved_map(disk).and_then(|map| map.founding).unwrap_or(Founding::LEGACY);
+    disk.standing.founding.or_else(|| (disk.identity.session > 0).then(fallback))
+}
+
+/// Starts a saved map. The older format starts with a 0, and lists the retired runs.
+const MAP_FORMAT: u8 = 2;
+
+pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
+    let mut bytes = vec![MAP_FORMAT];
+    codec::encode_into(&map.whole(), &mut bytes);
+    bytes
+}
+
+pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
+    type FirstFormat = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>, Vec<Run>);
+    let bytes = disk.map.as_ref()?;
+    if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
+        return codec::decode(map).ok();
+    }
+    let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
+    Some(MapUpdate { since, version, members, groups, seats, founding: Some(Founding::LEGACY) })
+}
+
+/// The standing that every working disk should have, and the saving of it.
+///
+/// The server registers with a log only once every disk durably names that log. From then on the
+/// disk is never offered to any other, except a successor.
+pub struct Standings {
+    wanted: Standing,
+    saved: BTreeMap<DiskNumber, Standing>,
+    saving: BTreeMap<DiskNumber, Standing>,
+    /// Retirements to archive, and the number of the first.
+    page: Option<(u64, Vec<Retirement>)>,
+    /// Whether a save has failed since [`Self::take_failure`].
+    failed: bool,
+    retry_at: Time,
+}
+
+impl Standings {
+    /// The disks are all of one lineage. One may have missed a recovery, or be new.
+    pub fn new(disks: &[Option<Recovered>]) -> Standings {
+        let opened = (0..).zip(disks).filter_map(|(number, it)| Some((number, it.as_ref()?)));
+        let standing = |disk: &Recovered| Standing { founding: founding_of(disk), ..disk.standing };
+        let saved: BTreeMap<_, _> = opened.map(|(number, it)| (number, standing(it))).collect();
+        let bound = || saved.values().filter(|disk| disk.founding.is_some());
+        let founding = bound().filter_map(|it| it.founding).max_by_key(|it| it.recoveries);
+        let reported =
+            founding.is_some() && bound().all(|it| it.founding == founding && it.reported);
+        let swept = |disk: &Standing| if disk.founding == founding { disk.swept } else { 0 };
+        let swept = saved.values().map(swept).min().unwrap_or(0);
+        let wanted = Standing { founding, reported, swept };
+        let (saving, retry_at) = (BTreeMap::new(), Time::ZERO);
+        Standings { wanted, saved, saving, page: None, failed: false, retry_at }
+    }
+
+    pub fn founding(&self) -> Option<Founding> {
+        self.wanted.founding
+    }
+
+    pub fn swept(&self) -> u64 {
+        self.wanted.swept
+    }
+
+    /// Whether every disk durably names the log.
+    pub fn is_bound(&self) -> bool {
+        self.founding().is_some() && self.saved.values().all(|it| it.founding == self.founding())
+    }
+
+    pub fn bind(&mut self, founding: Founding) {
+        assert!(founding.continues(self.founding()), "a disk never changes its lineage");
+        self.wanted = Standing { founding: Some(founding), reported: false, swept: 0 };
+        self.page = None;
+    }
+
+    /// Archives a page of retirements, and records that all below `swept` are carried out.
+    pub fn archive(&mut self, swept: u64, first: u64, page: Vec<Retirement>) {
+        self.wanted.swept = swept;
+        self.page = Some((first, page));
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.page.is_some() || !self.saving.is_empty()
+    }
+
+    pub fn take_failure(&mut self) -> bool {
+        std::mem::take(&mut self.failed)
+    }
+
+    pub fn poll(&mut self, now: Time, jobs: &mut Jobs) {
+        let standing = self.wanted;
+        let lags =
+            |it: &Standing| (it.founding, it.reported) != (standing.founding, standing.reported);
+        let due = self.page.is_some() || (now >= self.retry_at && self.saved.values().any(lags));
+        if !due || !self.saving.is_empty() {
+            return;
+        }
+        let (first, retirements) = self.page.take().unwrap_or_default();
+        for &disk in self.saved.keys() {
+            self.saving.insert(disk, standing);
+            let job = Job::SaveStanding { standing, first, retirements: retirements.clone() };
+            jobs.submit_to(Some(disk), job, Purpose::Standing(disk));
+        }
+    }
+
+    pub fn on_saved(&mut self, now: Time, disk: DiskNumber, ok: bool) {
+        match (self.saving.remove(&disk), self.saved.get_mut(&disk)) {
+            (Some(standing), Some(saved)) if ok => *saved = standing,
+            (Some(_), Some(_)) => {
+                self.failed = true;
+                self.retry_at = now + RETRY_AFTER;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
+        self.saved.remove(&disk);
+    }
+}

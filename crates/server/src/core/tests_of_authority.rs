@@ -1,0 +1,129 @@
+//! A server with one committed copy, against a peer that says whatever it likes.
+
+use chunkcast_store::{Copy, Identity, Standing};
+use chunkcast_wire::{
+    Admission, ClusterId, Incarnations, MapUpdate, Mark, Outcome, Pulse, Request, Retirable,
+    Retirement, Role, Seat, ServerId, SimulatedAdmin, StreamOp,
+};
+
+use super::tests::{chunk, placement};
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(1);
+const THIEF: ServerId = ServerId(2);
+
+fn location(server: u16) -> Location {
+    let addr = format!("10.0.0.{server}:7000").parse().unwrap();
+    Location { server: ServerId(server), rack: server, addr }
+}
+
+#[derive(Default)]
+struct Seen {
+    registered: bool,
+    deleted: bool,
+    unexplained: u64,
+}
+
+/// The real voter is gone. The thief hands out a map of `founding` in which it is the only voter,
+/// makes the server claim its copy again, says that the run is retired, and offers `retirement`.
+fn attack(founding: Founding, retirement: Retirement) -> Seen {
+    let map = ClusterMap::seed(location(0).addr, &[0, 1, 2].map(location), &[ServerId(1)]);
+    let seats = vec![Seat { id: SeatId(9), server: THIEF, joining: None }];
+    let forged = MapUpdate { version: 99, seats, founding: Some(founding), ..map.whole() };
+    let disk = Recovered {
+        identity: Identity { incarnation: 1, session: 1, lapses_made_good: 0 },
+        standing: Standing { founding: Some(Founding::first(1)), ..Standing::default() },
+        ..Recovered::default()
+    };
+    let config = ServerConfig::new(location(0), SimulatedAdmin.verifier(CLUSTER), 1);
+    let (assembler, mut now) = (chunkcast_store::assembler(), Time::ZERO);
+    let mut core = ServerCore::new(config, map, vec![Some(disk)], assembler, now);
+    let (mut out, mut seen, mut to_thief) = (Outbox::default(), Seen::default(), BTreeSet::new());
+    for _ in 0..1000 {
+        now += Duration::from_millis(10);
+        core.poll(now, &mut out);
+        for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
+            let reply = |reply| Message::Reply { number: 0, reply };
+            let pulse = Message::Pulse(Pulse { leader_term: Some(1), ..Pulse::default() });
+            let answers = match op {
+                StreamOp::Open(addr) if addr.ip() == location(THIEF.0).addr.ip() => {
+                    to_thief.insert(stream);
+                    let up = StreamEvent::Up { peer: Role::Server(THIEF) };
+                    core.on_stream(now, stream, up, &mut out);
+                    continue;
+                }
+                StreamOp::Send(message) if to_thief.contains(&stream) => match message {
+                    Message::Request { request: Request::Map, .. } => {
+                        vec![reply(Reply::Map(forged.clone()))]
+                    }
+                    Message::Request { request: Request::Retirements { from: 0 }, .. } => {
+                        vec![reply(Reply::Retirements { first: 0, page: vec![retirement.clone()] })]
+                    }
+                    Message::Attach { .. } => vec![Message::Map(forged.clone()), pulse],
+                    Message::Register(request) => {
+                        seen.registered = true;
+                        let incarnations = Incarnations::one(1);
+                        let admission = Admission::Welcome { session: 2, incarnations, lapses: 1 };
+                        vec![Message::Admitted { nonce: request.nonce, admission }]
+                    }
+                    Message::Claims(Claims { session, claims, .. }) => {
+                        let outcomes = claims.iter().map(|it| (it.number, Outcome::Retired));
+                        vec![Message::Outcomes { session, outcomes: outcomes.collect() }]
+                    }
+                    Message::Unexplained { copies } => {
+                        seen.unexplained = copies;
+                        continue;
+                    }
+                    _ => vec![pulse],
+                },
+                _ => continue,
+            };
+            for answer in answers {
+                core.on_stream(now, stream, StreamEvent::Message(answer), &mut out);
+            }
+        }
+        for effect in std::mem::take(&mut out.effects) {
+            let ServerEffect::Job { tag, job, .. } = effect else { continue };
+            let done = match job {
+                Job::List { after, .. } => {
+                    let copy = Copy { chunk: chunk(1), noted: Some(placement()) };
+                    let listed = !seen.deleted && after < Some(chunk(1));
+                    Done::Listed(Vec::from_iter(listed.then_some(copy)))
+                }
+                Job::Verify(_) => Done::Kept { mark: Mark::default() },
+                Job::SaveIdentity(_) | Job::SaveMap(_) | Job::SaveStanding { .. } => Done::Saved,
+                _ => {
+                    seen.deleted = true;
+                    Done::Saved
+                }
+            };
+            core.on_input(now, JobDone { tag, result: Ok(done) }, &mut out);
+        }
+    }
+    seen
+}
+
+fn signed(cluster: ClusterId, name: &str) -> Retirement {
+    SimulatedAdmin.retire(cluster, Retirable::from_name(name).unwrap())
+}
+
+#[test]
+fn a_peers_map_deletes_nothing_without_an_admins_signature() {
+    let genuine = signed(CLUSTER, "run/");
+    let forgeries = [
+        Retirement { signature: Default::default(), ..genuine.clone() },
+        Retirement { target: genuine.target.clone(), ..signed(CLUSTER, "another/") },
+        signed(ClusterId(2), "run/"),
+    ];
+    for forgery in forgeries {
+        let seen = attack(Founding::first(1), forgery);
+        assert_eq!((seen.registered, seen.deleted, seen.unexplained), (true, false, 1));
+    }
+    assert!(attack(Founding::first(1), genuine).deleted, "the signature alone was missing");
+}
+
+#[test]
+fn another_foundings_log_is_not_heard_at_all() {
+    let seen = attack(Founding::first(2), signed(CLUSTER, "run/"));
+    assert!(!seen.registered && !seen.deleted);
+}

@@ -1,0 +1,141 @@
+//! Which log this disk belongs to, and the retirements that it has heard of.
+//!
+//! `standing` is a small file that is replaced whole. `retirements` is only ever appended to. The
+//! server never reads it back: it is there so that retired runs stay retired if the voters' disks
+//! are lost. A record in it is a CRC-32C, a length (u16), and the target, signature and certificate.
+//! The certificate is left out if it is that of the record before.
+
+use std::io;
+
+use bytes::Bytes;
+use chunkcast_disk::{Access, Disk};
+use chunkcast_wire::{Digest, Founding, Retirable, Retirement, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::label;
+
+const STANDING_FILE: &str = "standing";
+const ARCHIVE_FILE: &str = "retirements";
+const VERSION: u8 = 1;
+
+/// How a disk stands with the log. The default is that of a disk that has never registered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub founding: Option<Founding>,
+    /// Whether that log has been told of every copy. Only one that `recover` made needs telling.
+    pub reported: bool,
+    /// The disk has no copy left under any of that log's retirements below this number.
+    pub swept: u64,
+}
+
+/// The content of the `standing` file.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SavedStanding {
+    pub standing: Standing,
+    /// How many of this founding's retirements the archive has. It keeps earlier foundings' too.
+    archived: u64,
+    /// The archive's length. Whatever a crash left beyond it is overwritten.
+    archive_bytes: u64,
+    /// Of all those bytes, so that two servers' archives can be compared without reading them.
+    archive_checksum: u32,
+    last_certificate: Option<Digest>,
+}
+
+type ArchiveRecord = (Retirable, Bytes, Option<Bytes>);
+
+impl SavedStanding {
+    pub fn load(disk: &dyn Disk) -> io::Result<SavedStanding> {
+        let Some(file) = label::read(disk, STANDING_FILE)? else { return Ok(Default::default()) };
+        let content = label::unseal(&file).and_then(|it| it.strip_prefix(&[VERSION]));
+        Ok(content.and_then(|it| codec::decode(it).ok()).unwrap_or_else(|| {
+            // The server falls back on the founding in its saved map, and fetches the rest again.
+            tracing::error!("the file `{STANDING_FILE}` is damaged, and will be written anew");
+            SavedStanding::default()
+        }))
+    }
+
+    /// Appends those of `retirements`, numbered from `first`, that the archive lacks, unless that
+    /// would leave a gap. Then saves `standing`. If it fails, nothing has changed.
+    pub fn save(
+        &mut self,
+        disk: &dyn Disk,
+        standing: Standing,
+        first: u64,
+        retirements: &[Retirement],
+    ) -> io::Result<()> {
+        let mut next = *self;
+        if standing.founding != self.standing.founding {
+            next.archived = 0;
+        }
+        let known = next.archived.checked_sub(first).map_or(usize::MAX, |count| count as usize);
+        let mut records = Vec::new();
+        for retirement in retirements.iter().skip(known) {
+            next.encode(retirement, &mut records);
+        }
+        if !records.is_empty() {
+            let archive = disk.open(ARCHIVE_FILE, Access::Buffered)?;
+            archive.write_at(self.archive_bytes, &[&records])?;
+            archive.sync()?;
+            if self.archive_bytes == 0 {
+                disk.sync_names()?;
+            }
+            next.archive_bytes += records.len() as u64;
+            next.archive_checksum = crc32c::crc32c_append(self.archive_checksum, &records);
+        }
+        // After a restart the server fetches from `swept` on, which also fills any gap.
+        next.standing = Standing { swept: standing.swept.min(next.archived), ..standing };
+        let mut content = vec![VERSION];
+        codec::encode_into(&next, &mut content);
+        label::replace(disk, STANDING_FILE, &content)?;
+        *self = next;
+        Ok(())
+    }
+
+    fn encode(&mut self, retirement: &Retirement, records: &mut Vec<u8>) {
+        let Retirement { target, certificate, signature } = retirement.clone();
+        let signer = Some(Digest::of(&certificate));
+        let is_new = std::mem::replace(&mut self.last_certificate, signer) != signer;
+        let record: ArchiveRecord = (target, signature, is_new.then_some(certificate));
+        let body = codec::encode(&record);
+        // No genuine retirement is a fiftieth of this size.
+        if let Ok(length) = u16::try_from(body.len()) {
+            records.extend(crc32c::crc32c_append(1, &body).to_le_bytes());
+            records.extend(length.to_le_bytes());
+            records.extend(body);
+        } else {
+            self.last_certificate = None;
+        }
+        self.archived += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_wire::{ClusterId, SimulatedAdmin};
+
+    use super::*;
+
+    fn retirements(numbers: std::ops::Range<u64>) -> Vec<Retirement> {
+        let target = |number| Retirable::from_name(&format!("run{number}/")).unwrap();
+        numbers.map(|number| SimulatedAdmin.retire(ClusterId(1), target(number))).collect()
+    }
+
+    #[test]
+    fn the_archive_takes_each_retirement_once_and_the_cursor_never_passes_a_gap() {
+        let sim = SimDisk::new(1);
+        let standing =
+            |swept| Standing { founding: Some(Founding::first(1)), reported: false, swept };
+        let mut saved = SavedStanding::default();
+        saved.save(&*sim.shared(), standing(0), 0, &retirements(0..3)).unwrap();
+        saved.save(&*sim.shared(), standing(2), 2, &retirements(2..5)).unwrap();
+        saved.save(&*sim.shared(), standing(7), 7, &retirements(7..9)).unwrap();
+        sim.power_loss();
+        let saved = SavedStanding::load(&*sim.shared()).unwrap();
+        assert_eq!((saved.standing, saved.archived), (standing(5), 5));
+
+        let mut at_once = SavedStanding::default();
+        at_once.save(&*SimDisk::new(2).shared(), standing(0), 0, &retirements(0..5)).unwrap();
+        assert_eq!(at_once.archive_checksum, saved.archive_checksum);
+    }
+}

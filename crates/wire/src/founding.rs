@@ -1,0 +1,78 @@
+//! The identity of a placement log.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ServerId;
+
+/// Names one placement log, from its first entry on.
+///
+/// A cluster's ID is in its files, so it stays the same if `init` is run again on emptied voters.
+/// That makes a log that knows nothing of the chunks on the other servers. Each log therefore draws
+/// an identity of its own, and a disk takes orders only from the log that it first registered with,
+/// or from a successor that `recover` made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Founding {
+    /// Drawn at random by the first leader after `init`, and inherited by every successor.
+    pub lineage: u64,
+    /// How many recoveries lie between `init` and this log.
+    pub recoveries: u16,
+    /// Drawn at random by `recover`, to tell apart two successors of the same log.
+    pub nonce: u16,
+}
+
+impl Founding {
+    /// Of every log and every registered disk from before logs had identities.
+    pub const LEGACY: Founding = Founding { lineage: 0, recoveries: 0, nonce: 0 };
+
+    /// The identity of a log that `init` made.
+    pub fn first(random: u64) -> Founding {
+        Founding { lineage: random.max(1), recoveries: 0, nonce: 0 }
+    }
+
+    /// Whether this log has replaced `other`, directly or not.
+    pub fn succeeds(self, other: Founding) -> bool {
+        self.lineage == other.lineage && self.recoveries > other.recoveries
+    }
+
+    /// Whether a node that has followed `earlier` so far may follow this log.
+    pub fn continues(self, earlier: Option<Founding>) -> bool {
+        earlier.is_none_or(|earlier| self == earlier || self.succeeds(earlier))
+    }
+}
+
+impl fmt::Display for Founding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}.{}.{:04x}", self.lineage, self.recoveries, self.nonce)
+    }
+}
+
+/// What the log knows about data that it cannot account for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CustodyStatus {
+    pub founding: Option<Founding>,
+    /// How many retirements the log has committed.
+    pub retirements: u64,
+    /// Servers whose disks belong to another founding. They keep their chunks and take no part.
+    pub foreign: Vec<ServerId>,
+    /// How many copies each server keeps although the log has no use for them.
+    pub unexplained: Vec<(ServerId, u64)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_later_log_of_the_same_lineage_continues_a_log() {
+        let first = Founding::first(7);
+        let successor = Founding { recoveries: 1, nonce: 1, ..first };
+        assert!(first.continues(None) && first.continues(Some(first)));
+        assert!(successor.continues(Some(first)));
+        assert!(!first.continues(Some(successor)));
+        assert!(!successor.continues(Some(Founding { nonce: 2, ..successor })));
+        assert!(!successor.continues(Some(Founding::first(8))));
+        assert!(!Founding::first(0).continues(Some(Founding::LEGACY)));
+    }
+}

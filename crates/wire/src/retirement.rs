@@ -1,0 +1,157 @@
+//! An admin's signed order to delete a run.
+//!
+//! The signature travels with the order from the admin through the log to every disk, so that a
+//! server deletes on the admin's word and not on that of whoever passed the order on.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkId, ClusterId, Run};
+
+/// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
+pub const MAX_PAGE_RETIREMENTS: usize = 48;
+/// A certificate takes about 400 bytes, and a signature 64.
+const MAX_SIGNATURE_BYTES: usize = 1024;
+
+/// What one retirement deletes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Retirable {
+    Run(Run),
+    /// One chunk that belongs to no run, and so could not be removed in any other way.
+    Chunk(ChunkId),
+}
+
+impl Retirable {
+    /// The names under which `id` may have been retired, outermost first: each run that it belongs
+    /// to, with the closing slash, or else the ID itself.
+    pub fn names_covering(id: &str) -> impl Iterator<Item = &str> {
+        let slashes = id.match_indices('/').filter(|&(slash, _)| slash > 0);
+        let mut runs = slashes.map(|(slash, _)| &id[..=slash]).peekable();
+        let itself = runs.peek().is_none().then_some(id);
+        runs.chain(itself)
+    }
+
+    /// The inverse of [`Self::name`].
+    pub fn from_name(name: &str) -> Option<Retirable> {
+        match name.len() > 1 && name.ends_with('/') {
+            true => Run::new(name).ok().map(Retirable::Run),
+            false => ChunkId::new(name).ok().map(Retirable::Chunk),
+        }
+    }
+
+    /// A run's prefix, or a chunk's ID. It is also the lowest ID that is covered.
+    pub fn name(&self) -> &str {
+        match self {
+            Retirable::Run(run) => run.prefix(),
+            Retirable::Chunk(id) => id.as_str(),
+        }
+    }
+
+    pub fn covers(&self, id: &str) -> bool {
+        Retirable::names_covering(id).any(|name| name == self.name())
+    }
+
+    /// False for a chunk that belongs to a run: those are only ever retired with their run.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Retirable::Run(_) => true,
+            Retirable::Chunk(id) => !id.as_str().bytes().skip(1).any(|byte| byte == b'/'),
+        }
+    }
+
+    /// What an admin signs. No TLS handshake signs anything that begins this way.
+    pub fn statement(&self, cluster: ClusterId) -> Vec<u8> {
+        format!("chunkcast 1 retirement\ncluster {cluster}\n{}", self.name()).into_bytes()
+    }
+}
+
+impl fmt::Display for Retirable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Retirable::Run(run) => run.fmt(f),
+            Retirable::Chunk(id) => id.fmt(f),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retirement {
+    pub target: Retirable,
+    /// The signer's certificate, which must state the admin's role.
+    pub certificate: Bytes,
+    /// Empty for a run that was retired before retirements were signed. No server acts on that.
+    pub signature: Bytes,
+}
+
+/// Checks admins' signatures. A check takes about 0.1 ms.
+pub trait SignatureCheck: fmt::Debug + Send + Sync {
+    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;
+}
+
+/// Decides whether a retirement was signed by an admin of one cluster.
+#[derive(Clone, Debug)]
+pub struct RetirementVerifier {
+    cluster: ClusterId,
+    check: Arc<dyn SignatureCheck>,
+}
+
+impl RetirementVerifier {
+    pub fn new(cluster: ClusterId, check: impl SignatureCheck + 'static) -> RetirementVerifier {
+        RetirementVerifier { cluster, check: Arc::new(check) }
+    }
+
+    pub fn verify(&self, Retirement { target, certificate, signature }: &Retirement) -> bool {
+        target.is_valid()
+            && certificate.len() + signature.len() <= MAX_SIGNATURE_BYTES
+            && self.check.is_admins(&target.statement(self.cluster), certificate, signature)
+    }
+}
+
+/// The admin of a simulated cluster. Simulations have no certificates, since those are random and
+/// a run must follow from its seed, so this signs with a plain hash that anyone could compute.
+#[derive(Clone, Copy, Debug)]
+pub struct SimulatedAdmin;
+
+impl SimulatedAdmin {
+    pub fn retire(self, cluster: ClusterId, target: Retirable) -> Retirement {
+        let signature = blake3::hash(&target.statement(cluster)).as_bytes().to_vec().into();
+        Retirement { target, certificate: Bytes::from_static(b"admin"), signature }
+    }
+
+    pub fn verifier(self, cluster: ClusterId) -> RetirementVerifier {
+        RetirementVerifier::new(cluster, self)
+    }
+}
+
+impl SignatureCheck for SimulatedAdmin {
+    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+        certificate == b"admin" && signature == blake3::hash(statement).as_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retirement_covers_whole_names_only() {
+        let run = Retirable::Run(Run::new("beam/7").unwrap());
+        assert!(run.covers("beam/7/0") && run.covers("beam/7/a/0"));
+        assert!(!["beam/70/0", "beam/7", "beam/0"].iter().any(|id| run.covers(id)));
+        let chunk = Retirable::Chunk("frame".parse().unwrap());
+        assert!(chunk.covers("frame") && !chunk.covers("frame2") && !chunk.covers("frame/0"));
+    }
+
+    #[test]
+    fn every_id_has_a_name_under_which_it_can_be_retired() {
+        for id in ["a", "/", "/a", "//", "a/", "a//b", "/a/b"] {
+            let name = Retirable::names_covering(id).next().unwrap();
+            let target = Retirable::from_name(name).unwrap();
+            assert!(target.is_valid() && target.covers(id) && target.name() == name, "{id}");
+        }
+        assert!(!Retirable::Chunk("run/1".parse().unwrap()).is_valid());
+    }
+}
