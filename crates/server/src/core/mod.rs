@@ -209,6 +209,8 @@ impl ServerCore {
     pub fn is_settled(&self) -> bool {
         self.copies.len() == 0
             && self.registrar.session().is_some()
+            && self.rebuilder.is_idle()
+            && self.retirements.is_idle()
             && self.registrar.lapses_to_make_good().is_none()
     }
 

@@ -64,6 +64,11 @@ impl Rebuilder {
         self.advised.extend(records.into_iter().take(room).map(|record| (now, record)));
     }
 
+    /// Whether no copy is on its way here, or about to be fetched.
+    pub fn is_idle(&self) -> bool {
+        self.advised.is_empty() && self.fetching.is_empty()
+    }
+
     /// A writer's chunk has come to this server.
     pub fn on_ingest(&mut self, now: Time) {
         self.ingest_until = now + INGEST_LASTS;

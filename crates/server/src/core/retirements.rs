@@ -82,6 +82,11 @@ impl Retirements {
         *self = Retirements { step, ..Retirements::new(self.verifier.clone(), 0) };
     }
 
+    /// Whether every retirement that has arrived is carried out.
+    pub fn is_idle(&self) -> bool {
+        self.page.is_empty()
+    }
+
     /// At least so many copies are kept because their retirement has no valid signature.
     pub fn copies_kept(&self) -> u64 {
         self.unverified.values().map(|(_, copies)| copies).sum()
