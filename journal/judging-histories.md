@@ -31,3 +31,37 @@ time nothing, and does not trust the client's digest.
   never asks for them, so the simulator now does ask. A voter that votes on an old disk needs three faults in
   one order, and has a workload of its own.
 - Recovering a copy of three stores at one acknowledgement in 16 made `chaos.toml` quadratic. It is now 32 a run.
+
+## The checker excused too much
+
+**Problem.** An outside review spoiled good answers in a real history. Every wrong answer was caught, but only 51% of the
+reads that were turned into `unavailable`, and none that were turned into `busy` or left unanswered. `no-majority` for a write was
+never a violation, and a fault on any one voter excused `unavailable` everywhere. So a cluster that collapsed under overload,
+and said `no-majority` with all five voters up, could pass.
+
+**Options.**
+
+1. Keep the old test, "some fault overlaps the call", and count voters properly. A call that was open for 5 s would still be
+   excused by a fault that ended in its first millisecond.
+2. Judge a call at its end, and make every excuse a value that names a fault and a time. A rule can then excuse nothing
+   without saying why. We chose this.
+3. Have the voters record when they had a leader, and compare. That trusts the system under test, and a cluster that loses its
+   leader for no reason would excuse itself.
+
+**The rule for old disks** was the hard part. A restarted voter is up but may not vote until three others have answered it, and a
+voter that lost its disk answers nobody until it is replaced, which takes a majority. The old checker treated every voter that an
+unbroken chain of faults had touched as absent for the whole chain. The new one works out when each absence must have ended, in the
+order of time, and so also knows the one case that never ends: two lost disks and then a restart.
+
+**Result.** In a recorded run of 12 real servers with four faults, one of which takes the majority away for 2 s:
+
+| Good answers turned into | Caught | Passed, all within the outage and the 2 s after it |
+|---|---|---|
+| Reads: `unavailable`; `no-majority` | 332 of 380 each | 48 |
+| Reads: `busy` | 319 of 380 | 61 |
+| Reads: no answer | 378 of 380 | 2 |
+| Writes: `unavailable`; `no-majority` | 81 of 100 each | 19 |
+| `not-found`, `retired`, other bytes | all 1,130 | |
+
+**A wrong guess.** We expected the stricter rules to fail many drawn seeds. One of the first 1,000 failed: after three voters' disks
+had hung for 6 s, the next election took 2.3 s.

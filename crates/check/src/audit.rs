@@ -75,3 +75,14 @@ fn disks_match_records(story: &Story, audit: &Audit, found: &mut Findings) {
         }
     }
 }
+
+/// Says which of these checks the history has no evidence for.
+pub(crate) fn unchecked(history: &History) -> Vec<String> {
+    let no_read_back =
+        "The history has no read-back, so it cannot show that acknowledged chunks survived.";
+    let no_audit =
+        "The history has no audit of the disks, so it cannot show missing or leaked copies.";
+    let audited = history.audit.as_ref().is_some_and(|audit| !audit.servers.is_empty());
+    let gaps = [(history.healed_ns.is_none(), no_read_back), (!audited, no_audit)];
+    gaps.into_iter().filter(|&(missing, _)| missing).map(|(_, words)| words.into()).collect()
+}

@@ -1,14 +1,12 @@
-//! Who must answer and who must refuse, given the faults.
+//! What a minority must refuse, and what a holder must serve even there.
 
-use crate::faults::{Blow, Faults, REPLICAS};
+use crate::faults::{Blow, Faults};
 use crate::story::{Span, Story, Timed};
-use crate::{Call, FaultKind, Findings, History, Host, Nanos, Outcome, Rule, SECOND};
+use crate::{Call, FaultKind, Findings, Host, Nanos, Outcome, Rule, SECOND};
 
 const REFUSE_WITHIN: Nanos = 2 * SECOND;
-/// How long a server may take to report back once its fault is undone.
-const RETURN_WITHIN: Nanos = SECOND;
 
-pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &mut Findings) {
+pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
     let acks = story.ops.iter().filter(|op| matches!(op.outcome, Outcome::Acked(_)));
     let first_ack = acks.min_by_key(|op| op.outer().to);
     for op in &story.ops {
@@ -17,16 +15,13 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
                 found.add(rule, story.id, || format!("{} on the minority's side", op.op));
             }
         }
-        let is_put = matches!(op.call, Call::Put(_));
-        if op.outcome != Outcome::Unavailable && (is_put || op.outcome != Outcome::NoMajority) {
+        if !matches!(op.outcome, Outcome::Unavailable | Outcome::NoMajority) {
             continue;
         }
         let ack = first_ack.filter(|ack| op.call == Call::Get && ack.outer().to < op.outer().from);
         if let Some(holder) = ack.and_then(|ack| holder_in_reach(op, ack, story, faults)) {
             let detail = || format!("{}, with server:{holder} in reach", op.op);
             found.add(Rule::HolderServes, story.id, detail);
-        } else if !is_excused(op, story, history, faults) {
-            found.add(Rule::UnavailableHasCause, story.id, || op.to_string());
         }
     }
 }
@@ -102,33 +97,6 @@ fn may_release(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool
 
 /// A server that stays away has its copies rebuilt elsewhere, and frees them once it is back.
 fn may_have_freed(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
-    let Span { to: end, .. } = blow.held();
-    let away = end.saturating_add(blow.fault.slack_ns).saturating_sub(blow.fault.start_ns);
-    let is_back = end <= read.outer().to || !blow.is_partition();
-    let fenced = away.saturating_add(RETURN_WITHIN) >= faults.repair_after;
-    blow.disturbs(holder) && is_back && fenced
-}
-
-/// With no majority, or no good copy in reach, `unavailable` is the only honest answer.
-fn is_excused(op: &Timed, story: &Story, history: &History, faults: &Faults) -> bool {
-    let span = op.outer();
-    if !faults.could_write(op.host, span) || faults.felt(span).any(Blow::disturbs_a_voter) {
-        return true;
-    }
-    let out_of_reach = |server: u16| {
-        faults.felt(span).any(|blow| blow.disturbs(Host::Server(server)))
-            || faults.harmed(server, story, span.to)
-    };
-    // Such a holder may have been replaced, in a generation that nobody saw.
-    let was_away = |server: u16| {
-        let before = Span { from: story.first_sent, to: span.to };
-        faults.felt(before).any(|blow| blow.disturbs(Host::Server(server)))
-    };
-    let doubtful = |&holder: &u16| out_of_reach(holder) || was_away(holder);
-    let hit = history.faults.iter().flat_map(|fault| &fault.targets).filter_map(|at| at.server());
-    let servers = 0..hit.max().unwrap_or(0).saturating_add(1).max(history.header.servers);
-    op.call == Call::Get
-        && servers.filter(|&server| out_of_reach(server)).count() >= REPLICAS
-        && (story.placements.is_empty()
-            || story.placements.iter().any(|placement| placement.holders.iter().all(doubtful)))
+    let is_back = blow.held().to <= read.outer().to || !blow.is_partition();
+    blow.disturbs(holder) && is_back && faults.may_fence(blow)
 }

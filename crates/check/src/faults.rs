@@ -5,23 +5,36 @@
 
 use std::collections::BTreeSet;
 
+use crate::excuse::Cause;
+use crate::outages::{Outages, Severity};
 use crate::story::{Span, Story};
-use crate::{Fault, FaultKind, History, Host, MILLISECOND, Nanos, ROLLBACK_NS, SECOND};
+use crate::{Fault, FaultKind, History, Host, MILLISECOND, Nanos, Placement, ROLLBACK_NS, SECOND};
 
 pub(crate) const REPLICAS: usize = 3;
 const VOTERS: usize = 5;
 
 /// How long a cluster may take to get over a fault that has been undone.
 const RECOVERY: Nanos = 3 * SECOND;
+/// How long a server may take to report back once its fault is undone.
+const RETURN_WITHIN: Nanos = SECOND;
+/// Destroyed copies must have been rebuilt once the cluster has had `repair_after` and this long
+/// with no fault.
+const HEAL_WITHIN: Nanos = 30 * SECOND;
 /// A burst shorter than this is ordinary packet loss, and excuses nothing.
 const MIN_OUTAGE: Nanos = 100 * MILLISECOND;
 
 /// A fault that can excuse something.
 pub(crate) struct Blow<'a> {
     pub fault: &'a Fault,
+    /// Its place in [`History::faults`].
+    pub number: usize,
     targets: BTreeSet<Host>,
-    /// When it may have been felt.
+    /// When it may have been in force.
+    pub active: Span,
+    /// The same, and the time that the cluster may take to get over it.
     pub felt: Span,
+    /// Until when the copies that it destroyed may have been missing.
+    healed_by: Nanos,
 }
 
 impl Blow<'_> {
@@ -72,26 +85,35 @@ pub(crate) struct Faults<'a> {
     pub blows: Vec<Blow<'a>>,
     partitions: Vec<usize>,
     servers: u16,
+    /// With those that were added.
+    pub servers_ever: u16,
     pub repair_after: Nanos,
 }
 
 impl<'a> Faults<'a> {
     pub fn new(history: &'a History) -> Faults<'a> {
         let mut blows = Vec::new();
-        for fault in &history.faults {
+        for (number, fault) in history.faults.iter().enumerate() {
             let undone = fault.end_ns.or(history.healed_ns).unwrap_or(Nanos::MAX);
             let brief = undone.saturating_sub(fault.start_ns) < MIN_OUTAGE;
             if fault.kind == FaultKind::AddServers || fault.kind == FaultKind::BurstLoss && brief {
                 continue;
             }
-            let to = undone.saturating_add(fault.slack_ns).saturating_add(RECOVERY);
+            let active = Span { from: fault.start_ns, to: undone.saturating_add(fault.slack_ns) };
+            let felt = Span { to: active.to.saturating_add(RECOVERY), ..active };
             let targets = fault.targets.iter().copied().collect();
-            blows.push(Blow { fault, targets, felt: Span { from: fault.start_ns, to } });
+            blows.push(Blow { fault, number, targets, active, felt, healed_by: Nanos::MAX });
         }
         blows.sort_by_key(|blow| blow.felt.from);
         let partitions = (0..blows.len()).filter(|&at| blows[at].is_partition()).collect();
         let (servers, repair_after) = (history.header.servers, history.header.repair_after_ns);
-        Faults { blows, partitions, servers, repair_after }
+        for at in 0..blows.len() {
+            blows[at].healed_by = healed_by(&blows[at], &blows, repair_after);
+        }
+        let struck = history.faults.iter().flat_map(|fault| &fault.targets);
+        let counts = struck.filter_map(|host| Some(host.server()?.saturating_add(1)));
+        let servers_ever = counts.fold(servers, u16::max);
+        Faults { blows, partitions, servers, servers_ever, repair_after }
     }
 
     pub fn felt(&self, span: Span) -> impl Iterator<Item = &Blow<'a>> + Clone {
@@ -104,48 +126,54 @@ impl<'a> Faults<'a> {
         partitions.filter(move |cut| host != Host::Conductor && cut.surely_has_no_majority(host))
     }
 
-    /// Whether `host` surely had a majority and three healthy servers throughout `span`.
-    pub fn could_write(&self, host: Host, span: Span) -> bool {
-        let healthy = |host| !self.felt(span).any(|blow| blow.disturbs(host));
-        let servers = (0..self.servers).filter(|&server| healthy(Host::Server(server)));
-        healthy(host) && servers.take(REPLICAS).count() == REPLICAS && self.majority_stood(span)
-    }
-
-    pub fn may_lack_majority(&self, host: Host, span: Span) -> bool {
-        !self.could_write(host, span) || self.felt(span).any(Blow::disturbs_a_voter)
-    }
-
-    /// A voter that restarts may not vote until most others are back, so it counts as disturbed for
-    /// as long as one fault follows another without a calm between them.
-    fn majority_stood(&self, span: Span) -> bool {
-        let mut episode: Vec<&Blow> = Vec::new();
-        let mut episode_end = 0;
-        for blow in self.blows.iter().take_while(|blow| blow.felt.from <= span.to) {
-            if episode_end < blow.felt.from.min(span.from) {
-                episode.clear();
+    /// The fault that may have left `host` without a majority, or without three healthy servers, at
+    /// some moment in `span`.
+    pub fn obstacle_to_writing(&self, outages: &Outages, host: Host, span: Span) -> Option<Cause> {
+        outages.of_majority(host, span, Severity::DownOrSlow).or_else(|| {
+            let outage =
+                |server| outages.of_host(Host::Server(server), host, span, Severity::DownOrSlow);
+            let mut healthy = (0..self.servers).filter(|&server| outage(server).is_none());
+            match healthy.nth(REPLICAS - 1) {
+                Some(_) => None,
+                None => (0..self.servers).filter_map(outage).max(),
             }
-            // A voter that lost its disk may have to be replaced.
-            let replacing = if blow.fault.kind.destroys() { self.repair_after } else { 0 };
-            episode_end = episode_end.max(blow.felt.to.saturating_add(replacing));
-            episode.push(blow);
-        }
-        let voters: BTreeSet<u16> =
-            episode.iter().flat_map(|blow| &blow.fault.voters).copied().collect();
-        let disturbed =
-            |&&voter: &&u16| episode.iter().any(|blow| blow.disturbs(Host::Server(voter)));
-        let seats = episode.iter().map(|blow| blow.fault.voters.len()).min().unwrap_or(VOTERS);
-        episode_end < span.from || voters.iter().filter(disturbed).count() * 2 < seats.min(VOTERS)
+        })
+    }
+
+    /// Whether the fault lasted for long enough that its targets may have been fenced.
+    pub fn may_fence(&self, blow: &Blow) -> bool {
+        let ended = blow.held().to.saturating_add(blow.fault.slack_ns);
+        ended.saturating_sub(blow.fault.start_ns).saturating_add(RETURN_WITHIN) >= self.repair_after
+    }
+
+    /// Whether a fault during `span` may have had another server take over `holder`'s copies. Short
+    /// absences count too, as several in a row may look like a long one.
+    pub fn may_have_replaced(&self, holder: u16, span: Span) -> bool {
+        let host = Host::Server(holder);
+        self.felt(span).any(|blow| blow.disturbs(host) || blow.aims_at(host))
+    }
+
+    /// The fault that may have destroyed `server`'s copy, if it may still be missing during `span`.
+    pub fn missing_copy(&self, server: u16, story: &Story, span: Span) -> Option<Cause> {
+        let lost_for_good = self.destroyed(story);
+        let until = |blow: &Blow| if lost_for_good { Nanos::MAX } else { blow.healed_by };
+        let blow = self.harms(server, story, span.to).find(|blow| span.from <= until(blow))?;
+        Some(Cause::Fault { number: blow.number, until: until(blow) })
     }
 
     /// Whether a fault may have destroyed `server`'s copy of the story's chunk by `until`.
     pub fn harmed(&self, server: u16, story: &Story, until: Nanos) -> bool {
-        let stored_by = || {
+        self.harms(server, story, until).next().is_some()
+    }
+
+    fn harms(&self, server: u16, story: &Story, until: Nanos) -> impl Iterator<Item = &Blow<'a>> {
+        let stored_by = move || {
             let first = |op: &&crate::story::Timed| {
                 op.placement().is_some_and(|at| at.generation == 1 && at.holders.contains(&server))
             };
             story.ops.iter().filter(first).map(|op| op.outer().to).min().unwrap_or(Nanos::MAX)
         };
-        self.blows.iter().any(|blow| {
+        self.blows.iter().filter(move |blow| {
             let Fault { kind, start_ns, slack_ns, .. } = *blow.fault;
             let restored_to =
                 start_ns.saturating_sub(ROLLBACK_NS + SECOND).saturating_sub(slack_ns);
@@ -159,8 +187,34 @@ impl<'a> Faults<'a> {
 
     /// Whether faults may have destroyed every copy, which is more than a chunk has to survive.
     pub fn destroyed(&self, story: &Story) -> bool {
-        story.placements.iter().any(|placement| {
-            placement.holders.iter().all(|&holder| self.harmed(holder, story, Nanos::MAX))
+        story.placements.iter().any(|placement| self.lost_together(placement, story))
+    }
+
+    /// Whether the last holder may have lost its copy before those of the others had been rebuilt.
+    fn lost_together(&self, placement: &Placement, story: &Story) -> bool {
+        let harms = |&holder: &u16| self.harms(holder, story, Nanos::MAX);
+        placement.holders.iter().flat_map(harms).any(|last| {
+            let unhealed = |blow: &Blow| {
+                blow.active.from <= last.active.from && last.active.from <= blow.healed_by
+            };
+            placement.holders.iter().all(|holder| harms(holder).any(unhealed))
         })
     }
+}
+
+/// The end of the first calm after `blow` that is long enough for healing. Rot is different: it lies
+/// still until something reads it, which may take days.
+fn healed_by(blow: &Blow, all: &[Blow], repair_after: Nanos) -> Nanos {
+    if !matches!(blow.fault.kind, FaultKind::Wipe | FaultKind::Rollback) {
+        return Nanos::MAX;
+    }
+    let calm = repair_after.saturating_add(HEAL_WITHIN);
+    let mut calm_from = blow.active.to;
+    for other in all {
+        if other.active.from > calm_from.saturating_add(calm) {
+            break;
+        }
+        calm_from = calm_from.max(other.active.to);
+    }
+    calm_from.saturating_add(calm)
 }

@@ -42,6 +42,9 @@ pub struct Header {
     /// The space that each server may use, if it is limited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
+    /// When hosts stop waiting for answers, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calls_end_ns: Option<Nanos>,
 }
 
 /// One call of a client. A write that is refused and sent again is several.
@@ -180,6 +183,9 @@ pub struct Fault {
     /// The targets that were drained instead, until its end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drained: Vec<Host>,
+    /// The targets of a `slow_disk` whose disks finished nothing at all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hung: Vec<Host>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -9,42 +9,57 @@
 
 mod audit;
 mod availability;
+mod excuse;
 mod faults;
 mod history;
 mod names;
+mod outages;
+mod overload;
 mod progress;
+mod refusals;
 mod retirement;
 mod safety;
 mod space;
 mod story;
 mod violation;
 
+pub use excuse::Excuse;
 pub use history::*;
 pub use names::*;
 pub use violation::*;
 
 use faults::Faults;
+use outages::Outages;
+use overload::Overload;
+use refusals::Refusals;
 use retirement::Retirements;
 use space::Space;
 
 /// Every broken promise, at most once for each rule and ID, in the order of the rules.
 pub fn check(history: &History) -> Vec<Violation> {
-    let faults = Faults::new(history);
-    let mut found = Findings::default();
-    let retirements = Retirements::new(history);
+    judge(history).violations
+}
+
+/// Like [`check`], and also says what was excused and what could not be checked.
+pub fn judge(history: &History) -> Judgement {
+    let faults = &Faults::new(history);
+    let outages = &Outages::new(&faults.blows, faults.repair_after);
+    let refusals = Refusals { history, faults, outages, overload: Overload::new(history) };
     let mut space = Space::new(history);
-    story::for_each(history, &retirements, |story| {
+    let mut found = Findings::default();
+    story::for_each(history, &Retirements::new(history), |story| {
         space.add(story);
-        retirement::check(story, &faults, &mut found);
-        safety::check(story, &faults, &mut found);
-        availability::check(story, history, &faults, &mut found);
-        audit::check(story, history, &faults, &mut found);
+        safety::check(story, faults, &mut found);
+        retirement::check(story, outages, &mut found);
+        availability::check(story, faults, &mut found);
+        refusals.check(story, &mut found);
+        audit::check(story, history, faults, &mut found);
     });
-    progress::check(history, &faults, &space.into_fullness(), &mut found);
+    progress::check(history, faults, outages, &space.into_fullness(), &mut found);
     for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {
         found.add(Rule::RateBound, &peak.host.to_string(), || {
             format!("sent {} bytes in 100 ms, {:.2} times its bound", peak.bytes, peak.over_bound())
         });
     }
-    found.into_violations()
+    found.into_judgement(history)
 }

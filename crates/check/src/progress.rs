@@ -3,9 +3,10 @@
 //! Overload may slow writes down without limit, so no single write has a deadline. What is never
 //! allowed is a long silence: a writer waits, could write, and has no write settled at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::faults::Faults;
+use crate::outages::Outages;
 use crate::space::Fullness;
 use crate::story::{Span, Timed};
 use crate::violation::seconds;
@@ -17,7 +18,13 @@ const USUAL_WRITES: Nanos = 3;
 /// How many places in a silence are tried for a stretch that no fault excuses.
 const MAX_STRETCHES: Nanos = 1000;
 
-pub(crate) fn check(history: &History, faults: &Faults, fullness: &Fullness, found: &mut Findings) {
+pub(crate) fn check(
+    history: &History,
+    faults: &Faults,
+    outages: &Outages,
+    fullness: &Fullness,
+    found: &mut Findings,
+) {
     let mut by_host = BTreeMap::<Host, Vec<Timed>>::new();
     for op in history.ops.iter().map(|op| Timed::new(op, history)) {
         if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) {
@@ -29,9 +36,16 @@ pub(crate) fn check(history: &History, faults: &Faults, fullness: &Fullness, fou
         for (silence, ended) in silences(puts) {
             let Some(last_start) = silence.to.checked_sub(patience) else { continue };
             let step = (last_start.saturating_sub(silence.from) / MAX_STRETCHES).max(SECOND / 10);
-            let mut starts = (silence.from..=last_start).rev().step_by(step as usize);
-            let unexcused = |span| faults.could_write(host, span) && !fullness.overlaps(span);
-            if starts.any(|from| unexcused(Span { from, to: from + patience })) {
+            let starts = (silence.from..=last_start).rev().step_by(step as usize);
+            let excuse = |from| {
+                let stretch = Span { from, to: from + patience };
+                faults
+                    .obstacle_to_writing(outages, host, stretch)
+                    .or_else(|| fullness.during(stretch))
+            };
+            if let Some(causes) = starts.map(excuse).collect::<Option<BTreeSet<_>>>() {
+                causes.into_iter().for_each(|cause| found.excuse(cause));
+            } else {
                 let rule = if ended { Rule::MajorityWrites } else { Rule::WritesSettle };
                 let (from, to) = (seconds(silence.from), seconds(silence.to));
                 let detail = || format!("waited from {from:.3} to {to:.3} s with no write settled");

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::faults::Faults;
+use crate::outages::Outages;
 use crate::story::{Story, Timed};
 use crate::{Call, Findings, History, Nanos, Outcome, Rule};
 
@@ -73,7 +73,7 @@ fn prefixes(id: &str) -> impl DoubleEndedIterator<Item = &str> {
     id.match_indices('/').map(move |(slash, _)| &id[..=slash])
 }
 
-pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
+pub(crate) fn check(story: &Story, outages: &Outages, found: &mut Findings) {
     let Retirement { asked, done, empty_at } = story.retirement;
     for op in &story.ops {
         if op.witnessed().is_some() && op.outer().to < empty_at {
@@ -91,7 +91,7 @@ pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
             // A holder that has not heard of the retirement may still answer a client that has no
             // majority to ask.
             Outcome::Read(_) | Outcome::Located { .. } => {
-                !faults.may_lack_majority(op.host, op.outer())
+                !outages.may_have_lost_leader(op.host, op.outer())
             }
             _ => false,
         };

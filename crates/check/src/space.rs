@@ -1,5 +1,6 @@
 //! When a cluster of limited disks may have been too full to take writes.
 
+use crate::excuse::Cause;
 use crate::faults::REPLICAS;
 use crate::story::{Span, Story};
 use crate::{History, Nanos, SECOND};
@@ -55,7 +56,8 @@ impl Space {
 }
 
 impl Fullness {
-    pub fn overlaps(&self, span: Span) -> bool {
-        self.0.iter().any(|full| full.overlaps(span))
+    pub fn during(&self, span: Span) -> Option<Cause> {
+        let full = self.0.iter().find(|full| full.overlaps(span))?;
+        Some(Cause::FullDisks { from: full.from, until: full.to })
     }
 }

@@ -5,7 +5,8 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{Call, Nanos, Op, SECOND};
+use crate::excuse::Cause;
+use crate::{Call, Excuse, History, Nanos, Op, SECOND, audit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -42,6 +43,11 @@ pub enum Rule {
     HolderServes,
     /// `unavailable` needs a fault that explains it.
     UnavailableHasCause,
+    /// `no-majority` is never said once a majority that is able to vote has been up, and connected
+    /// to the client, for 2 s.
+    NoMajorityHasCause,
+    /// A read that is told `busy`, or gets no answer, needs a fault or an overload that explains it.
+    ReadsAnswered,
     /// A call has one of the answers that it was promised.
     KnownAnswers,
     /// A writer with a majority and three healthy servers makes progress.
@@ -95,17 +101,43 @@ pub(crate) fn seconds(at: Nanos) -> f64 {
     at as f64 / SECOND as f64
 }
 
-/// Keeps the first violation of each rule for each subject.
+/// All that the checker has to say of a history.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Judgement {
+    /// Every broken promise, at most once for each rule and ID, in the order of the rules.
+    pub violations: Vec<Violation>,
+    pub excuses: Vec<Excuse>,
+    /// The promises that this history cannot show to have held, in sentences.
+    pub unchecked: Vec<String>,
+}
+
+/// Keeps the first violation of each rule for each subject, and counts what each cause excused.
 #[derive(Default)]
-pub(crate) struct Findings(BTreeMap<(Rule, String), String>);
+pub(crate) struct Findings {
+    violations: BTreeMap<(Rule, String), String>,
+    excused: BTreeMap<Cause, u64>,
+}
 
 impl Findings {
     pub fn add(&mut self, rule: Rule, subject: &str, detail: impl FnOnce() -> String) {
-        self.0.entry((rule, subject.into())).or_insert_with(detail);
+        self.violations.entry((rule, subject.into())).or_insert_with(detail);
     }
 
-    pub fn into_violations(self) -> Vec<Violation> {
+    pub fn has(&self, rule: Rule, subject: &str) -> bool {
+        self.violations.contains_key(&(rule, subject.into()))
+    }
+
+    pub fn excuse(&mut self, cause: Cause) {
+        *self.excused.entry(cause).or_default() += 1;
+    }
+
+    pub fn into_judgement(self, history: &History) -> Judgement {
         let violation = |((rule, subject), detail)| Violation { rule, subject, detail };
-        self.0.into_iter().map(violation).collect()
+        let excuse = |(cause, count): (Cause, u64)| cause.describe(history, count);
+        Judgement {
+            violations: self.violations.into_iter().map(violation).collect(),
+            excuses: self.excused.into_iter().map(excuse).collect(),
+            unchecked: audit::unchecked(history),
+        }
     }
 }

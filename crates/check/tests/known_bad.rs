@@ -44,11 +44,12 @@ fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
         one_way: false,
         voters: (0..5).collect(),
         drained: Vec::new(),
+        hung: Vec::new(),
     }
 }
 
 fn history(ops: &[Op], faults: &[Fault]) -> History {
-    let header = Header { servers: 12, repair_after_ns: 10 * SECOND, disk_bytes: None };
+    let header = Header { servers: 12, repair_after_ns: 10 * SECOND, ..Header::default() };
     History { header, ops: ops.to_vec(), faults: faults.to_vec(), ..History::default() }
 }
 
@@ -117,6 +118,8 @@ fn an_id_has_one_content_that_somebody_wrote() {
 fn bytes_that_were_not_committed_are_never_served() {
     let ops = [put(A, (11_000, 11_500), NoMajority), get((12_000, 12_001), Read(A))];
     assert_eq!(cut(&[Writer(0), Reader(0), Server(5)], &ops), [Rule::OnlyCommittedBytes]);
+    assert_eq!(cut(&[Reader(0), Server(5)], &ops), [Rule::NoMajorityHasCause]);
+    let ops = [put(A, (11_000, 11_500), Open), ops[1].clone()];
     assert_eq!(cut(&[Reader(0), Server(5)], &ops), []);
     let unrecorded = History { audit: Some(Audit::default()), ..history(&ops, &[]) };
     assert_eq!(rules(&unrecorded), [Rule::OnlyCommittedBytes]);
@@ -376,4 +379,88 @@ fn full_disks_excuse_a_silence_until_retired_space_is_due_back() {
     assert_eq!(judge(1 << 20, &[]), [Rule::WritesSettle]);
     assert_eq!(judge(4096, &[retire((8_000, 8_010), Retired)]), []);
     assert_eq!(judge(4096, &[retire((2_000, 2_010), Retired)]), [Rule::WritesSettle]);
+}
+
+fn during(seconds: (u64, u64), kind: FaultKind, servers: &[u16]) -> Fault {
+    let targets: Vec<Host> = servers.iter().copied().map(Server).collect();
+    Fault {
+        start_ns: seconds.0 * SECOND,
+        end_ns: Some(seconds.1 * SECOND),
+        ..fault(kind, &targets)
+    }
+}
+
+/// Whether `no-majority` may be said at `ms`.
+fn may_say_no_majority(faults: &[Fault], ms: u64) -> bool {
+    !rules(&history(&[put(A, (ms - 400, ms), NoMajority)], faults))
+        .contains(&Rule::NoMajorityHasCause)
+}
+
+#[test]
+fn no_majority_ends_two_seconds_after_a_majority_is_back() {
+    use FaultKind::*;
+    assert!(!may_say_no_majority(&[], 11_000));
+    assert!(!may_say_no_majority(&[during((10, 20), Kill, &[0, 1, 7])], 11_000));
+    let pause = [during((10, 20), Pause, &[0, 1, 2])];
+    assert!(may_say_no_majority(&pause, 21_900) && !may_say_no_majority(&pause, 22_100));
+    let kill = [during((10, 20), Kill, &[0, 1, 2])];
+    assert!(may_say_no_majority(&kill, 22_900) && !may_say_no_majority(&kill, 23_100));
+
+    let in_turn = [during((10, 12), Pause, &[0, 1]), during((13, 20), Pause, &[2])];
+    assert!(may_say_no_majority(&in_turn, 13_500) && !may_say_no_majority(&in_turn, 14_100));
+    let cut_and_kill = [during((10, 20), Partition, &[0, 1]), during((10, 20), Kill, &[2])];
+    assert!(may_say_no_majority(&cut_and_kill, 15_000));
+}
+
+#[test]
+fn a_slow_voter_is_still_a_voter_but_a_hung_one_is_not() {
+    let slow = during((10, 20), FaultKind::SlowDisk, &[0, 1, 2, 3, 4]);
+    assert!(!may_say_no_majority(&[Fault { kind: FaultKind::SlowLink, ..slow.clone() }], 15_000));
+    assert!(!may_say_no_majority(std::slice::from_ref(&slow), 15_000));
+    assert!(may_say_no_majority(&[Fault { hung: slow.targets.clone(), ..slow }], 15_000));
+}
+
+#[test]
+fn a_restarted_voter_counts_only_once_three_others_could_tell_it_how_new_the_log_is() {
+    use FaultKind::*;
+    let third = |kind| [during((10, 30), Pause, &[0, 1]), during((12, 13), kind, &[2])];
+    assert!(!may_say_no_majority(&third(Pause), 25_000));
+    assert!(
+        may_say_no_majority(&third(Kill), 31_900) && !may_say_no_majority(&third(Kill), 32_100)
+    );
+
+    let restart_at = |at| [during((10, 11), Wipe, &[0, 1]), during((at, at + 1), Kill, &[2])];
+    assert!(may_say_no_majority(&restart_at(12), 500_000), "nobody is left to vouch for it");
+    assert!(!may_say_no_majority(&restart_at(30), 30_500), "the two were replaced by then");
+}
+
+#[test]
+fn a_read_that_is_busy_or_unanswered_needs_a_cause() {
+    let judge = |ops: &[Op], faults: &[Fault]| {
+        let mut history = history(&[&[acked()], ops].concat(), faults);
+        history.header.calls_end_ns = Some(40 * SECOND);
+        rules(&history)
+    };
+    let late_write = Op { id: "run/2".into(), ..put(B, (10_000, 12_000), Acked(at(1, [5, 6, 7]))) };
+    assert_eq!(judge(&[get((11_000, 11_100), Busy)], &[]), [Rule::ReadsAnswered]);
+    assert_eq!(judge(&[get((11_000, 11_100), Busy), late_write.clone()], &[]), []);
+    assert_eq!(judge(&[get((11_000, 11_100), Unavailable), late_write], &[]), [Rule::HolderServes]);
+
+    assert_eq!(judge(&[get((39_000, 40_000), Open)], &[]), []);
+    assert_eq!(judge(&[get((37_000, 40_000), Open)], &[]), [Rule::ReadsAnswered]);
+    let abandoned = [get((9_990, 10_000), Open)];
+    assert_eq!(judge(&abandoned, &[fault(FaultKind::Kill, &[Server(0)])]), [Rule::ReadsAnswered]);
+    assert_eq!(judge(&abandoned, &[fault(FaultKind::Kill, &[Reader(0)])]), []);
+}
+
+#[test]
+fn a_destroyed_copy_is_an_excuse_only_until_it_must_have_been_rebuilt() {
+    let judge = |kind, at: u64| {
+        let faults = [during((10, 11), FaultKind::Wipe, &[5]), during((at, at + 1), kind, &[6, 7])];
+        rules(&history(&[acked(), get((at * 1000, at * 1000 + 500), Unavailable)], &faults))
+    };
+    for kind in [FaultKind::Kill, FaultKind::Wipe] {
+        assert_eq!(judge(kind, 40), []);
+        assert_eq!(judge(kind, 60), [Rule::UnavailableHasCause]);
+    }
 }

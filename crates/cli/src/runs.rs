@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chunkcast_check::History;
+use chunkcast_check::{History, Judgement};
 use chunkcast_client::Options;
 use chunkcast_lab::{Host, MILLISECOND, Measured, Report, Workload};
 use chunkcast_server::ServerFile;
@@ -194,7 +194,7 @@ pub struct Check {
 impl Check {
     pub fn run(self, json: bool) -> Result<()> {
         let history = read_all(&self.parts)?;
-        let found = chunkcast_check::check(&history);
+        let Judgement { violations: found, excuses, unchecked } = chunkcast_check::judge(&history);
         let (calls, violations) = (history.ops.len(), found.len());
         let printed = if let Some(path) = &self.workload {
             let [fabric, transport] = ["unknown"; 2].map(String::from);
@@ -202,9 +202,18 @@ impl Check {
             let report = Report::new(&Workload::load(path, &self.set)?, &history, &measured);
             if json { output::json(&report) } else { output::line(report) }
         } else if json {
-            output::json(&json!({ "calls": calls, "violations": violations, "found": found }))
+            output::json(&json!({
+                "calls": calls,
+                "violations": violations,
+                "found": found,
+                "excuses": excuses,
+                "unchecked": unchecked,
+            }))
         } else {
-            let lines: String = found.iter().map(|violation| format!("{violation}\n")).collect();
+            let lines: String = (found.iter().map(|violation| format!("{violation}\n")))
+                .chain(excuses.iter().map(|excuse| format!("Excused: {excuse}.\n")))
+                .chain(unchecked.iter().map(|gap| format!("{gap}\n")))
+                .collect();
             output::line(format_args!("{lines}{calls} calls checked: {violations} violations."))
         };
         ensure!(violations == 0, "{violations} promises were broken");

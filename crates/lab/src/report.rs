@@ -10,7 +10,7 @@ mod writes;
 
 use std::collections::BTreeMap;
 
-use chunkcast_check::{Call, History, Op, Outcome, Peak, Violation, check};
+use chunkcast_check::{Call, Excuse, History, Judgement, Op, Outcome, Peak, Violation, judge};
 use serde::Serialize;
 
 pub use self::chart::Chart;
@@ -79,6 +79,8 @@ pub struct Report {
     pub load_s: f64,
     pub violations: u64,
     pub first_violations: Vec<Violation>,
+    /// The refusals and stalls that the checker allowed, by their causes.
+    pub excuses: Vec<Excuse>,
     pub offered: u64,
     pub acked: u64,
     pub frames_lost: u64,
@@ -133,7 +135,7 @@ pub struct Report {
 impl Report {
     /// Checks the history and works out the figures.
     pub fn new(workload: &Workload, history: &History, measured: &Measured) -> Report {
-        let mut violations = check(history);
+        let Judgement { mut violations, excuses, unchecked } = judge(history);
         let writes = Writes::of(history);
         let (warm, end) = (nanos(workload.warmup_s), writes.load_end(workload));
         let frames = || writes.frames.iter();
@@ -153,6 +155,7 @@ impl Report {
             load_s: seconds(end),
             violations: violations.len() as u64,
             first_violations: violations.drain(..).take(MAX_VIOLATIONS_SHOWN).collect(),
+            excuses,
             offered: writes.frames.len() as u64,
             acked: frames().filter(|frame| frame.acked).count() as u64,
             frames_lost: frames().filter(lost).count() as u64,
@@ -195,7 +198,7 @@ impl Report {
             checked_before_retiring: checked_before_retiring(history),
             disk_used_gb_max: measured.disk_used_bytes_max.map(|bytes| bytes as f64 / 1e9),
             readback_mb_s: readback_mb_s(history),
-            notes: measured.notes.clone(),
+            notes: measured.notes.iter().cloned().chain(unchecked).collect(),
             timeline: timeline::of(workload, &writes.frames, &history.faults, &measured.samples),
         }
     }

@@ -143,6 +143,7 @@ impl Schedule {
             one_way,
             voters: council.voters.clone(),
             drained: Vec::new(),
+            hung: Vec::new(),
         });
         let step = Step { number, apply: true, kind, targets, for_ns, factor, one_way };
         if lasts {

@@ -348,6 +348,7 @@ impl Workload {
             servers: self.cluster.servers,
             repair_after_ns: nanos(self.cluster.repair_after_s),
             disk_bytes: self.disk_bytes(),
+            calls_end_ns: Some(self.drain_end_ns()),
         }
     }
 }

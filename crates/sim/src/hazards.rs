@@ -3,10 +3,11 @@
 //! A hazard that the cluster may take time over gives another form to one kind of the workload's
 //! faults, so the checker excuses exactly what it would for that fault.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_client::core::Call;
-use chunkcast_lab::{FaultKind, Host, Step};
+use chunkcast_lab::{FaultKind, Host, Nanos, Step};
 use chunkcast_wire::{Request, ServerId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -44,6 +45,8 @@ pub struct Ailments {
     pub failing: Option<FaultKind>,
     /// The work that a hung disk would have finished by now, by process and lane.
     pub hung: Option<Vec<(Pid, usize)>>,
+    /// When the disk was hung, by the history's clock.
+    pub hangs: Vec<Range<Nanos>>,
     pub drain_wanted: bool,
     /// The numbers of the faults that a drain stood in for.
     pub drained_in: Vec<usize>,
@@ -55,7 +58,7 @@ impl World {
         let (hazards, picked) = (self.hazards, self.hazard_rng.random_bool(0.7));
         let chance = *[0.002, 0.02, 0.2, 1.0].choose(&mut self.hazard_rng).expect("four to choose");
         let struck = self.folders_to_strike(number);
-        let machine = self.machine(number);
+        let (now, machine) = (self.elapsed(), self.machine(number));
         let name = match step.kind {
             _ if !picked => return false,
             FaultKind::Kill | FaultKind::PowerLoss if hazards.disk_errors && machine.up => {
@@ -66,6 +69,7 @@ impl World {
             }
             FaultKind::SlowDisk if hazards.hung_disks => {
                 machine.ailments.hung.get_or_insert_default();
+                machine.ailments.hangs.push(now..Nanos::MAX);
                 "a hung disk"
             }
             FaultKind::DiskFull if hazards.drains => {
@@ -87,10 +91,11 @@ impl World {
 
     /// Ends whatever hazard stood in for a fault of this kind.
     pub fn end_hazard(&mut self, number: u16, kind: FaultKind) {
-        let ailments = &mut self.machine(number).ailments;
+        let (now, ailments) = (self.elapsed(), &mut self.machine(number).ailments);
         match kind {
             FaultKind::DiskFull => ailments.drain_wanted = false,
             FaultKind::SlowDisk => {
+                ailments.hangs.iter_mut().for_each(|hang| hang.end = hang.end.min(now));
                 for (pid, lane) in ailments.hung.take().unwrap_or_default() {
                     self.resume_disk_work(pid, lane);
                 }
@@ -104,11 +109,22 @@ impl World {
         }
     }
 
-    /// Tells the checker of drains, as even a short one moves copies.
-    pub fn record_drains(&mut self) {
+    /// Tells the checker of drains, as even a short one moves copies, and of hung disks, with which
+    /// a voter cannot vote.
+    pub fn record_hazards(&mut self) {
         for (number, machine) in (0..).zip(&self.machines) {
             for &fault in &machine.ailments.drained_in {
                 self.history.faults[fault].drained.push(Host::Server(number));
+            }
+            for fault in self.history.faults.iter_mut().filter(|it| it.kind == FaultKind::SlowDisk)
+            {
+                let end = fault.end_ns.unwrap_or(Nanos::MAX);
+                let overlaps = |hang: &Range<Nanos>| hang.start < end && fault.start_ns < hang.end;
+                if fault.targets.contains(&Host::Server(number))
+                    && machine.ailments.hangs.iter().any(overlaps)
+                {
+                    fault.hung.push(Host::Server(number));
+                }
             }
         }
     }

@@ -129,7 +129,7 @@ impl World {
         }
         schedule.heal(self.elapsed()).iter().for_each(|step| self.carry_out(step));
         self.history.faults = schedule.into_faults();
-        self.record_drains();
+        self.record_hazards();
         measured
     }
 

@@ -77,6 +77,7 @@ mod tests {
             one_way: false,
             voters: Vec::new(),
             drained: Vec::new(),
+            hung: Vec::new(),
         };
         let history = History { faults: vec![fault], ..History::default() };
         let samples = vec![Sample { at_ns: SECOND, nack_packets: 7, ..Sample::default() }];

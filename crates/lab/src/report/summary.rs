@@ -45,6 +45,8 @@ impl Report {
         }
         let more = self.faults().skip(MAX_FAULTS_SHOWN).count();
         rows.extend((more > 0).then(|| ("", format!("and {more} more"))));
+        let excuses = self.excuses.iter().take(MAX_FAULTS_SHOWN);
+        rows.extend(excuses.map(|excuse| ("Excused", excuse.to_string())));
         rows.extend(self.notes.iter().map(|note| ("Note", note.clone())));
         rows
     }

@@ -1,0 +1,196 @@
+//! When a client may have had no majority of the voters, or no holder, in reach.
+//!
+//! Every answer here names the fault that is to blame, and holds only until a stated time after it.
+
+use std::collections::BTreeSet;
+
+use crate::excuse::Cause;
+use crate::faults::Blow;
+use crate::story::Span;
+use crate::{FaultKind, Host, Nanos, SECOND};
+
+const VOTERS: usize = 5;
+/// A client must be using a majority, or a holder, that has been up and in its reach for this long.
+pub(crate) const RECONNECT_WITHIN: Nanos = 2 * SECOND;
+/// A process counts as up this long after it was started.
+const STARTUP: Nanos = SECOND;
+
+/// Which faults count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Severity {
+    /// Only those that stop a host or cut it off. A slow voter is still a voter.
+    Down,
+    /// Slow links and slow disks too.
+    DownOrSlow,
+}
+
+/// A fault, and when the hosts that it struck may have been of no use.
+#[derive(Clone, Copy)]
+struct Outage<'a> {
+    blow: &'a Blow<'a>,
+    /// For a voter this may be one of several, since it takes longer to return than its server.
+    only: Option<u16>,
+    span: Span,
+}
+
+impl Outage<'_> {
+    fn cause(&self) -> Cause {
+        Cause::Fault {
+            number: self.blow.number,
+            until: self.span.to.saturating_add(RECONNECT_WITHIN),
+        }
+    }
+
+    /// Whether it may keep `host` from working, or from talking with `peer`.
+    fn separates(&self, host: Host, peer: Host, severity: Severity) -> bool {
+        if let Some(voter) = self.only {
+            return host == Host::Server(voter);
+        }
+        let struck = self.blow.aims_at(host);
+        match self.blow.fault.kind {
+            FaultKind::Partition => struck != self.blow.aims_at(peer),
+            FaultKind::BitRot | FaultKind::AddServers => false,
+            FaultKind::SlowDisk if self.blow.fault.hung.contains(&host) => true,
+            FaultKind::SlowDisk | FaultKind::SlowLink => struck && severity == Severity::DownOrSlow,
+            _ => struck,
+        }
+    }
+}
+
+pub(crate) struct Outages<'a> {
+    /// One for each fault, in the order of their starts.
+    faults: Vec<Outage<'a>>,
+    /// Voters that restarted, until they had heard from enough others to vote again.
+    recovering: Vec<Outage<'a>>,
+    /// Voters that may have lost their logs, until they had been replaced.
+    lost: Vec<Outage<'a>>,
+}
+
+impl<'a> Outages<'a> {
+    pub fn new(blows: &'a [Blow<'a>], repair_after: Nanos) -> Outages<'a> {
+        let mut outages = Outages { faults: Vec::new(), recovering: Vec::new(), lost: Vec::new() };
+        for blow in blows {
+            let kind = blow.fault.kind;
+            // A voter stops when its disk is full, and is started again.
+            let restarts = kind.stops() || kind == FaultKind::DiskFull;
+            let to = blow.active.to.saturating_add(if restarts { STARTUP } else { 0 });
+            outages.faults.push(Outage { blow, only: None, span: Span { to, ..blow.active } });
+            let struck = blow.fault.voters.iter().filter(|&&it| blow.aims_at(Host::Server(it)));
+            let span = Span { to: Nanos::MAX, ..blow.active };
+            let absences = struck.map(|&voter| Outage { blow, only: Some(voter), span });
+            match kind {
+                FaultKind::Wipe | FaultKind::Rollback => outages.lost.extend(absences),
+                _ if restarts => outages.recovering.extend(absences),
+                _ => {}
+            }
+        }
+        outages.end_absences(repair_after);
+        outages
+    }
+
+    /// Finds when each voter that restarted, or its replacement, was surely able to vote again.
+    /// That can only begin to be so when some outage ends, so those moments are tried in order.
+    fn end_absences(&mut self, repair_after: Nanos) {
+        let mut moments: BTreeSet<Nanos> = self.faults.iter().map(|it| it.span.to).collect();
+        while let Some(from) = moments.pop_first().filter(|&from| from < Nanos::MAX) {
+            let is_open = |it: &Outage| it.span.to == Nanos::MAX && it.span.from <= from;
+            // Outages that end at `from` are over by then.
+            let stretch = |length: Nanos| Span { from: from + 1, to: from.saturating_add(length) };
+            for at in 0..self.recovering.len() {
+                let absence = self.recovering[at];
+                if is_open(&absence) && self.could_recover(&absence, stretch(RECONNECT_WITHIN)) {
+                    self.recovering[at].span.to = from;
+                }
+            }
+            let replacing = stretch(repair_after.saturating_add(RECONNECT_WITHIN));
+            for at in 0..self.lost.len() {
+                let absence = self.lost[at];
+                if is_open(&absence) && self.could_replace(&absence, replacing) {
+                    self.lost[at].span.to = replacing.to;
+                    moments.insert(replacing.to);
+                }
+            }
+        }
+    }
+
+    /// The rule for old disks: after any restart, a voter must hear from all but one of the other
+    /// voters, or of three from both. Those may have restarted too, but must have their logs.
+    fn could_recover(&self, absence: &Outage, stretch: Span) -> bool {
+        let Some(me) = absence.only.map(Host::Server) else { return false };
+        let (voters, seats) = self.voters_during(stretch);
+        let silent = |host: Host| {
+            let mut during =
+                self.faults.iter().chain(&self.lost).filter(|it| it.span.overlaps(stretch));
+            during.any(|outage| outage.separates(host, me, Severity::Down))
+        };
+        let spare = usize::from(seats > 3);
+        !silent(me) && voters.into_iter().filter(|&it| silent(Host::Server(it))).count() <= spare
+    }
+
+    /// A majority replaces a lost voter. In a small cluster only the same server can take over.
+    fn could_replace(&self, absence: &Outage, stretch: Span) -> bool {
+        let Some(server) = absence.only.map(Host::Server) else { return false };
+        let mut during = self.faults.iter().filter(|it| it.span.overlaps(stretch));
+        !during.any(|outage| outage.separates(server, server, Severity::DownOrSlow))
+            && self.majority_outage(server, stretch, Severity::DownOrSlow).is_none()
+    }
+
+    /// The servers that may have had seats during `span`, and how many seats there were at least.
+    /// A history tells who had them only at the start of each fault.
+    fn voters_during(&self, span: Span) -> (BTreeSet<u16>, usize) {
+        let begun = self.faults.partition_point(|it| it.span.from <= span.from);
+        let known =
+            self.faults[begun.saturating_sub(1)..].iter().take_while(|it| it.span.from <= span.to);
+        let lists = known.map(|it| &it.blow.fault.voters);
+        let seats = lists.clone().map(Vec::len).min().unwrap_or(VOTERS).min(VOTERS);
+        (lists.flatten().copied().collect(), seats)
+    }
+
+    /// The newest of the faults that together may have left no majority of voters that were able
+    /// to vote, and in reach of `client`, throughout `span`.
+    fn majority_outage(&self, client: Host, span: Span, severity: Severity) -> Option<Cause> {
+        let all = self.faults.iter().chain(&self.recovering).chain(&self.lost);
+        let during: Vec<&Outage> = all.filter(|it| it.span.overlaps(span)).collect();
+        let (voters, seats) = self.voters_during(span);
+        let blame = |voter: u16| {
+            let culprits =
+                during.iter().filter(|it| it.separates(Host::Server(voter), client, severity));
+            culprits.max_by_key(|it| it.span.to)
+        };
+        let culprits: Vec<_> = voters.into_iter().filter_map(blame).collect();
+        if culprits.len() * 2 < seats {
+            return None;
+        }
+        // If a history does not say who voted, any fault may have been the one.
+        let newest = culprits.into_iter().max_by_key(|it| it.span.from).or(during.last());
+        newest.map(|outage| outage.cause())
+    }
+
+    /// The fault that may explain why `client` had no majority to ask at some moment in `span`.
+    pub fn of_majority(&self, client: Host, span: Span, severity: Severity) -> Option<Cause> {
+        self.of_host(client, client, span, severity)
+            .or_else(|| self.majority_outage(client, with_reconnection(span), severity))
+    }
+
+    /// Whether `client`, or any one voter, may have been struck at some moment in `span`. That is
+    /// enough for an election, during which a client may turn to the holders themselves.
+    pub fn may_have_lost_leader(&self, client: Host, span: Span) -> bool {
+        let (voters, _) = self.voters_during(with_reconnection(span));
+        let struck =
+            |voter| self.of_host(Host::Server(voter), client, span, Severity::DownOrSlow).is_some();
+        self.of_majority(client, span, Severity::DownOrSlow).is_some()
+            || voters.into_iter().any(struck)
+    }
+
+    /// The fault that may explain why `peer` got no answer from `host` at some moment in `span`.
+    pub fn of_host(&self, host: Host, peer: Host, span: Span, severity: Severity) -> Option<Cause> {
+        let span = with_reconnection(span);
+        let during = self.faults.iter().filter(|it| it.span.overlaps(span));
+        let culprits = during.filter(|it| it.separates(host, peer, severity));
+        culprits.max_by_key(|it| it.span.to).map(Outage::cause)
+    }
+}
+
+fn with_reconnection(span: Span) -> Span {
+    Span { from: span.from.saturating_sub(RECONNECT_WITHIN), ..span }
+}
