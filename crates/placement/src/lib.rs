@@ -28,4 +28,4 @@ pub use feed::oldest_in_feed;
 pub use ledger::{Counters, Ledger};
 pub use pending::MAX_PENDING_CHUNKS;
 pub use retirements::{RetirementRows, SignatureHash, signature_hash};
-pub use store::{Checkpoint, RecordStore, scan_table};
+pub use store::{Checkpoint, RecordStore, TableEdit, scan_table};

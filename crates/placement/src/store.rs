@@ -8,7 +8,7 @@ use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use chunkcast_disk::{Changes, Table, View};
+use chunkcast_disk::{Changes, KeyRange, Table, View};
 use chunkcast_wire::{Chunk, ChunkId, Record, Retirement, codec};
 
 use crate::feed::{self, Stretch};
@@ -20,6 +20,9 @@ use crate::{Entry, Ledger, Records, SignatureHash, format3};
 const LEDGER_KEY: &[u8] = &[0];
 /// Of the ledger and of every entry in its table.
 const FORMAT_VERSION: u8 = 4;
+
+/// Inherited records go to the table this many at a time.
+const RECORDS_PER_COMMIT: usize = 1 << 19;
 
 type Layer = BTreeMap<ChunkId, Entry>;
 
@@ -47,6 +50,12 @@ pub struct Checkpoint {
     removed: Vec<ChunkId>,
     news: Arc<Stretch>,
     retirements: RetirementChanges,
+}
+
+/// What a checkpoint does to its table: it clears these ranges, and then makes these changes.
+pub struct TableEdit {
+    pub cleared: Vec<KeyRange>,
+    pub changes: Changes,
 }
 
 impl RecordStore {
@@ -99,15 +108,15 @@ impl RecordStore {
         self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
     }
 
-    /// Adds records that no log decided to the founding checkpoint, so many at a time.
-    pub fn inherit(mut self, records: impl Iterator<Item = Record>, lot: usize) -> io::Result<()> {
+    /// Adds records that no log decided to the founding checkpoint.
+    pub fn inherit(mut self, records: impl Iterator<Item = Record>) -> io::Result<()> {
         let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
         let mut ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
         let mut rows = records.map(|Record { chunk: Chunk { id, digest, size }, placement }| {
             ledger.count_chunk(size);
             row(&id, &Entry { digest, size, placement, damaged: 0 })
         });
-        while let some = Vec::from_iter(rows.by_ref().take(lot))
+        while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
             && !some.is_empty()
         {
             self.table.commit(some)?;
@@ -238,6 +247,16 @@ impl Checkpoint {
     /// Atomic, and durable when it returns. `extra` goes into the same write; its keys must be a
     /// zero byte followed by at least one more.
     pub fn write(&self, extra: Changes) -> io::Result<()> {
+        self.commit(self.edit(extra)?)
+    }
+
+    /// The second half of [`Self::write`].
+    pub fn commit(&self, edit: TableEdit) -> io::Result<()> {
+        self.table.clear_and_commit(&edit.cleared, edit.changes)
+    }
+
+    /// The first half of [`Self::write`], for a caller that wants to see what is written.
+    pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
         let mut ledger = vec![FORMAT_VERSION];
         codec::encode_into(&self.ledger, &mut ledger);
         let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
@@ -246,7 +265,7 @@ impl Checkpoint {
         changes.extend(self.news.pages(&*self.table)?);
         changes.extend(self.removed.iter().map(|id| (id.as_str().as_bytes().to_vec(), None)));
         changes.extend(self.records.iter().map(|(id, entry)| row(id, entry)));
-        self.table.commit(changes)
+        Ok(TableEdit { cleared: Vec::new(), changes })
     }
 }
 

@@ -31,14 +31,14 @@ pub(crate) enum Council {
     /// From the leader, to be passed on to an attached server.
     Advice(ServerId, Vec<Record>),
 
-    /// A run of the sender's table, in order of key.
+    /// Part of a snapshot: rows of the sender's table, or changes to it.
     Page {
         transfer: u64,
         number: u64,
         rows: Bytes,
         last: bool,
     },
-    /// Pages below `next` are durable; after the last, the snapshot is installed.
+    /// Pages below `next` are taken in; after the last, the snapshot is installed.
     PageStored {
         transfer: u64,
         next: u64,

@@ -11,8 +11,6 @@ use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{Ledger, RecordStore};
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
 
-use crate::snapshot::ROWS_PER_LOAD;
-
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
 /// What the founding voters agree on beforehand. Each must be given the same.
@@ -37,7 +35,7 @@ pub fn found(disk: &dyn Disk, genesis: &Genesis, seat: SeatId) -> Result<(), Ope
 /// Gives a founding voter that has never run records to begin with, best in order of ID. Each
 /// founder must be given the same. It is how a benchmark gets a large log without a day's writing.
 pub fn inherit(disk: &dyn Disk, records: impl Iterator<Item = Record>) -> io::Result<()> {
-    RecordStore::new(Slot::A.open(disk)?).inherit(records, ROWS_PER_LOAD)
+    RecordStore::new(Slot::A.open(disk)?).inherit(records)
 }
 
 /// Prepares the folder for a seat that `map` shows as joining. The map serves only to find the

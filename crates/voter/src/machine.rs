@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_consensus::{Committed, Position, Seats};
-use chunkcast_disk::Table;
+use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Ledger, Notice, RecordStore};
 use chunkcast_wire::{Incarnation, Seat, Time, codec};
 
@@ -56,8 +56,9 @@ pub(crate) fn seating_entry(joining: Option<Incarnation>) -> Bytes {
     batch_entry(&codec::encode(&joining))
 }
 
-pub(crate) fn save(checkpoint: &Checkpoint, position: &Position) -> io::Result<()> {
-    checkpoint.write(vec![(POSITION_KEY.to_vec(), Some(codec::encode(position)))])
+/// Goes into each checkpoint, beside the ledger.
+pub(crate) fn position_row(position: &Position) -> Changes {
+    vec![(POSITION_KEY.to_vec(), Some(codec::encode(position)))]
 }
 
 impl Machine {
@@ -122,9 +123,18 @@ impl Machine {
         self.wanted
     }
 
-    pub fn checkpoint_if_due(&mut self, now: Time, position: impl Fn() -> Position, out: &mut Out) {
-        if let Some((checkpoint, at)) = self.postponed.take_if(|_| now >= self.next_checkpoint) {
-            Job::Checkpoint(checkpoint, at).submit(out);
+    /// With `forward`, the checkpoint also hands back its changes for the snapshots being sent.
+    pub fn checkpoint_if_due(
+        &mut self,
+        now: Time,
+        position: impl Fn() -> Position,
+        forward: bool,
+        out: &mut Out,
+    ) {
+        if let Some((checkpoint, position)) =
+            self.postponed.take_if(|_| now >= self.next_checkpoint)
+        {
+            Job::Checkpoint { checkpoint, position, forward }.submit(out);
         }
         let due = self.wanted > self.saved
             || self.records.unsaved() >= CHECKPOINT_RECORDS
@@ -134,7 +144,8 @@ impl Machine {
             && let Some(checkpoint) = self.records.begin_checkpoint(&self.ledger)
         {
             self.next_checkpoint = now + CHECKPOINT_EVERY;
-            Job::Checkpoint(Box::new(checkpoint), position()).submit(out);
+            let checkpoint = Box::new(checkpoint);
+            Job::Checkpoint { checkpoint, position: position(), forward }.submit(out);
         }
     }
 

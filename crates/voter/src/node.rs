@@ -155,7 +155,10 @@ impl VoterCore {
     fn on_done(&mut self, now: Time, done: Done, out: &mut Out) {
         match done {
             Done::Log(worked) => self.replica.on_worked(now, worked),
-            Done::Checkpoint { index } => {
+            Done::Checkpoint { index, pages } => {
+                for to in self.outbound.on_checkpoint(&pages) {
+                    self.replica.snapshot_advanced(to, index);
+                }
                 self.machine.on_checkpoint(index);
                 self.replica.checkpointed(index);
             }
@@ -177,11 +180,7 @@ impl VoterCore {
                     self.say(now, to, &reply, &mut out.net);
                 }
             }
-            Done::Page(page) => {
-                if let Some((to, page)) = self.outbound.on_page(page) {
-                    self.say(now, to, &page, &mut out.net);
-                }
-            }
+            Done::Page(page) => self.outbound.on_page(page),
             Done::Survey(findings) => {
                 if let Some(office) = &mut self.office {
                     office.healer.on_findings(findings, &self.machine);
@@ -222,9 +221,13 @@ impl VoterCore {
 
         if !self.inbound.is_installing() {
             wake = wake.min(self.heal(now, out)?);
-            self.machine.checkpoint_if_due(now, || self.replica.position(), out);
+            let forward = self.outbound.needs_checkpoints();
+            self.machine.checkpoint_if_due(now, || self.replica.position(), forward, out);
         }
         self.inbound.poll(now, out);
+        while let Some((to, page)) = self.outbound.next_message() {
+            self.say(now, to, &page, &mut out.net);
+        }
         for to in self.outbound.poll(now, &self.machine, out) {
             self.replica.snapshot_ended(now, to);
             unfinished = true;

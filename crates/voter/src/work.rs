@@ -3,23 +3,29 @@
 use std::sync::Arc;
 use std::{fmt, io};
 
+use bytes::Bytes;
 use chunkcast_consensus::{self as consensus, LogWriter, Position};
 use chunkcast_disk::Disk;
 use chunkcast_placement::Checkpoint;
 
 use crate::healer::{Findings, Slice};
-use crate::snapshot::{Page, PageRead, Step, Stepped};
+use crate::snapshot::{self, Page, PageRead, Step, Stepped};
 use crate::{Out, VoterEffect, machine};
 
 /// Work in one lane must run in order. Lanes run side by side, so that neither a checkpoint nor a
 /// survey delays a commit.
-pub const LANES: usize = 4;
+pub const LANES: usize = 3;
 
 pub struct Work(Job);
 
 pub(crate) enum Job {
     Log(consensus::Work),
-    Checkpoint(Box<Checkpoint>, Position),
+    Checkpoint {
+        checkpoint: Box<Checkpoint>,
+        position: Position,
+        /// Whether a snapshot is being sent, which needs the changes too.
+        forward: bool,
+    },
     Receive(Step),
     ReadPage(PageRead),
     Survey(Slice),
@@ -31,6 +37,8 @@ pub(crate) enum Done {
     Log(consensus::Worked),
     Checkpoint {
         index: u64,
+        /// Its changes, if they were to be forwarded.
+        pages: Vec<Bytes>,
     },
     /// The disk was full, and nothing was written.
     NoRoom(Box<Checkpoint>, Position),
@@ -50,10 +58,9 @@ impl Work {
     pub fn lane(&self) -> usize {
         match self.0 {
             Job::Log(_) => 0,
-            Job::Checkpoint(..) | Job::Receive(_) => 1,
+            // A snapshot relies on the order of its reads among the checkpoints.
+            Job::Checkpoint { .. } | Job::ReadPage(_) | Job::Receive(_) => 1,
             Job::Survey(_) => 2,
-            // A voter that dies sets off a survey and a snapshot at once.
-            Job::ReadPage(_) => 3,
         }
     }
 }
@@ -70,16 +77,24 @@ impl VoterDisk {
     pub fn run(&self, work: Work) -> Worked {
         Worked(match work.0 {
             Job::Log(work) => Ok(Done::Log(self.log.run(work))),
-            Job::Checkpoint(checkpoint, position) => match machine::save(&checkpoint, &position) {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    Ok(Done::NoRoom(checkpoint, position))
-                }
-                saved => saved.map(|()| Done::Checkpoint { index: position.index }),
-            },
+            Job::Checkpoint { checkpoint, position, forward } => {
+                save(checkpoint, position, forward)
+            }
             Job::Receive(step) => step.run(&*self.disk).map(Done::Received),
             Job::ReadPage(read) => read.run().map(Done::Page),
             Job::Survey(slice) => slice.run().map(Done::Survey),
         })
+    }
+}
+
+fn save(checkpoint: Box<Checkpoint>, position: Position, forward: bool) -> io::Result<Done> {
+    let edit = checkpoint.edit(machine::position_row(&position))?;
+    let pages = if forward { snapshot::pages_of(&edit) } else { Vec::new() };
+    match checkpoint.commit(edit) {
+        Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+            Ok(Done::NoRoom(checkpoint, position))
+        }
+        saved => saved.map(|()| Done::Checkpoint { index: position.index, pages }),
     }
 }
 

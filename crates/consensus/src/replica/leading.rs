@@ -139,6 +139,14 @@ impl Replica {
         true
     }
 
+    /// The snapshot that is being sent to `to` will reach at least `index`, so the log up to there
+    /// need not be kept for it.
+    pub fn snapshot_advanced(&mut self, to: ServerId, index: u64) {
+        if let Some(follower) = self.seat_of(to).and_then(|seat| self.follower(seat)) {
+            follower.snapshot_index = follower.snapshot_index.max(index);
+        }
+    }
+
     /// The snapshot for `to` was sent, or could not be. If it is still needed, it is asked for again.
     pub fn snapshot_ended(&mut self, now: Time, to: ServerId) {
         self.clock.advance(now);

@@ -6,15 +6,84 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_consensus::Position;
-use chunkcast_disk::{Changes, Disk, Table};
+use chunkcast_disk::{Changes, Disk, KeyRange, Table};
 use chunkcast_wire::{ServerId, Time};
 
-use super::{BYTES_PER_LOAD, MAX_PAGES_IN_FLIGHT, ROWS_PER_LOAD, STALLED_AFTER, read_rows};
+use super::page::Item;
+use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
 use crate::council::Council;
 use crate::folder::Slot;
 use crate::machine::Machine;
 use crate::work::Job;
+
+/// Pages go to the disk this much at a time, so that they make files of a good size. Both ends
+/// give up on a write that takes too long.
+const BYTES_PER_COMMIT: usize = 24 << 20;
+
+/// What the stored pages hold that is not in the spare table yet.
+#[derive(Default)]
+pub(crate) struct Gathered {
+    copied: Changes,
+    /// All keys below this one have been copied. The sender's checkpoints matter only there, since
+    /// it reads the other keys afterwards. Leaving the rest out keeps the copied rows apart from
+    /// all others, so that the table never has to merge them.
+    copied_until: Vec<u8>,
+    all_copied: bool,
+    cleared: Vec<KeyRange>,
+    changed: Changes,
+    bytes: usize,
+}
+
+impl Gathered {
+    /// `None` if the page is malformed.
+    fn add(&mut self, mut page: &[u8]) -> Option<()> {
+        self.bytes += page.len();
+        while !page.is_empty() {
+            match Item::take_from(&mut page)? {
+                Item::Copied { key, .. } if self.has_copied(key) => return None,
+                Item::Copied { key, value } => {
+                    self.copied.push((key.to_vec(), Some(value.to_vec())));
+                    key.clone_into(&mut self.copied_until);
+                    self.copied_until.push(0);
+                }
+                Item::AllCopied => self.all_copied = true,
+                Item::Changed { key, value } if self.has_copied(key) => {
+                    self.changed.push((key.to_vec(), value.map(<[u8]>::to_vec)));
+                }
+                Item::Changed { .. } => {}
+                Item::Cleared { start, end } => {
+                    let end = if self.has_copied(end) { end } else { &self.copied_until };
+                    let keys = start.to_vec()..end.to_vec();
+                    self.changed.retain(|(key, _)| !keys.contains(key));
+                    self.cleared.push(keys);
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn has_copied(&self, key: &[u8]) -> bool {
+        self.all_copied || key < &self.copied_until[..]
+    }
+
+    /// The last copied rows do not wait for more, so that the final write is a small one.
+    fn is_due(&self) -> bool {
+        self.bytes >= BYTES_PER_COMMIT || (self.all_copied && !self.copied.is_empty())
+    }
+
+    fn write(&mut self, table: &dyn Table) -> io::Result<()> {
+        self.bytes = 0;
+        if !self.copied.is_empty() {
+            table.commit(std::mem::take(&mut self.copied))?;
+        }
+        if self.cleared.is_empty() && self.changed.is_empty() {
+            return Ok(());
+        }
+        table
+            .clear_and_commit(&std::mem::take(&mut self.cleared), std::mem::take(&mut self.changed))
+    }
+}
 
 /// One step is out at a time, and the spare table travels with it.
 pub(crate) enum Step {
@@ -22,7 +91,7 @@ pub(crate) enum Step {
     Store {
         slot: Slot,
         table: Option<Arc<dyn Table>>,
-        gathered: Changes,
+        gathered: Gathered,
         rows: Bytes,
         last: bool,
     },
@@ -33,7 +102,7 @@ pub(crate) enum Step {
 
 pub(crate) enum Stepped {
     /// With the rows that are not in the table yet.
-    Stored(Arc<dyn Table>, Changes),
+    Stored(Arc<dyn Table>, Gathered),
     Whole(Box<Machine>, Position),
     Installed(Box<Machine>, Position),
     Discarded,
@@ -43,13 +112,12 @@ impl Step {
     pub fn run(self, disk: &dyn Disk) -> io::Result<Stepped> {
         match self {
             Step::Store { slot, table, mut gathered, rows, last } => {
-                let Some(rows) = read_rows(&rows) else { return Ok(Stepped::Discarded) };
+                if gathered.add(&rows).is_none() {
+                    return Ok(Stepped::Discarded);
+                }
                 let table = table.map_or_else(|| slot.create(disk), Ok)?;
-                gathered.extend(rows);
-                let values = gathered.iter().filter_map(|(_, value)| value.as_ref());
-                let bytes: usize = values.map(Vec::len).sum();
-                if last || gathered.len() >= ROWS_PER_LOAD || bytes >= BYTES_PER_LOAD {
-                    table.commit(std::mem::take(&mut gathered))?;
+                if last || gathered.is_due() {
+                    gathered.write(&*table)?;
                 }
                 if !last {
                     return Ok(Stepped::Stored(table, gathered));
@@ -79,7 +147,7 @@ struct Transfer {
     /// The rows of each page, and whether it is the last.
     waiting: VecDeque<(Bytes, bool)>,
     /// Rows of stored pages that wait for more.
-    gathered: Changes,
+    gathered: Gathered,
     received: u64,
     stored: u64,
     /// Whether the step that is out belongs to this transfer, rather than to one that it replaced.
@@ -120,14 +188,14 @@ impl Inbound {
         number: u64,
         page: (Bytes, bool),
     ) {
-        let deadline = now + STALLED_AFTER;
+        let deadline = now + stall_limit(number);
         if number == 0 {
             let waiting = VecDeque::new();
             self.transfer = Some(Transfer {
                 from,
                 id,
                 waiting,
-                gathered: Changes::new(),
+                gathered: Gathered::default(),
                 received: 0,
                 stored: 0,
                 stepping: false,
@@ -210,21 +278,20 @@ impl Inbound {
 mod tests {
     use chunkcast_disk::sim::SimDisk;
 
-    use super::super::append_row;
     use super::*;
 
     #[test]
     fn large_rows_do_not_pile_up_for_one_long_write() {
         let disk = SimDisk::new(1).shared();
-        let (mut table, mut gathered) = (None, Changes::new());
+        let (mut table, mut gathered) = (None, Gathered::default());
         for number in 1..=64 {
             let mut page = Vec::new();
-            append_row(&mut page, &[number], &vec![0; 1 << 19]);
+            Item::Copied { key: &[number], value: &vec![0; 1 << 19] }.append_to(&mut page);
             let step =
                 Step::Store { slot: Slot::A, table, gathered, rows: page.into(), last: false };
             let Ok(Stepped::Stored(stored, left)) = step.run(&*disk) else { panic!("not stored") };
             (table, gathered) = (Some(stored), left);
         }
-        assert!(gathered.len() < 64 && table.unwrap().get(&[1]).unwrap().is_some());
+        assert!(gathered.copied.len() < 64 && table.unwrap().get(&[1]).unwrap().is_some());
     }
 }

@@ -1,62 +1,110 @@
 //! The leader's side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::ControlFlow;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use chunkcast_disk::{Table, View};
+use bytes::Bytes;
+use chunkcast_disk::Table;
 use chunkcast_wire::{ServerId, Time};
 
-use super::{MAX_PAGES_IN_FLIGHT, PAGE_BYTES, STALLED_AFTER, append_row};
+use super::page::{Item, PAGE_BYTES};
+use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
 use crate::council::Council;
 use crate::machine::Machine;
 use crate::work::Job;
 
-/// Frozen by the first read, because freezing waits for any checkpoint that is being written.
-type LazyView = Arc<OnceLock<Arc<dyn View>>>;
+/// A receiver that is this far behind the checkpoints alone, about 256 MiB, would never catch up.
+const MAX_QUEUED_PAGES: usize = 512;
 
+/// Reads the next page of the live table.
 pub(crate) struct PageRead {
     transfer: u64,
     table: Arc<dyn Table>,
-    view: LazyView,
     from: Vec<u8>,
 }
 
 pub(crate) struct Page {
     transfer: u64,
     rows: Vec<u8>,
-    /// The first key that did not fit.
+    /// Where to read on, unless the page reached the end of the table.
     next: Option<Vec<u8>>,
 }
 
 impl PageRead {
     pub fn run(self) -> io::Result<Page> {
         let mut page = Page { transfer: self.transfer, rows: Vec::new(), next: None };
-        self.view.get_or_init(|| self.table.freeze()).scan(&self.from, &mut |key, value| {
-            if page.rows.len() >= PAGE_BYTES {
-                page.next = Some(key.to_vec());
-                return ControlFlow::Break(());
+        self.table.scan(&self.from, &mut |key, value| {
+            Item::Copied { key, value }.append_to(&mut page.rows);
+            if page.rows.len() < PAGE_BYTES {
+                return ControlFlow::Continue(());
             }
-            append_row(&mut page.rows, key, value);
-            ControlFlow::Continue(())
+            // The very next possible key, because a checkpoint may add rows before the one that
+            // comes next now, and the receiver expects those from a page.
+            page.next = Some([key, &[0]].concat());
+            ControlFlow::Break(())
         })?;
+        if page.next.is_none() {
+            Item::AllCopied.append_to(&mut page.rows);
+        }
         Ok(page)
     }
+}
+
+/// How far a transfer has read the table.
+enum Scan {
+    /// It goes on from this key.
+    At(Vec<u8>),
+    Reading,
+    /// It has reached the end in this many pages. Checkpoints go on being forwarded until the
+    /// receiver has stored those, which leaves it as little as possible to take from the log.
+    Finished {
+        pages: u64,
+    },
+    /// The last page is sent, and later checkpoints are no part of this snapshot.
+    Closed,
 }
 
 struct Transfer {
     id: u64,
     /// The table must reach this index first, so that it knows of the receiver's seat.
     needs_saved: u64,
-    view: LazyView,
-    /// Where to read on; `None` during a read, and after the last.
-    cursor: Option<Vec<u8>>,
-    all_sent: bool,
+    scan: Scan,
+    /// Pages of the table and of checkpoints, in the order in which the disk produced them.
+    queue: VecDeque<Bytes>,
     sent: u64,
     stored: u64,
     deadline: Time,
+}
+
+impl Transfer {
+    fn is_closed(&self) -> bool {
+        matches!(self.scan, Scan::Closed)
+    }
+
+    fn next_page(&mut self) -> Option<Council> {
+        if self.sent - self.stored >= MAX_PAGES_IN_FLIGHT {
+            return None;
+        }
+        let rows = match (self.queue.pop_front(), &self.scan) {
+            (Some(rows), _) => rows,
+            (None, Scan::Finished { pages }) if self.stored >= *pages => {
+                self.scan = Scan::Closed;
+                Bytes::new()
+            }
+            (None, _) => return None,
+        };
+        let number = self.sent;
+        self.sent += 1;
+        Some(Council::Page { transfer: self.id, number, rows, last: self.is_closed() })
+    }
+
+    fn has_ended(&self, now: Time) -> bool {
+        let delivered = self.is_closed() && self.stored == self.sent;
+        delivered || now >= self.deadline || self.queue.len() > MAX_QUEUED_PAGES
+    }
 }
 
 pub(crate) struct Outbound {
@@ -75,14 +123,19 @@ impl Outbound {
         let transfer = Transfer {
             id: self.last_id,
             needs_saved: machine.save_soon().max(1),
-            view: LazyView::default(),
-            cursor: Some(Vec::new()),
-            all_sent: false,
+            scan: Scan::At(Vec::new()),
+            queue: VecDeque::new(),
             sent: 0,
             stored: 0,
-            deadline: now + STALLED_AFTER,
+            deadline: now + stall_limit(0),
         };
         self.transfers.insert(to, transfer);
+    }
+
+    /// Whether a checkpoint that begins now must hand back its pages. One that began while this
+    /// was false runs before the first read of any transfer.
+    pub fn needs_checkpoints(&self) -> bool {
+        !self.transfers.is_empty()
     }
 
     pub fn abandon_all(&mut self) {
@@ -94,33 +147,48 @@ impl Outbound {
         self.transfers.entry(to).and_modify(|transfer| transfer.deadline = Time::ZERO);
     }
 
-    pub fn on_page(&mut self, page: Page) -> Option<(ServerId, Council)> {
-        let (&to, transfer) = self.transfers.iter_mut().find(|(_, t)| t.id == page.transfer)?;
-        let (number, last) = (transfer.sent, page.next.is_none());
-        (transfer.sent, transfer.all_sent, transfer.cursor) = (number + 1, last, page.next);
-        Some((to, Council::Page { transfer: transfer.id, number, rows: page.rows.into(), last }))
+    pub fn on_page(&mut self, page: Page) {
+        if let Some(transfer) = self.transfers.values_mut().find(|it| it.id == page.transfer) {
+            transfer.queue.push_back(page.rows.into());
+            let pages = transfer.sent + transfer.queue.len() as u64;
+            transfer.scan = page.next.map_or(Scan::Finished { pages }, Scan::At);
+        }
+    }
+
+    /// Returns the receivers whose snapshots will now include this checkpoint.
+    pub fn on_checkpoint(&mut self, pages: &[Bytes]) -> Vec<ServerId> {
+        let open = self.transfers.iter_mut().filter(|(_, transfer)| !transfer.is_closed());
+        let queue = |(&to, transfer): (&ServerId, &mut Transfer)| {
+            transfer.queue.extend(pages.iter().cloned());
+            to
+        };
+        open.map(queue).collect()
     }
 
     pub fn on_stored(&mut self, now: Time, from: ServerId, id: u64, next: u64) {
         if let Some(transfer) = self.transfers.get_mut(&from).filter(|transfer| transfer.id == id) {
             transfer.stored = next.min(transfer.sent);
-            transfer.deadline = now + STALLED_AFTER;
+            transfer.deadline = now + stall_limit(transfer.stored);
         }
+    }
+
+    /// The next page that a receiver has room for.
+    pub fn next_message(&mut self) -> Option<(ServerId, Council)> {
+        self.transfers.iter_mut().find_map(|(&to, transfer)| Some((to, transfer.next_page()?)))
     }
 
     /// Starts the reads that are due. Returns the receivers whose transfers ended, well or not.
     pub fn poll(&mut self, now: Time, machine: &Machine, out: &mut Out) -> Vec<ServerId> {
-        let ended = self.transfers.extract_if(.., |_, transfer| {
-            now >= transfer.deadline || (transfer.all_sent && transfer.stored == transfer.sent)
-        });
+        let ended = self.transfers.extract_if(.., |_, transfer| transfer.has_ended(now));
         let ended = ended.map(|(to, _)| to).collect();
         for transfer in self.transfers.values_mut() {
-            if machine.saved >= transfer.needs_saved
-                && transfer.sent - transfer.stored < MAX_PAGES_IN_FLIGHT
-                && let Some(from) = transfer.cursor.take()
+            if let Scan::At(from) = &mut transfer.scan
+                && machine.saved >= transfer.needs_saved
+                && transfer.queue.is_empty()
             {
-                let (table, view) = (machine.records.table().clone(), transfer.view.clone());
-                Job::ReadPage(PageRead { transfer: transfer.id, table, view, from }).submit(out);
+                let (table, from) = (machine.records.table().clone(), std::mem::take(from));
+                Job::ReadPage(PageRead { transfer: transfer.id, table, from }).submit(out);
+                transfer.scan = Scan::Reading;
             }
         }
         ended

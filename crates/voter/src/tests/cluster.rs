@@ -35,6 +35,10 @@ pub struct Cluster {
     pub cut: BTreeSet<u16>,
     pub paused: BTreeSet<u16>,
     pub unseated: Vec<u16>,
+    /// These machines' voters get to write to their tables only twice a second.
+    pub slow_tables: BTreeSet<u16>,
+    /// For the voters that are opened from now on.
+    pub max_retain_bytes: u64,
     seed: u64,
     ends: BTreeMap<End, End>,
     /// From which machine, to which end.
@@ -69,6 +73,8 @@ impl Cluster {
             cut,
             paused,
             unseated,
+            slow_tables: BTreeSet::new(),
+            max_retain_bytes: Config::new(CLUSTER, 0).max_retain_bytes,
             seed,
             ends,
             in_flight,
@@ -104,8 +110,12 @@ impl Cluster {
             trust_disk: false,
         };
         // With so short a log, most voters that were away need a snapshot.
-        let log =
-            Config { retain_bytes: 4096, segment_bytes: 1 << 16, ..Config::new(CLUSTER, seed) };
+        let log = Config {
+            retain_bytes: 4096,
+            segment_bytes: 1 << 16,
+            max_retain_bytes: self.max_retain_bytes,
+            ..Config::new(CLUSTER, seed)
+        };
         let (core, disk) =
             VoterCore::open_with(self.disks[&server].shared(), config, log, self.now).unwrap();
         self.voters.insert(
@@ -219,7 +229,10 @@ impl Cluster {
 
     fn run_voter(&mut self, machine: u16) {
         let Some(voter) = self.voters.get_mut(&machine) else { return };
-        for work in std::mem::take(&mut voter.work) {
+        let is_slow = self.slow_tables.contains(&machine)
+            && !(self.now - Time::ZERO).as_millis().is_multiple_of(500);
+        let due = voter.work.extract_if(.., |work| work.lane() == 0 || !is_slow);
+        for work in Vec::from_iter(due) {
             voter.core.on_input(self.now, VoterInput::Worked(voter.disk.run(work)), &mut voter.out);
             voter.wake = self.now;
         }

@@ -4,6 +4,7 @@ mod authority;
 mod chaos;
 mod cluster;
 mod guest;
+mod snapshots;
 mod upkeep;
 
 use std::time::Duration;

@@ -1,0 +1,54 @@
+//! Snapshots of a table that changes while it is copied.
+
+use std::ops::ControlFlow;
+
+use chunkcast_wire::*;
+
+use super::SECOND;
+use super::cluster::{Cluster, chunk};
+
+/// Every row of a voter's table.
+fn rows(cluster: &Cluster, voter: u16) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let disk = cluster.disks[&voter].shared();
+    let table = crate::folder::Slot::in_use(&*disk).unwrap().unwrap().open(&*disk).unwrap();
+    let mut rows = Vec::new();
+    let mut visit = |key: &[u8], value: &[u8]| {
+        rows.push((key.to_vec(), value.to_vec()));
+        ControlFlow::Continue(())
+    };
+    table.scan(&[], &mut visit).unwrap();
+    rows
+}
+
+#[test]
+fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
+    let mut cluster = Cluster::start(6, 1);
+    cluster.write(0..120_000, &[1, 2, 3]);
+    cluster.run(SECOND * 3);
+    // The load below fills this much log in under three seconds, and the snapshot takes over ten.
+    cluster.max_retain_bytes = 700_000;
+    for voter in 0..5 {
+        cluster.stop_voter(voter);
+        cluster.open_voter(voter);
+    }
+    cluster.slow_tables.insert(5);
+    cluster.kill(0);
+
+    // New chunks land before, within and after the part of the table that has been copied.
+    let mut number = 0;
+    let took = cluster.until("a new voter", |cluster| {
+        number += 1;
+        let run = ["early", "run", "run/00060000", "zenith"][number % 4];
+        let id = format!("{run}/{}", number * 7919 % 100_003).parse().unwrap();
+        for server in 1..=3 {
+            cluster
+                .guest(server)
+                .claim(Chunk { id: Clone::clone(&id), ..chunk(0) }, ClaimKind::Holds);
+        }
+        let seats = &cluster.voters[&1].core.ledger().map().seats;
+        seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())
+    });
+    assert!(took > SECOND * 13 && took < SECOND * 25, "{took:?}");
+    cluster.run(SECOND * 5);
+    assert!(rows(&cluster, 5) == rows(&cluster, 1));
+}
