@@ -35,6 +35,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A voter on an old disk](old-disks.md)
 - [Finding what a dead server held](healing-and-fencing.md)
 - [Retiring a run, and following one](retire-and-follow.md)
+- [Signed retirements, without limit](signed-retirements.md)
+- [An identity for each founding](foundings.md)
 
 ## Keeping it
 

@@ -357,3 +357,24 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - Public ACLs, tags and a bucket's object lock were accepted and dropped, and aborting an unknown upload succeeded.
 - A Version 2 signature was valid for ever, and a presigned URL for as long as it asked. The library checks neither.
 - Parts filled the memory that completing and reading needed. With no key, 1,024 idle connections locked everyone out.
+
+## A second `init` made servers delete committed chunks
+
+- **Cause:** servers could not tell the new log from the old, and freed a committed copy when its claim expired.
+- **Fix:** [an identity for each founding](foundings.md), and no committed copy is freed for want of a record; `a_second_init_deletes_nothing_and_denies_no_chunk`
+  and `a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded`.
+
+## One server's key could delete any run
+
+- **Cause:** the leader did not inspect forwarded batches, and servers purged whatever any peer's map called retired.
+- **Fix:** [signed retirements](signed-retirements.md); `a_voters_key_cannot_retire_a_run` and `a_peers_map_deletes_nothing_without_an_admins_signature`.
+
+## `retire` reported what it had not done
+
+- **Showed:** `retire frame.raw` said that space was being freed, and the chunk stayed. A mistyped name could never be used again.
+- **Fix:** both are refused, and `--chunk` deletes a chunk with no run; `retire_deletes_only_what_exists_and_can_delete_a_chunk_with_no_run`.
+
+## A server called itself settled in the middle of a rebuild
+
+- **Showed:** `surplus-freed` in one of 240 simulator seeds. The audit came 1 ms after a late rebuild had stored a fourth copy, which the log was about to release.
+- **Fix:** a server is not settled while it has advice to follow or a fetch under way.

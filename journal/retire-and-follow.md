@@ -4,6 +4,8 @@ Both were settled on paper. The numbers are arithmetic for a shift: 288 million 
 
 ## Retiring
 
+The names have since left the map; see [signed retirements](signed-retirements.md).
+
 **Problem.** A run's IDs must answer `retired` from one moment on, a write or a rebuild that races with it must
 bring nothing back, and a holder that is away must still free its copies when it returns.
 
