@@ -139,6 +139,12 @@ impl PeerMessage {
         }
     }
 
+    /// Whether it belongs to the flow of log entries, which can be large and is fastest in order.
+    /// Every other message is small, and should not wait behind that flow.
+    pub fn is_append(&self) -> bool {
+        matches!(self.body, Body::Append { .. })
+    }
+
     /// Whether a voter could have sent this. raft-rs panics on some that none could.
     pub(crate) fn is_sane(&self) -> bool {
         let body = match &self.body {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::Time;
+use chunkcast_wire::{BackoffPolicy, Time};
 
 /// Every timeout, as a multiple of the heartbeat. The comments give them at 50 ms.
 #[derive(Clone, Copy, Debug)]
@@ -12,9 +12,8 @@ pub(crate) struct Timing {
     pub retry: Duration,
     /// 200 ms after hearing from the leader, a voter still ignores candidates.
     pub lease: Duration,
-    /// 250 to 400 ms of silence, and a voter stands.
-    pub min_election: Duration,
-    pub max_election: Duration,
+    /// 250 to 400 ms of silence, and a voter stands. Each election that fails doubles it, to 3.2 s.
+    pub election: BackoffPolicy,
     /// 25 ms between one voter standing and the next, when they know that the leader is gone.
     pub stagger: Duration,
     /// 300 ms after the last heartbeat, a follower is out of touch.
@@ -39,8 +38,11 @@ impl Timing {
             heartbeat,
             retry: heartbeat * 2,
             lease: heartbeat * 4,
-            min_election: heartbeat * 5,
-            max_election: heartbeat * 8,
+            election: BackoffPolicy {
+                first_min: heartbeat * 5,
+                first_max: heartbeat * 8,
+                longest: heartbeat * 64,
+            },
             stagger: heartbeat / 2,
             touch: heartbeat * 6,
             proof: heartbeat * 14,

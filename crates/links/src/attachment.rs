@@ -1,73 +1,74 @@
-//! Staying attached to one voter that has a leader.
+//! Staying attached to one voter that has a leader, and knowing whether a majority is in reach.
+//!
+//! # Changing voters
+//!
+//! A node uses one voter, and keeps an idle stream to each of the others. When its voter is silent
+//! or has had no leader for long, it pings the others one at a time and moves to the first that has
+//! a leader. A false alarm therefore costs a ping, and a voter that dies or stalls causes no
+//! handshakes, however many nodes were using it. Each node has its own order of preference, so they
+//! spread evenly over the remaining voters, and return to their first choice once it is well.
+//!
+//! # Knowing of a majority
+//!
+//! Each pong says how long ago the voter last had proof of a majority. If the ping left at time `t`
+//! and that age is `a`, then this node could reach a majority at or after `t - a`, however long any
+//! message was delayed. The node keeps the latest such time, from any voter, and the majority counts
+//! as lost only when that time is too long ago. A slow voter, an election or a change of voter thus
+//! cannot cause `no-majority`, and no late message can put it off.
+
+mod link;
 
 use std::time::Duration;
 
 use chunkcast_wire::{
-    ClusterMap, MapUpdate, Message, NetOut, Pulse, Role, ServerId, StreamEvent, StreamId, Time,
+    ClusterMap, FailureDetector, LeaderStatus, MapUpdate, Message, NetOut, Role, ServerId,
+    StreamEvent, StreamId, Time, timeouts,
 };
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
-use crate::map_seeker::{MapSeeker, slowdown};
-use crate::patience::Patience;
+use self::link::{Connection, VoterLink};
+use crate::map_seeker::{MapSeeker, crowd_factor};
 
-const PING_WHILE_IDLE: Duration = Duration::from_millis(400);
-const PING_WHILE_WAITING: Duration = Duration::from_millis(30);
-/// The least time for which a ping goes unanswered before the voter's word of a leader is doubted.
-const PATIENCE_MIN: Duration = Duration::from_millis(60);
-const PATIENCE_MAX: Duration = Duration::from_millis(400);
-/// Longer than an election, so that one does not make every node dial every voter.
-const LEADERLESS_PATIENCE: Duration = Duration::from_millis(600);
-/// How long the voter in use has to learn of a leader that another has announced.
-const OWN_VOTER_GRACE: Duration = Duration::from_millis(60);
-/// Longer than a voter can be wrong about a leader, after a freeze or a held-up heartbeat.
-const PROBATION: Duration = Duration::from_millis(500);
-/// While searching, one more voter is dialled this often.
-const DIAL_EVERY: Duration = Duration::from_millis(100);
-/// Until so many lines are open, the next follows sooner: any two voters may be frozen at once.
-const PROMPT_LINES: usize = 3;
-/// A silent stream is dialled anew, because TCP backs off for longer than a cut may last.
-const REDIAL_AFTER: Duration = Duration::from_millis(1000);
-/// After this long with no leader, the map's voters may all have been replaced.
-const DOUBT_MAP_AFTER: Duration = Duration::from_millis(800);
-/// A file names only the founders, so it is doubted soon enough to find their successors before
-/// a first call gives up on the majority.
-const DOUBT_FILE_AFTER: Duration = Duration::from_millis(150);
+/// Servers of the largest clusters wait at most this many times as long as a client to replace a
+/// silent stream or to open a spare one.
+const MAX_DIAL_STRETCH: u32 = 4;
 
-/// A node's tie to the log: one stream to one voter, and the map that comes over it.
-///
-/// When that voter is silent or has no leader, the others are dialled one by one *without* hanging
-/// up, and the first that has a leader is kept. A false alarm therefore costs one handshake.
+/// A node's tie to the log, and the map that comes over it.
 pub struct Attachment {
     map: ClusterMap,
     map_changed: bool,
-    /// At most one for each seat.
-    lines: Vec<Line>,
-    current: Option<StreamId>,
-    route_changes: u64,
     own_server: Option<ServerId>,
-    next_seat: usize,
-    /// Seats to skip after each attachment, so that a failed voter's guests do not all go to one.
-    skip: usize,
-    /// Streams closed on us since a voter last had a leader.
-    refusals: usize,
-    dial_at: Time,
-    round_trip: Duration,
-    patience: Patience,
-    leader_seen_at: Time,
-    /// Since when a leader has been vouched for again, after a long time with none.
-    on_probation_since: Option<Time>,
+    spread: usize,
+    /// One for each voter of the map, the most preferred first.
+    links: Vec<VoterLink>,
+    /// The stream to the voter in use.
+    current: Option<StreamId>,
+    /// The stream, term and count of losses under which the log was last usable.
+    last_route: Option<(StreamId, u64, u32)>,
+    route_changes: u64,
+    /// Watches the gaps between outcomes or replies while the owner waits for some.
+    answers: FailureDetector,
+    /// Since when the voter in use has been missing, silent or without a leader.
+    leaderless_since: Option<Time>,
+    search: Search,
+    /// A majority was in reach at or after this time.
+    majority_proven_at: Time,
+    /// The majority does not count as lost before this, because the node itself was stalled.
+    grace_until: Time,
+    /// When the owner was asked to poll again.
+    wake_at: Time,
     denied: bool,
     seeker: MapSeeker,
+    rng: SmallRng,
 }
 
-struct Line {
-    stream: StreamId,
-    voter: ServerId,
-    pulse: Option<Pulse>,
-    heard_at: Time,
-    /// When the unanswered `Attach` or `Ping` left.
-    asked_at: Option<Time>,
-    /// When to ping at the latest.
-    ping_by: Time,
+/// The progress of asking the other voters, while the one in use is of no use.
+#[derive(Default)]
+struct Search {
+    /// The number of steps taken, which also picks the next voter.
+    steps: usize,
+    next_step_at: Time,
 }
 
 /// What became of a stream event.
@@ -80,28 +81,30 @@ pub enum Heard {
 }
 
 impl Attachment {
-    /// `spread` picks the first voter, so it should differ between nodes. A server that votes
-    /// prefers itself, because the two then fail together.
+    /// `spread` sets the order of preference among the voters, so it should differ between nodes. A
+    /// server that votes prefers itself, because the two then fail together.
     pub fn new(map: ClusterMap, own_server: Option<ServerId>, spread: usize, now: Time) -> Self {
-        let own_seat = map.seats.iter().position(|seat| Some(seat.server) == own_server);
-        Attachment {
-            next_seat: own_seat.unwrap_or(spread % map.seats.len().max(1)),
-            skip: spread / map.seats.len().max(1),
+        let mut attachment = Attachment {
             map,
             map_changed: true,
-            lines: Vec::new(),
-            current: None,
-            route_changes: 0,
             own_server,
-            refusals: 0,
-            dial_at: now,
-            round_trip: Duration::ZERO,
-            patience: Patience::default(),
-            leader_seen_at: now,
-            on_probation_since: None,
+            spread,
+            links: Vec::new(),
+            current: None,
+            last_route: None,
+            route_changes: 0,
+            answers: FailureDetector::new(timeouts::ANSWER_GAP),
+            leaderless_since: Some(now),
+            search: Search::default(),
+            majority_proven_at: now,
+            grace_until: now,
+            wake_at: Time::NEVER,
             denied: false,
             seeker: MapSeeker::new(spread),
-        }
+            rng: SmallRng::seed_from_u64(spread as u64 ^ now.0),
+        };
+        attachment.follow_seats(now, &mut NetOut::default());
+        attachment
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -119,26 +122,30 @@ impl Attachment {
     }
 
     /// The voter's last word, or no leader if there is no voter.
-    pub fn pulse(&self) -> Pulse {
-        self.current_line().and_then(|line| line.pulse).unwrap_or_default()
+    pub fn status(&self) -> LeaderStatus {
+        self.in_use().and_then(|connection| connection.status).unwrap_or_default()
     }
 
     /// The stream to the voter in use, if that has a leader.
     pub fn route(&self) -> Option<StreamId> {
-        self.pulse().leader_term.and(self.current)
+        self.status().leader_term.and(self.current)
     }
 
-    /// Rises whenever what was sent to the log may have been dropped, and should be sent again.
+    /// Rises whenever what was sent to the log may have been lost, and must be sent again. Until it
+    /// does, all that was sent on [`Self::route`] will be answered.
     pub fn route_changes(&self) -> u64 {
         self.route_changes
     }
 
-    /// For how long no voter has vouched for a leader. Zero while one does.
+    /// For how long the voter in use has been missing, silent or without a leader.
     pub fn leaderless_for(&self, now: Time) -> Duration {
-        match self.current_line() {
-            Some(line) if self.route().is_some() && now < self.overdue_at(line) => Duration::ZERO,
-            _ => now - self.leader_seen_at,
-        }
+        self.leaderless_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether no majority of the voters has been in reach for so long that the caller should be
+    /// told `no-majority`. There is no other ground for that answer.
+    pub fn majority_lost(&self, now: Time) -> bool {
+        now >= self.grace_until.max(self.majority_proven_at + timeouts::MAJORITY_LOST)
     }
 
     /// Whether voters refuse this node's key.
@@ -160,350 +167,350 @@ impl Attachment {
     ) -> Heard {
         if self.seeker.owns(stream) {
             if let Some(update) = self.seeker.on_stream(now, stream, event, net) {
-                self.apply(update, None, net);
+                self.apply(now, update, None, net);
             }
             return Heard::Handled;
         }
-        let Some(index) = self.lines.iter().position(|line| line.stream == stream) else {
-            return Heard::Other(event);
-        };
+        let Some(index) = self.index_of(stream) else { return Heard::Other(event) };
         match event {
-            StreamEvent::Up { peer } if peer != Role::Server(self.lines[index].voter) => {
-                self.hang_up(net, |line| line.stream == stream);
+            StreamEvent::Up { peer } if peer != Role::Server(self.links[index].voter) => {
+                self.disconnect(now, index, net);
             }
             StreamEvent::Up { .. } | StreamEvent::BytesSent(_) => {}
             StreamEvent::Closed { denied } => {
                 self.denied |= denied;
-                self.hang_up(net, |line| line.stream == stream);
-                // A refusal is quick, so go on at once, but rest after each round.
-                self.refusals += 1;
-                if !self.refusals.is_multiple_of(self.map.seats.len()) {
-                    self.dial_at = now;
+                if self.current == Some(stream) && self.search.steps == 0 {
+                    self.search.steps = index + 1;
+                }
+                self.disconnect(now, index, net);
+                // A refusal is quick, so the first round of a search goes on at once.
+                if self.search.steps < self.links.len() {
+                    self.search.next_step_at = now;
                 }
             }
-            StreamEvent::Message(Message::Pulse(it)) => self.on_pulse(now, index, it, true, net),
-            StreamEvent::Message(Message::NewPulse(it)) => {
-                self.on_pulse(now, index, it, false, net)
+            StreamEvent::Message(Message::Pong { status, majority_age_ms }) => {
+                self.on_pong(now, index, status, majority_age_ms, net);
+            }
+            StreamEvent::Message(Message::StatusChanged(status)) => {
+                self.on_status_changed(now, index, status, net);
             }
             // A voter sends its map before anything else, so nothing of another log is ever heard.
             StreamEvent::Message(Message::Map(update)) if !self.map.is_continued_by(&update) => {
-                self.hang_up(net, |line| line.stream == stream);
+                self.disconnect(now, index, net);
             }
-            StreamEvent::Message(Message::Map(update)) => self.apply(update, Some(stream), net),
-            StreamEvent::Message(message) => return Heard::FromVoter(message),
+            StreamEvent::Message(Message::Map(update)) => {
+                self.apply(now, update, Some(stream), net)
+            }
+            StreamEvent::Message(message) => {
+                if matches!(message, Message::Outcomes { .. } | Message::Reply { .. }) {
+                    self.connection(index).on_answer(now);
+                    self.answers.on_answer(now);
+                }
+                return Heard::FromVoter(message);
+            }
         }
+        self.review_route(now);
         Heard::Handled
     }
 
-    fn on_answer(&mut self, now: Time, index: usize) {
-        let line = &mut self.lines[index];
-        line.heard_at = now;
-        if let Some(asked_at) = line.asked_at.take() {
-            self.round_trip = (self.round_trip * 7 + (now - asked_at).min(PATIENCE_MAX)) / 8;
-            self.patience.on_waited(now, now - asked_at);
-        }
+    fn on_pong(
+        &mut self,
+        now: Time,
+        index: usize,
+        status: LeaderStatus,
+        majority_age_ms: Option<u32>,
+        net: &mut NetOut,
+    ) {
+        let connection = self.connection(index);
+        let prompt = now < connection.suspect_at();
+        let Some(pinged_at) = connection.on_pong(now) else { return };
+        connection.status = Some(status);
+        let stream = connection.stream;
         self.denied = false;
-    }
-
-    fn on_pulse(&mut self, now: Time, index: usize, pulse: Pulse, asked: bool, net: &mut NetOut) {
-        let on_time = now < self.overdue_at(&self.lines[index]);
-        if asked {
-            self.on_answer(now, index);
+        self.links[index].failed_dials = 0;
+        if let Some(age_ms) = majority_age_ms {
+            let proven_at = Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000));
+            self.majority_proven_at = self.majority_proven_at.max(proven_at);
         }
-        let line = &mut self.lines[index];
-        let stream = line.stream;
-        let before = line.pulse.replace(pulse).map(|pulse| pulse.leader_term);
-        let in_use = self.current == Some(stream);
-        if !asked && !on_time {
-            // Behind a one-way cut a voter is heard and hears nothing, so its leader is of no use.
-            self.route_changes += u64::from(in_use);
+        if self.current == Some(stream) {
             return;
         }
-        if !asked && !in_use && self.current_line().is_some_and(|it| now < self.overdue_at(it)) {
-            // After a long election everyone has a line to every voter. If all took the first to
-            // bring the news, it would get the whole cluster. This one is asked again shortly.
-            let line = &mut self.lines[index];
-            line.ping_by = now + OWN_VOTER_GRACE;
-            return;
-        }
-        // Word that a leader is gone shows that it led until just now, unless the word was held up.
-        if pulse.leader_term.is_some() || (in_use && on_time && before.flatten().is_some()) {
-            self.see_leader(now);
-        }
-        if in_use && (pulse.leader_term.is_none() || !on_time) {
-            self.on_probation_since = None;
-        }
-        if pulse.leader_term.is_some() {
-            if !in_use || before != Some(pulse.leader_term) {
-                self.route_changes += 1;
-            }
-            if !in_use {
-                self.on_moving(now);
-            }
-            (self.current, self.refusals) = (Some(stream), 0);
-            self.hang_up(net, |line| line.stream != stream);
-        } else if self.current.is_none() {
-            self.route_changes += 1;
-            self.current = Some(stream);
-        }
-    }
-
-    /// The voter that is left may only have been slow, and then the next may be too.
-    fn on_moving(&mut self, now: Time) {
-        if let Some(asked_at) = self.current_line().and_then(|line| line.asked_at) {
-            self.patience.on_waited(now, now - asked_at);
-        }
-        self.next_seat += self.skip;
-    }
-
-    /// A leader that returns is used at once, but ends the count of time without one only if it stays.
-    fn see_leader(&mut self, now: Time) {
-        let was_long_gone = now - self.leader_seen_at >= LEADERLESS_PATIENCE;
-        if !was_long_gone || now - *self.on_probation_since.get_or_insert(now) >= PROBATION {
-            (self.leader_seen_at, self.on_probation_since) = (now, None);
-        }
-    }
-
-    /// `waiting` says that the owner expects something from the log, so silence matters at once.
-    pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
-        self.hang_up(net, |line| line.asked_at.is_some_and(|at| now - at >= REDIAL_AFTER));
-        let hurried = waiting && self.route().is_some();
-        let ping_after = if hurried {
-            (PING_WHILE_WAITING * self.slowdown()).min(PING_WHILE_IDLE)
-        } else {
-            PING_WHILE_IDLE
+        let in_use_is_silent = self.in_use().is_none_or(|it| now >= it.suspect_at());
+        // Only a routine ping leads back to the first choice, and those are seconds apart.
+        let may_return = index == 0 && prompt && self.links[0].upkeep_pinged_at == pinged_at;
+        let is_better = match status.leader_term {
+            Some(_) => now >= self.search_from() || self.route().is_none() || may_return,
+            // It will at least say at once when there is a leader again.
+            None => in_use_is_silent,
         };
-        let mut wake = Time::NEVER;
-        for line in &mut self.lines {
-            let ping_at = line.ping_by.min(line.heard_at + ping_after);
-            if line.asked_at.is_none() && now >= ping_at {
-                net.send(line.stream, Message::Ping);
-                (line.asked_at, line.ping_by) = (Some(now), Time::NEVER);
-            }
-            wake = wake.min(line.asked_at.map_or(ping_at, |at| at + REDIAL_AFTER));
+        if is_better && now < self.connection(index).late_at() {
+            self.switch_to(now, index, net);
         }
-        let search_at = self.search_at().max(self.dial_at);
-        if now >= search_at {
-            self.dial(now, net);
+    }
+
+    fn on_status_changed(&mut self, now: Time, index: usize, new: LeaderStatus, net: &mut NetOut) {
+        let proof_is_old = now - self.majority_proven_at >= timeouts::LEADERLESS_VOTER;
+        let connection = self.connection(index);
+        connection.status = Some(new);
+        // A leader is back after an outage, and only a pong can prove it.
+        if proof_is_old && new.leader_term.is_some() && !connection.owes_pong() {
+            connection.ask(now, Message::Ping, net);
         }
-        let only_has_file = self.map.version == 0 && self.current.is_none();
-        let doubt_after = if only_has_file { DOUBT_FILE_AFTER } else { DOUBT_MAP_AFTER };
-        if self.leaderless_for(now) >= doubt_after * self.slowdown() {
+    }
+
+    fn switch_to(&mut self, now: Time, index: usize, net: &mut NetOut) {
+        if let Some(old) = self.current.and_then(|stream| self.index_of(stream)) {
+            net.send(self.connection(old).stream, Message::Standby);
+            self.links[old].upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
+        }
+        self.answers.cancel();
+        let connection = self.connection(index);
+        connection.ask(now, Message::Activate, net);
+        self.current = Some(connection.stream);
+    }
+
+    /// Keeps `route_changes` and `leaderless_since` in step with the voter in use.
+    fn review_route(&mut self, now: Time) {
+        let status = self.status();
+        if let (Some(stream), Some(term)) = (self.current, status.leader_term) {
+            let route = Some((stream, term, status.losses));
+            self.route_changes += u64::from(route != self.last_route);
+            self.last_route = route;
+        }
+        if self.in_use().is_some_and(|it| it.has_leader() && now < it.suspect_at()) {
+            self.leaderless_since = None;
+        } else {
+            self.leaderless_since.get_or_insert(now);
+        }
+    }
+
+    /// `waiting` says that the owner expects an answer from the voter, so silence matters at once.
+    pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
+        if now - self.wake_at >= timeouts::OWN_STALL {
+            self.grace_until = now + timeouts::OWN_STALL_GRACE;
+        }
+        self.review_route(now);
+        let mut wake = self.poll_search(now, net);
+        wake = wake.min(self.ping_voter_in_use(now, waiting, net));
+        wake = wake.min(self.keep_up_standbys(now, net));
+        if self.search_from() > now {
+            wake = wake.min(self.search_from());
+        }
+        let only_has_file =
+            self.map.version == 0 && self.in_use().is_none_or(|it| it.status.is_none());
+        let doubt_after =
+            if only_has_file { timeouts::DOUBT_CLUSTER_FILE } else { timeouts::DOUBT_MAP };
+        if self.leaderless_for(now) >= doubt_after * self.crowd_factor() {
             wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
         } else {
             self.seeker.stop(net);
         }
-        wake.min(search_at.max(self.dial_at))
+        self.wake_at = wake.max(now);
+        wake
     }
 
-    /// A server of a large cluster pings less and waits longer. When a voter is merely slow, all its
-    /// guests dial at once, and their handshakes make the next one slow. Meanwhile writers get round
-    /// a frozen voter by hedging to servers that are attached to others.
-    fn slowdown(&self) -> u32 {
-        slowdown(&self.map, self.own_server)
+    fn ping_voter_in_use(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
+        if waiting && self.route().is_some() {
+            self.answers.expect(now);
+        } else {
+            self.answers.cancel();
+        }
+        let Some(index) = self.current.and_then(|stream| self.index_of(stream)) else {
+            return Time::NEVER;
+        };
+        let connection = self.links[index].connection.as_mut().expect("it is in use");
+        let probe_at = |connection: &Connection, answers: &FailureDetector| {
+            let is_new = !connection.owes_pong() && answers.suspect_at() > connection.pinged_at;
+            if is_new { answers.suspect_at() } else { Time::NEVER }
+        };
+        if now >= connection.heartbeat_at().min(probe_at(connection, &self.answers)) {
+            connection.ask(now, Message::Ping, net);
+        }
+        // While the voter answers pings and nothing else, the pings come ever more seldom.
+        if self.answers.suspect_at() <= connection.pinged_at {
+            self.answers.back_off();
+        }
+        connection.heartbeat_at().min(probe_at(connection, &self.answers))
     }
 
-    fn search_at(&self) -> Time {
-        let Some(line) = self.current_line() else { return Time::ZERO };
-        match self.route() {
-            Some(_) => {
-                let patience = (self.patience.span() * self.slowdown()).min(PATIENCE_MAX);
-                line.asked_at.map_or(Time::NEVER, |at| at + patience)
+    /// From when other voters should be asked, as things stand.
+    fn search_from(&self) -> Time {
+        let Some(connection) = self.in_use() else { return Time::ZERO };
+        let leaderless = self.leaderless_since.filter(|_| !connection.has_leader());
+        let given_up_at = leaderless.map_or(Time::NEVER, |at| at + timeouts::LEADERLESS_VOTER);
+        given_up_at.min(connection.suspect_at()).min(connection.late_at())
+    }
+
+    fn poll_search(&mut self, now: Time, net: &mut NetOut) -> Time {
+        if now < self.search_from() || self.links.is_empty() {
+            // A voter that has yet to answer proves nothing, and may be about to refuse.
+            if self.in_use().is_some_and(|it| it.status.is_some()) {
+                self.search = Search::default();
             }
-            None => self.overdue_at(line).min(self.leader_seen_at + LEADERLESS_PATIENCE),
+            return Time::NEVER;
+        }
+        if now < self.search.next_step_at {
+            return self.search.next_step_at;
+        }
+        let mut asked = None;
+        for _ in 0..self.links.len() {
+            let index = self.search.steps % self.links.len();
+            self.search.steps += 1;
+            if self.ask_in_search(now, index, net) {
+                asked = self.links[index].connection.as_ref().map(Connection::timeout);
+                break;
+            }
+        }
+        // The first round waits only for silence, as any two voters may be frozen at once.
+        let round = ((self.search.steps - 1) / self.links.len()) as u32;
+        let pause = match asked {
+            Some(timeout) if round == 0 => timeout,
+            _ => timeouts::VOTER_SEARCH.stretched(self.crowd_factor()).pause(round, &mut self.rng),
+        };
+        self.search.next_step_at = now + pause;
+        self.search.next_step_at
+    }
+
+    /// Returns whether there was anything to ask of this voter.
+    fn ask_in_search(&mut self, now: Time, index: usize, net: &mut NetOut) -> bool {
+        let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
+        let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
+        let stuck_after = match self.own_server {
+            Some(_) if hears_some => timeouts::STANDBY_STUCK,
+            _ => timeouts::VOTER_STUCK * self.crowd_factor().min(MAX_DIAL_STRETCH),
+        };
+        if self.links[index].connection.as_ref().is_some_and(|it| it.silence(now) >= stuck_after) {
+            self.disconnect(now, index, net);
+        }
+        match &mut self.links[index].connection {
+            None => self.connect(now, index, net),
+            Some(connection) if connection.owes_pong() => false,
+            Some(connection) if Some(connection.stream) == self.current => false,
+            Some(connection) => {
+                connection.ask(now, Message::Ping, net);
+                true
+            }
         }
     }
 
-    fn overdue_at(&self, line: &Line) -> Time {
-        let patience = (self.round_trip * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        line.asked_at.map_or(Time::NEVER, |at| at + patience)
-    }
-
-    fn dial(&mut self, now: Time, net: &mut NetOut) {
-        // Lines are redialled after a second. If that is for want of time at the voters, hundreds
-        // of servers must not keep up the pace.
-        let in_vain = self.leaderless_for(now) >= REDIAL_AFTER;
-        let slowdown = if in_vain { self.slowdown() } else { 1 };
-        self.dial_at = now + DIAL_EVERY * slowdown;
-        for _ in 0..self.map.seats.len() {
-            let voter = self.map.seats[self.next_seat % self.map.seats.len()].server;
-            self.next_seat += 1;
-            let Some(location) = self.map.location(voter) else { continue };
-            if self.lines.iter().all(|line| line.voter != voter) {
-                let stream = net.open(location.voter_addr());
-                let (map_version, founding) = (self.map.version, self.map.founding);
-                net.send(stream, Message::Attach { map_version, founding });
-                let (asked_at, ping_by) = (Some(now), Time::NEVER);
-                self.lines.push(Line {
-                    stream,
-                    voter,
-                    pulse: None,
-                    heard_at: now,
-                    asked_at,
-                    ping_by,
-                });
-                let only_silence = self.refusals == 0
-                    && self.lines.iter().all(|it| it.pulse.is_none_or(|p| p.leader_term.is_some()));
-                if only_silence && slowdown == 1 && self.lines.len() < PROMPT_LINES {
-                    self.dial_at = self.dial_at.min(now + self.patience.span());
+    /// Opens, pings and replaces the streams that are kept in reserve, at a leisurely pace.
+    fn keep_up_standbys(&mut self, now: Time, net: &mut NetOut) -> Time {
+        let mut wake = Time::NEVER;
+        for index in 0..self.links.len() {
+            let link = &mut self.links[index];
+            match &mut link.connection {
+                Some(connection) if Some(connection.stream) == self.current => continue,
+                _ if now < link.upkeep_at => {}
+                Some(connection) if connection.silence(now) >= timeouts::STANDBY_STUCK => {
+                    self.disconnect(now, index, net);
                 }
-                return;
+                connection => {
+                    link.upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
+                    link.upkeep_pinged_at = now;
+                    match connection {
+                        Some(connection) if connection.owes_pong() => {}
+                        Some(connection) => connection.ask(now, Message::Ping, net),
+                        None => _ = self.connect(now, index, net),
+                    }
+                }
             }
+            wake = wake.min(self.links[index].upkeep_at);
+        }
+        wake
+    }
+
+    /// Opens a stream, and uses it at once if no other is in use. Returns whether it could.
+    fn connect(&mut self, now: Time, index: usize, net: &mut NetOut) -> bool {
+        let Some(location) = self.map.location(self.links[index].voter) else { return false };
+        let mut connection = Connection::new(net.open(location.voter_addr()), self.crowd_factor());
+        let (map_version, founding) = (self.map.version, self.map.founding);
+        connection.ask(now, Message::Attach { map_version, founding }, net);
+        if self.links.iter().all(|link| link.connection.is_none()) {
+            self.current = Some(connection.stream);
+        } else {
+            net.send(connection.stream, Message::Standby);
+        }
+        let link = &mut self.links[index];
+        link.connection = Some(connection);
+        link.failed_dials = link.failed_dials.saturating_add(1);
+        link.upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
+        true
+    }
+
+    fn disconnect(&mut self, now: Time, index: usize, net: &mut NetOut) {
+        let pause = self.standby_dial_pause(self.links[index].failed_dials);
+        let link = &mut self.links[index];
+        link.upkeep_at = now + pause;
+        if let Some(Connection { stream, .. }) = link.connection.take() {
+            net.close(stream);
+            self.current.take_if(|current| *current == stream);
         }
     }
 
-    fn hang_up(&mut self, net: &mut NetOut, unwanted: impl Fn(&Line) -> bool) {
-        for line in self.lines.extract_if(.., |line| unwanted(line)) {
-            net.close(line.stream);
-            self.current.take_if(|current| *current == line.stream);
-        }
+    fn standby_dial_pause(&mut self, failures: u32) -> Duration {
+        let stretch = self.crowd_factor().min(MAX_DIAL_STRETCH);
+        timeouts::STANDBY_DIAL.stretched(stretch).pause(failures, &mut self.rng)
     }
 
-    /// `from` is the line that brought the update, if one did.
-    pub fn apply(&mut self, update: MapUpdate, from: Option<StreamId>, net: &mut NetOut) {
+    /// `from` is the stream of the voter that brought the update, if a voter did.
+    fn apply(&mut self, now: Time, update: MapUpdate, from: Option<StreamId>, net: &mut NetOut) {
         let founding = self.map.founding;
-        self.map_changed |= self.map.apply(update);
+        if !self.map.apply(update) {
+            return;
+        }
+        self.map_changed = true;
         // Voters that have answered so far belong to the log that was just replaced.
         if founding.is_some() && self.map.founding != founding {
-            self.hang_up(net, |line| Some(line.stream) != from);
+            let source = from.and_then(|stream| self.index_of(stream));
+            for index in (0..self.links.len()).filter(|&index| Some(index) != source) {
+                self.disconnect(now, index, net);
+            }
+        }
+        self.follow_seats(now, net);
+    }
+
+    /// Makes `links` match the voters of the map, in this node's order of preference.
+    fn follow_seats(&mut self, now: Time, net: &mut NetOut) {
+        let mut voters: Vec<ServerId> = self.map.seats.iter().map(|seat| seat.server).collect();
+        let count = voters.len();
+        if count > 1 {
+            let own = voters.iter().position(|&voter| Some(voter) == self.own_server);
+            voters.rotate_left(own.unwrap_or(self.spread % count));
+            // Nodes with the same first choice differ in their second.
+            voters[1..].rotate_left(self.spread / count % (count - 1));
+        }
+        for index in 0..self.links.len() {
+            if !voters.contains(&self.links[index].voter) {
+                self.disconnect(now, index, net);
+            }
+        }
+        let mut old = std::mem::take(&mut self.links);
+        for voter in voters {
+            let link = match old.iter().position(|link| link.voter == voter) {
+                Some(place) => old.swap_remove(place),
+                None => VoterLink::new(voter, now + self.standby_dial_pause(0)),
+            };
+            self.links.push(link);
         }
     }
 
-    fn current_line(&self) -> Option<&Line> {
-        self.lines.iter().find(|line| Some(line.stream) == self.current)
+    fn crowd_factor(&self) -> u32 {
+        crowd_factor(&self.map, self.own_server)
+    }
+
+    fn index_of(&self, stream: StreamId) -> Option<usize> {
+        let has_it = |it: &Connection| it.stream == stream;
+        self.links.iter().position(|link| link.connection.as_ref().is_some_and(has_it))
+    }
+
+    fn connection(&mut self, index: usize) -> &mut Connection {
+        self.links[index].connection.as_mut().expect("the link was found by its stream")
+    }
+
+    fn in_use(&self) -> Option<&Connection> {
+        self.links[self.index_of(self.current?)?].connection.as_ref()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use chunkcast_wire::StreamOp;
-
-    use super::*;
-    use crate::tests::{map_of, ms};
-
-    fn opened(net: &mut NetOut) -> Vec<StreamId> {
-        let opens = net.stream_ops.drain(..).filter(|(_, op)| matches!(op, StreamOp::Open(_)));
-        opens.map(|(stream, _)| stream).collect()
-    }
-
-    fn pulse(leader_term: Option<u64>) -> StreamEvent {
-        StreamEvent::Message(Message::Pulse(Pulse { leader_term, overloaded: false }))
-    }
-
-    fn attached(net: &mut NetOut) -> (Attachment, StreamId) {
-        let mut attachment = Attachment::new(map_of(6), None, 0, ms(0));
-        attachment.poll(ms(0), false, net);
-        let stream = opened(net)[0];
-        attachment.on_stream(ms(1), stream, pulse(Some(1)), net);
-        (attachment, stream)
-    }
-
-    #[test]
-    fn a_silent_voter_is_left_only_for_one_that_has_a_leader() {
-        let net = &mut NetOut::default();
-        let (mut attachment, first) = attached(net);
-        attachment.poll(ms(100), true, net);
-        assert_eq!(opened(net), []);
-        attachment.poll(ms(170), true, net);
-        let second = opened(net)[0];
-        attachment.on_stream(ms(171), second, pulse(None), net);
-        assert_eq!(attachment.route(), Some(first));
-        assert_eq!(attachment.leaderless_for(ms(171)), Duration::from_millis(170));
-
-        let changes = attachment.route_changes();
-        attachment.on_stream(ms(172), second, pulse(Some(2)), net);
-        assert_eq!(attachment.route(), Some(second));
-        assert!(attachment.route_changes() > changes);
-        assert_eq!(net.stream_ops, [(first, StreamOp::Close)]);
-    }
-
-    #[test]
-    fn two_frozen_voters_in_a_row_are_passed_in_under_100_ms() {
-        let net = &mut NetOut::default();
-        let (mut attachment, _) = attached(net);
-        let dials = (500..600).filter(|&at| {
-            attachment.poll(ms(at), true, net);
-            !opened(net).is_empty()
-        });
-        assert_eq!(dials.count(), 2);
-    }
-
-    #[test]
-    fn dead_voters_are_not_dialled_in_a_tight_loop_beside_a_live_one() {
-        for live in 0..5 {
-            let net = &mut NetOut::default();
-            let mut attachment = Attachment::new(map_of(6), None, live, ms(0));
-            attachment.poll(ms(0), false, net);
-            attachment.on_stream(ms(1), opened(net)[0], pulse(None), net);
-            let mut refused = || {
-                attachment.poll(ms(700), false, net);
-                let closed = StreamEvent::Closed { denied: false };
-                opened(net).pop().map(|stream| attachment.on_stream(ms(700), stream, closed, net))
-            };
-            assert_eq!((0..100).map_while(|_| refused()).count(), 5);
-        }
-    }
-
-    #[test]
-    fn a_new_client_soon_asks_servers_when_the_founders_are_dead_or_silent() {
-        for refused in [false, true] {
-            let (net, map) = (&mut NetOut::default(), map_of(6));
-            let survivor = StreamOp::Open(map.location(ServerId(5)).unwrap().addr);
-            let mut attachment = Attachment::new(map, None, 5, ms(0));
-            let asks_survivor = |now| {
-                attachment.poll(now, true, net);
-                let found = net.stream_ops.iter().any(|(_, op)| *op == survivor);
-                for stream in opened(net).into_iter().filter(|_| refused) {
-                    attachment.on_stream(now, stream, StreamEvent::Closed { denied: false }, net);
-                }
-                found
-            };
-            assert!((0..500).map(ms).any(asks_survivor));
-        }
-    }
-
-    #[test]
-    fn late_word_of_a_lost_leader_does_not_restart_the_wait_for_one() {
-        let net = &mut NetOut::default();
-        let (mut attachment, stream) = attached(net);
-        attachment.poll(ms(31), true, net);
-        attachment.on_stream(ms(901), stream, pulse(None), net);
-        assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
-    }
-
-    #[test]
-    fn news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing() {
-        let net = &mut NetOut::default();
-        let (mut attachment, stream) = attached(net);
-        attachment.poll(ms(31), true, net);
-        let news = Message::NewPulse(Pulse { leader_term: Some(2), overloaded: false });
-        attachment.on_stream(ms(901), stream, StreamEvent::Message(news), net);
-        assert_eq!(attachment.leaderless_for(ms(901)), Duration::from_millis(900));
-    }
-
-    #[test]
-    fn a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait() {
-        let leaderless_after = |stays_ms: u64| {
-            let net = &mut NetOut::default();
-            let (mut attachment, stream) = attached(net);
-            attachment.on_stream(ms(2), stream, pulse(None), net);
-            attachment.on_stream(ms(1002), stream, pulse(Some(1)), net);
-            assert_eq!(attachment.leaderless_for(ms(1002)), Duration::ZERO);
-            attachment.on_stream(ms(1002 + stays_ms), stream, pulse(None), net);
-            attachment.leaderless_for(ms(1002 + stays_ms)).as_millis()
-        };
-        assert_eq!([leaderless_after(400), leaderless_after(500)], [1400, 0]);
-    }
-
-    #[test]
-    fn an_election_dials_nobody_but_changes_the_route() {
-        let net = &mut NetOut::default();
-        let (mut attachment, stream) = attached(net);
-        let changes = attachment.route_changes();
-        attachment.on_stream(ms(300), stream, pulse(None), net);
-        attachment.poll(ms(690), true, net);
-        assert_eq!((attachment.route(), opened(net)), (None, vec![]));
-        attachment.on_stream(ms(695), stream, pulse(Some(2)), net);
-        assert_eq!(attachment.route_changes(), changes + 1);
-    }
-}
+mod tests;

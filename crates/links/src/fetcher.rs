@@ -5,21 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterMap, Holder, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent, StreamId,
-    Time,
+    Backoff, ClusterMap, Holder, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent,
+    StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::patience::Patience;
-
-/// A holder is silent when it has said nothing for this long, plus the time that its bytes take.
-const PATIENCE_MIN: Duration = Duration::from_millis(40);
-/// A stream that stays silent for this much longer is closed.
-const HANG_UP_AFTER: Duration = Duration::from_millis(1500);
-/// For this long, a holder that was silent is asked last.
-const SUSPECT_FOR: Duration = Duration::from_secs(2);
-const IDLE_STREAM_LIFE: Duration = Duration::from_secs(30);
 /// Beyond this many streams, each is closed as soon as it is idle. It must exceed the number of
 /// servers, or most reads pay for a handshake and leave a port in TIME-WAIT.
 const MAX_IDLE_STREAMS: usize = 2048;
@@ -30,9 +21,6 @@ const TELLING_REPLY_BYTES: u32 = 256 << 10;
 /// Large fetches wait their turn while holders that are not silent owe this much. More would only
 /// share the same link, until each took so long that it was given up.
 const WINDOW_BYTES: u64 = 64 << 20;
-/// While only a silent holder is left, those that refused are asked again, up to this seldom.
-const LONGEST_PAUSE: Duration = Duration::from_millis(320);
-const CHECK_EVERY: Duration = Duration::from_millis(10);
 
 /// The end of a fetch: the bytes, not verified yet, or none if every holder failed.
 pub struct Fetched {
@@ -59,7 +47,8 @@ pub struct Fetcher {
     finished: VecDeque<Fetched>,
     requests_sent: u64,
     nanos_per_byte: f64,
-    patience: Patience,
+    /// How long holders take to answer a ping.
+    ping_timeout: TimeoutEstimator,
     check_at: Time,
     rng: SmallRng,
 }
@@ -70,17 +59,16 @@ struct Fetch {
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
     refused: Vec<ServerId>,
-    pause: Duration,
+    backoff: Backoff,
     ask_again_at: Time,
 }
 
 impl Fetch {
     /// A holder refuses until it has heard of the commit, which the reader may have heard of first.
-    fn forgive_if_stuck(&mut self, now: Time) {
+    fn forgive_if_stuck(&mut self, now: Time, rng: &mut SmallRng) {
         if self.untried.is_empty() && !self.open.is_empty() && now >= self.ask_again_at {
             self.untried = std::mem::take(&mut self.refused);
-            self.ask_again_at = now + self.pause;
-            self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+            self.ask_again_at = now + self.backoff.next_pause(rng);
         }
     }
 }
@@ -113,7 +101,7 @@ impl Fetcher {
             finished: VecDeque::new(),
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
-            patience: Patience::default(),
+            ping_timeout: TimeoutEstimator::new(timeouts::PING),
             check_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -126,8 +114,8 @@ impl Fetcher {
         untried.retain(|&server| Some(server) != except);
         let (open, refused) = Default::default();
         let large = record.chunk.size >= TELLING_REPLY_BYTES;
-        let fetch =
-            Fetch { record, untried, open, refused, pause: CHECK_EVERY, ask_again_at: Time::ZERO };
+        let backoff = Backoff::new(timeouts::REQUEST_RETRY);
+        let fetch = Fetch { record, untried, open, refused, backoff, ask_again_at: Time::ZERO };
         self.fetches.insert(token, fetch);
         if large { self.queued.push_back(token) } else { self.stalled.push(token) }
     }
@@ -155,16 +143,16 @@ impl Fetcher {
             StreamEvent::Message(Message::Reply { number, reply }) => {
                 self.on_reply(now, server, number, reply)
             }
-            StreamEvent::Message(Message::Pulse(_)) => self.on_pulse(now, server),
+            StreamEvent::Message(Message::Pong { .. }) => self.on_pong(now, server),
             StreamEvent::Closed { .. } => self.drop_line(now, server),
             _ => {}
         }
         None
     }
 
-    fn on_pulse(&mut self, now: Time, server: ServerId) {
+    fn on_pong(&mut self, now: Time, server: ServerId) {
         if let Some(at) = self.lines.get_mut(&server).and_then(|line| line.pinged_at.take()) {
-            self.patience.on_waited(now, now - at);
+            self.ping_timeout.on_sample(now - at);
         }
     }
 
@@ -212,7 +200,7 @@ impl Fetcher {
 
     fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
         let Some(fetch) = self.fetches.get_mut(&token) else { return };
-        fetch.forgive_if_stuck(now);
+        fetch.forgive_if_stuck(now, &mut self.rng);
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
@@ -251,13 +239,16 @@ impl Fetcher {
         fetch.open.push((number, holder.server));
         let request = Request::Read(fetch.record.chunk.clone());
         net.send(line.stream, Message::Request { number, request });
-        self.check_at = self.check_at.min(now + CHECK_EVERY);
+        self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
     }
 
     fn check_lines(&mut self, now: Time, net: &mut NetOut) {
         self.check_at = Time::NEVER;
-        let idle_life =
-            if self.lines.len() > MAX_IDLE_STREAMS { Duration::ZERO } else { IDLE_STREAM_LIFE };
+        let idle_life = if self.lines.len() > MAX_IDLE_STREAMS {
+            Duration::ZERO
+        } else {
+            timeouts::IDLE_HOLDER_STREAM
+        };
         let mut unwanted = Vec::new();
         let on_their_way = self.bytes_on_their_way();
         for (&server, line) in &mut self.lines {
@@ -266,25 +257,26 @@ impl Fetcher {
                 if quiet >= idle_life {
                     unwanted.push(server);
                 }
-                self.check_at = self.check_at.min(line.active_at + IDLE_STREAM_LIFE);
+                self.check_at = self.check_at.min(line.active_at + timeouts::IDLE_HOLDER_STREAM);
                 continue;
             };
-            self.check_at = self.check_at.min(now + CHECK_EVERY);
+            self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
             let usual = Duration::from_nanos((self.nanos_per_byte * f64::from(largest)) as u64);
             // Other holders' replies may fill our own link, and a hedge would only add to them.
             let others = on_their_way.saturating_sub(line.owed_bytes()) as f64;
             let crowd = self.nanos_per_byte.min(FIRST_NANOS_PER_BYTE) * others;
             let crowd = Duration::from_nanos(crowd as u64);
-            let frozen = line.pinged_at.is_some_and(|at| now - at >= self.patience.span() + crowd);
-            if quiet >= HANG_UP_AFTER + usual * 8 {
+            let frozen =
+                line.pinged_at.is_some_and(|at| now - at >= self.ping_timeout.timeout() + crowd);
+            if quiet >= timeouts::HOLDER_STUCK + usual * 8 {
                 // The link may be slower than we think, and must get longer next time.
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
                 }
                 unwanted.push(server);
-            } else if frozen || quiet >= PATIENCE_MIN + usual * 2 + crowd {
+            } else if frozen || quiet >= timeouts::HOLDER_SILENT + usual * 2 + crowd {
                 line.silent = true;
-                self.suspect_until.insert(server, now + SUSPECT_FOR);
+                self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
                 let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
                     let last = self.fetches.get(token).and_then(|fetch| fetch.open.last());
                     last == Some(&(number, server))
@@ -301,7 +293,7 @@ impl Fetcher {
     fn drop_line(&mut self, now: Time, server: ServerId) {
         let requests = self.lines.remove(&server).map(|line| line.requests).unwrap_or_default();
         for (number, (token, _)) in requests {
-            self.suspect_until.insert(server, now + SUSPECT_FOR);
+            self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
             self.on_failed(token, number);
         }
     }
@@ -382,7 +374,14 @@ mod tests {
         let (mut fetcher, net) = (started_on(64 << 20), &mut NetOut::default());
         asked(&mut fetcher, ms(0), net).unwrap();
         let (live, _) = asked(&mut fetcher, ms(40), net).unwrap();
-        fetcher.on_stream(ms(41), live, StreamEvent::Message(Message::Pulse(Default::default())));
+        fetcher.on_stream(
+            ms(41),
+            live,
+            StreamEvent::Message(Message::Pong {
+                status: Default::default(),
+                majority_age_ms: None,
+            }),
+        );
         assert_eq!(asked(&mut fetcher, ms(500), net), None);
     }
 

@@ -1,14 +1,13 @@
 //! The two stream conversations that servers and clients have in common: staying attached to a
 //! voter, and fetching a chunk from whichever holder answers. No I/O happens here.
 
-mod allowance;
 mod attachment;
+mod claim_window;
 mod fetcher;
 mod map_seeker;
-mod patience;
 
-pub use allowance::Allowance;
 pub use attachment::{Attachment, Heard};
+pub use claim_window::ClaimWindow;
 pub use fetcher::{Fetched, Fetcher};
 
 #[cfg(test)]

@@ -4,19 +4,21 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     ClusterMap, MapUpdate, Message, NetOut, Reply, Request, ServerId, StreamEvent, StreamId, Time,
+    timeouts,
 };
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
-/// While nobody answers, one more server is asked this often, and at once after a refusal.
-const ASK_NEXT_AFTER: Duration = Duration::from_millis(50);
-/// After an answer, or so many questions, there is a rest.
+/// A round ends with an answer, or after so many questions.
 const MAX_QUESTIONS: usize = 8;
-const REST: Duration = Duration::from_millis(500);
-/// In a larger cluster than this, servers ask more slowly in proportion.
+/// In a larger cluster than this, servers open streams more slowly in proportion.
 const SERVERS_AT_FULL_PACE: usize = 64;
 
-/// All servers lose the leader together, and nearly always the map is not to blame. If each asked
-/// at a client's pace, their handshakes would swamp a large cluster just when it must elect.
-pub fn slowdown(map: &ClusterMap, me: Option<ServerId>) -> u32 {
+/// By how much a node stretches the timeouts that lead to handshakes or to a change of voter.
+///
+/// All servers lose the leader together. If each then acted at a client's pace, they would swamp a
+/// large cluster just when it must elect. Clients are few, and have a user waiting.
+pub fn crowd_factor(map: &ClusterMap, me: Option<ServerId>) -> u32 {
     me.map_or(1, |_| map.members.len().div_ceil(SERVERS_AT_FULL_PACE).max(1) as u32)
 }
 
@@ -27,8 +29,12 @@ pub struct MapSeeker {
     asked: usize,
     ask_at: Time,
     turn: usize,
-    slowdown: u32,
+    /// Rounds since there last was a leader.
+    rounds: u32,
+    /// The pause that follows the present round.
+    rest: Duration,
     preferred: Option<ServerId>,
+    rng: SmallRng,
 }
 
 impl MapSeeker {
@@ -38,8 +44,10 @@ impl MapSeeker {
             asked: 0,
             ask_at: Time::ZERO,
             turn,
-            slowdown: 1,
+            rounds: 0,
+            rest: Duration::ZERO,
             preferred: None,
+            rng: SmallRng::seed_from_u64(turn as u64),
         }
     }
 
@@ -63,12 +71,16 @@ impl MapSeeker {
             return self.ask_at;
         }
         if self.asked == MAX_QUESTIONS {
-            self.stop(net);
+            self.end_round(net);
+        }
+        let crowd = crowd_factor(map, me);
+        if self.asked == 0 {
+            self.rest = timeouts::MAP_ROUND.stretched(crowd).pause(self.rounds, &mut self.rng);
+            self.rounds = self.rounds.saturating_add(u32::from(me.is_some()));
         }
         self.asked += 1;
-        self.slowdown = slowdown(map, me);
-        let pause = if self.asked == MAX_QUESTIONS { REST } else { ASK_NEXT_AFTER };
-        self.ask_at = now + pause * self.slowdown;
+        let is_last = self.asked == MAX_QUESTIONS;
+        self.ask_at = now + if is_last { self.rest } else { timeouts::MAP_NEXT_SERVER * crowd };
         self.turn = self.turn.wrapping_add(1);
         let in_turn = || map.members.keys().nth(self.turn % map.members.len().max(1)).copied();
         let server = self.preferred.take().or_else(in_turn).filter(|&server| Some(server) != me);
@@ -90,8 +102,8 @@ impl MapSeeker {
         match event {
             StreamEvent::Up { .. } => None,
             StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }) => {
-                self.stop(net);
-                self.ask_at = now + REST * self.slowdown;
+                self.end_round(net);
+                self.ask_at = now + self.rest;
                 Some(update)
             }
             _ => {
@@ -105,7 +117,13 @@ impl MapSeeker {
         }
     }
 
+    /// Call when no newer map is needed.
     pub fn stop(&mut self, net: &mut NetOut) {
+        self.rounds = 0;
+        self.end_round(net);
+    }
+
+    fn end_round(&mut self, net: &mut NetOut) {
         self.asked = 0;
         self.streams.drain(..).for_each(|stream| net.close(stream));
     }

@@ -72,6 +72,8 @@ pub enum Urgent {
 struct Stream {
     connection: Connection,
     in_line: [bool; 2],
+    /// It goes to the head of both lines. See [`NetOut::prioritize`](chunkcast_wire::NetOut::prioritize).
+    prioritized: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -172,6 +174,11 @@ impl Streams {
                     Err(error) => self.fail(id, error.into()),
                 }
             }
+            StreamOp::Prioritize => {
+                if let Some(stream) = self.streams.get_mut(&id) {
+                    stream.prioritized = true;
+                }
+            }
             StreamOp::Close => {
                 self.remove(id);
                 self.events.retain(|(stream, _)| *stream != id);
@@ -239,7 +246,7 @@ impl Streams {
             Direction::Read => self.to_read.pop()?,
             Direction::Write => self.to_write.pop_front()?,
         };
-        let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else {
+        let Some(Stream { connection, in_line, .. }) = self.streams.get_mut(&id) else {
             return Some(0);
         };
         in_line[direction as usize] = false;
@@ -265,13 +272,23 @@ impl Streams {
     }
 
     fn line_up(&mut self, id: StreamId) {
-        let Some(Stream { connection, in_line }) = self.streams.get_mut(&id) else { return };
+        let Some(Stream { connection, in_line, prioritized }) = self.streams.get_mut(&id) else {
+            return;
+        };
         let mut enters = |way: Direction| !std::mem::replace(&mut in_line[way as usize], true);
         if connection.readable && enters(Direction::Read) {
-            self.to_read.push(id, !connection.is_up() && matches!(id, StreamId::Accepted(_)));
+            if *prioritized {
+                self.to_read.push_urgent(id);
+            } else {
+                self.to_read.push(id, !connection.is_up() && matches!(id, StreamId::Accepted(_)));
+            }
         }
         if connection.can_write() && enters(Direction::Write) {
-            self.to_write.push_back(id);
+            if *prioritized {
+                self.to_write.push_front(id);
+            } else {
+                self.to_write.push_back(id);
+            }
         }
     }
 
@@ -283,7 +300,8 @@ impl Streams {
         });
         match registered {
             Ok(connection) => {
-                self.streams.insert(id, Stream { connection, in_line: [false; 2] });
+                self.streams
+                    .insert(id, Stream { connection, in_line: [false; 2], prioritized: false });
                 self.handshakes[kind_and_number(id).0].insert(id, clock::now() + HANDSHAKE_TIMEOUT);
             }
             Err(reason) => self.fail(id, reason),

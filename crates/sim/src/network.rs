@@ -199,7 +199,7 @@ impl Network {
                     self.disown(end);
                     self.reset(now, end);
                 }
-                (_, None) => {}
+                (StreamOp::Prioritize, _) | (_, None) => {}
             }
         }
     }

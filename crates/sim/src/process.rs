@@ -172,7 +172,10 @@ impl Process {
                 tracing::debug!("{stream:?}: {} bytes of a chunk", bytes.len());
             }
             StreamEvent::Message(
-                Message::Ping | Message::Pulse(_) | Message::NewPulse(_) | Message::Council(_),
+                Message::Ping
+                | Message::Pong { .. }
+                | Message::StatusChanged(_)
+                | Message::Council(_),
             ) => {
                 tracing::trace!("{stream:?}: {event:?}");
             }

@@ -5,15 +5,26 @@ use chunkcast_consensus::PeerMessage;
 use chunkcast_wire::{Addr, ClusterStatus, Message, Record, Retirement, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+
+/// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
+/// entries or snapshots, however slow the link is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Control,
+    Bulk,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Council {
     /// First on each stream: where to answer, for a voter whose map is too old to say.
-    Hello(Addr),
+    Hello(Addr, Lane),
     /// Answered by `Echo` on the same stream, to tell a quiet stream from a stuck one.
     Probe,
-    Echo,
+    Echo {
+        /// The sender is able to vote: it is not waiting to learn how new its log must be.
+        can_vote: bool,
+    },
     Raft(PeerMessage),
 
     /// To the leader: a batch of commands.
@@ -49,6 +60,16 @@ pub(crate) enum Council {
 }
 
 impl Council {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Council::Raft(message) if !message.is_append() => Lane::Control,
+            Council::Alive { .. } | Council::Beacon { .. } | Council::PageStored { .. } => {
+                Lane::Control
+            }
+            _ => Lane::Bulk,
+        }
+    }
+
     pub fn message(&self) -> Message {
         let mut bytes = vec![VERSION];
         codec::encode_into(self, &mut bytes);

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use chunkcast_placement::{Atlas, Notice};
 use chunkcast_wire::{
-    Founding, Message, NetOut, Outcome, Pulse, Role, ServerId, Session, StreamId, Time,
+    Founding, LeaderStatus, Message, NetOut, Outcome, Role, ServerId, Session, StreamId, Time,
+    timeouts,
 };
 
 const MAX_GUESTS: usize = 16_384;
-/// Everyone pings several times a second, so a stream this silent has lost its other end.
-const SILENT_FOR_GOOD: Duration = Duration::from_secs(30);
 /// When hundreds of servers register at once, each guest gets a few updates, not hundreds.
 const MAP_PUSH_GAP: Duration = Duration::from_millis(50);
 
@@ -21,16 +20,20 @@ struct Guest {
     map_version: Option<u64>,
     /// The log that the version is of.
     founding: Option<Founding>,
+    /// It has attached and uses this voter, so it is told of changes unasked.
+    active: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Guests {
     streams: BTreeMap<StreamId, Guest>,
+    /// The active stream of each server that uses this voter.
     servers: BTreeMap<ServerId, StreamId>,
     /// Gathered during one turn, to leave as one message for each server.
     outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
-    owed_pulse: BTreeSet<StreamId>,
-    pulse: Pulse,
+    /// The number of pings that each stream has sent during this turn.
+    owed_pongs: BTreeMap<StreamId, usize>,
+    status: LeaderStatus,
     pushed_version: u64,
     next_push: Time,
     /// Servers that have just shown a disk of another founding.
@@ -40,8 +43,10 @@ pub(crate) struct Guests {
 impl Guests {
     pub fn arrive(&mut self, now: Time, stream: StreamId, role: Role, net: &mut NetOut) {
         if self.streams.len() < MAX_GUESTS {
-            self.streams
-                .insert(stream, Guest { role, heard: now, map_version: None, founding: None });
+            self.streams.insert(
+                stream,
+                Guest { role, heard: now, map_version: None, founding: None, active: false },
+            );
         } else {
             net.close(stream);
         }
@@ -78,17 +83,29 @@ impl Guests {
         guest.map_version = Some(map_version);
         guest.founding = founding;
         if let Role::Server(server) = guest.role
-            && let Some(old) = self.servers.insert(server, stream).filter(|&old| old != stream)
+            && let Some(&old) = self.servers.get(&server).filter(|&&old| old != stream)
         {
             self.expel(old, net);
         }
+        self.set_active(stream, true);
         self.ping(stream);
+    }
+
+    pub fn set_active(&mut self, stream: StreamId, active: bool) {
+        let Some(guest) = self.streams.get_mut(&stream) else { return };
+        guest.active = active && guest.map_version.is_some();
+        let Role::Server(server) = guest.role else { return };
+        if guest.active {
+            self.servers.insert(server, stream);
+        } else if self.servers.get(&server) == Some(&stream) {
+            self.servers.remove(&server);
+        }
     }
 
     /// The answer waits for [`Self::flush`], so that a voter just woken from a pause does not repeat
     /// what it believed before.
     pub fn ping(&mut self, stream: StreamId) {
-        self.owed_pulse.insert(stream);
+        *self.owed_pongs.entry(stream).or_default() += 1;
     }
 
     pub fn servers_heard_within(&self, now: Time, span: Duration) -> Vec<ServerId> {
@@ -163,7 +180,7 @@ impl Guests {
     }
 
     fn attached(&self) -> Vec<StreamId> {
-        let attached = self.streams.iter().filter(|(_, guest)| guest.map_version.is_some());
+        let attached = self.streams.iter().filter(|(_, guest)| guest.active);
         attached.map(|(stream, _)| *stream).collect()
     }
 
@@ -171,7 +188,8 @@ impl Guests {
     pub fn flush(
         &mut self,
         now: Time,
-        pulse: Pulse,
+        status: LeaderStatus,
+        majority_age: Option<Duration>,
         atlas: Option<&Atlas>,
         net: &mut NetOut,
     ) -> Time {
@@ -188,13 +206,15 @@ impl Guests {
             self.send_outcomes(server, net);
         }
         let mut unasked = Vec::new();
-        if std::mem::replace(&mut self.pulse, pulse) != pulse {
+        if std::mem::replace(&mut self.status, status) != status {
             unasked = self.attached();
-            unasked.retain(|stream| !self.owed_pulse.contains(stream));
+            unasked.retain(|stream| !self.owed_pongs.contains_key(stream));
         }
-        let answers = std::mem::take(&mut self.owed_pulse).into_iter();
-        let answers = answers.map(|stream| (stream, Message::Pulse(pulse)));
-        let news = unasked.into_iter().map(|stream| (stream, Message::NewPulse(pulse)));
+        let majority_age_ms = majority_age.and_then(|age| age.as_millis().try_into().ok());
+        let answers = std::mem::take(&mut self.owed_pongs).into_iter();
+        let answers = answers.flat_map(|(stream, pings)| std::iter::repeat_n(stream, pings));
+        let answers = answers.map(|stream| (stream, Message::Pong { status, majority_age_ms }));
+        let news = unasked.into_iter().map(|stream| (stream, Message::StatusChanged(status)));
         for (stream, message) in answers.chain(news) {
             if let Some(atlas) = atlas {
                 self.update_map(stream, atlas, net);
@@ -205,7 +225,8 @@ impl Guests {
     }
 
     pub fn expel_silent(&mut self, now: Time, net: &mut NetOut) {
-        let silent = self.streams.iter().filter(|(_, guest)| now - guest.heard > SILENT_FOR_GOOD);
+        let silent =
+            self.streams.iter().filter(|(_, guest)| now - guest.heard > timeouts::IDLE_CONNECTION);
         for stream in silent.map(|(stream, _)| *stream).collect::<Vec<_>>() {
             self.expel(stream, net);
         }

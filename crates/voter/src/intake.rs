@@ -10,8 +10,8 @@ use chunkcast_placement::Command;
 use chunkcast_wire::Claims;
 use chunkcast_wire::plant::{Flaw, planted};
 
-/// Beyond this, commands are dropped, and their servers repeat them.
-const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// Beyond this, commands are dropped. The servers' windows keep the queue well below it.
+const MAX_QUEUED_BYTES: usize = 48 << 20;
 /// A batch this large gains nothing by waiting.
 const FULL_BATCH_BYTES: usize = 48 << 10;
 /// With IDs of the greatest length, this many claims take about 39 kB.
@@ -26,6 +26,7 @@ const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
 pub(crate) struct Intake {
     batches: VecDeque<Vec<u8>>,
     bytes: usize,
+    losses: u32,
 }
 
 impl Intake {
@@ -33,10 +34,30 @@ impl Intake {
         self.bytes
     }
 
+    /// Counts the times that commands were lost. Servers hear of each, and send theirs again.
+    pub fn losses(&self) -> u32 {
+        self.losses
+    }
+
+    /// Commands that have left the queue, or their outcomes, may never arrive.
+    pub fn report_loss(&mut self) {
+        self.losses = self.losses.wrapping_add(1);
+    }
+
+    pub fn drop_all(&mut self) {
+        if !self.batches.is_empty() {
+            self.batches.clear();
+            self.bytes = 0;
+            self.report_loss();
+        }
+    }
+
     pub fn push(&mut self, command: &Command) {
         let mut batch = Vec::new();
         command.append_to(&mut batch);
-        self.push_batch(&batch);
+        if !self.push_batch(&batch) {
+            self.report_loss();
+        }
     }
 
     pub fn push_claims(&mut self, mut all: Claims) {
@@ -48,9 +69,11 @@ impl Intake {
         }
     }
 
-    pub fn push_batch(&mut self, batch: &[u8]) {
+    /// Returns whether there was room.
+    #[must_use]
+    pub fn push_batch(&mut self, batch: &[u8]) -> bool {
         if batch.len() > MAX_BATCH_BYTES || (self.bytes >= MAX_QUEUED_BYTES && !unbatched()) {
-            return;
+            return false;
         }
         self.bytes += batch.len();
         match self.batches.back_mut() {
@@ -59,6 +82,7 @@ impl Intake {
             }
             _ => self.batches.push_back(batch.to_vec()),
         }
+        true
     }
 
     /// The next batch, if it should be proposed with so many entries not yet committed.
@@ -105,7 +129,8 @@ mod tests {
     #[test]
     fn a_flood_is_cut_into_entries_in_order_and_bounded() {
         let mut intake = Intake::default();
-        intake.push_claims(claims(100_000));
+        intake.push_claims(claims(200_000));
+        assert!(intake.losses() > 0);
         assert!(intake.bytes() < MAX_QUEUED_BYTES + MAX_BATCH_BYTES);
         let mut numbers = Vec::new();
         while let Some(batch) = intake.pop() {

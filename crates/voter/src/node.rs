@@ -11,11 +11,11 @@ use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
 use chunkcast_placement::{Command, Notice};
 use chunkcast_wire::{
-    Bustle, Core, Founding, Message, NetOut, Pulse, Reply, Retirement, SeatId, ServerId,
-    StreamEvent, StreamId, Time,
+    Bustle, Core, Founding, LeaderStatus, Message, NetOut, Refusal, Reply, Retirement, SeatId,
+    ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 
-use crate::council::Council;
+use crate::council::{Council, Lane};
 use crate::folder::Slot;
 use crate::gauge::Gauge;
 use crate::guests::Guests;
@@ -31,7 +31,7 @@ use crate::work::{Done, Job};
 use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
 
 /// The pace of everything that is not urgent.
-const TICK: Duration = Duration::from_millis(200);
+const TICK: Duration = timeouts::PEER_PROBE;
 /// Catching up must leave time for heartbeats.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 128 << 10;
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
@@ -60,6 +60,8 @@ pub struct VoterCore {
     /// The term in which this voter last told a leader who is alive.
     reported_in: Option<u64>,
     last_reached_leader: Time,
+    /// The leader to which commands were last forwarded.
+    forwarded_to: Option<ServerId>,
     next_tick: Time,
     stopped: bool,
 }
@@ -95,7 +97,7 @@ impl VoterCore {
             has_state: replica.position().index > 0,
             replica,
             machine,
-            peers: Peers::new(config.me),
+            peers: Peers::new(config.me, config.seed),
             guests: Guests::default(),
             intake: Intake::default(),
             queries: Queries::default(),
@@ -108,6 +110,7 @@ impl VoterCore {
             office: None,
             reported_in: None,
             last_reached_leader: now,
+            forwarded_to: None,
             next_tick: now,
             stopped: false,
             config,
@@ -175,6 +178,8 @@ impl VoterCore {
                     tracing::info!(position.index, "installed a snapshot");
                     (self.has_state, self.office) = (true, None);
                     self.replica.installed(now, position);
+                    // The outcomes of the entries that the snapshot covers are never sent.
+                    self.intake.report_loss();
                 }
                 if let Some((to, reply)) = reply {
                     self.say(now, to, &reply, &mut out.net);
@@ -232,15 +237,19 @@ impl VoterCore {
             self.replica.snapshot_ended(now, to);
             unfinished = true;
         }
-        let pulse = self.pulse(now, &mut out.net);
+        let status = self.leader_status(now, &mut out.net);
+        let majority_age =
+            self.majority_proven_at(now).filter(|_| self.can_serve()).map(|at| now - at);
         let atlas = self.can_serve().then(|| self.machine.ledger.atlas());
-        wake = wake.min(self.guests.flush(now, pulse, atlas, &mut out.net));
+        wake = wake.min(self.guests.flush(now, status, majority_age, atlas, &mut out.net));
         Ok(if unfinished { now } else { wake })
     }
 
     fn tick(&mut self, now: Time, net: &mut NetOut) {
         let seats = self.other_seats();
-        self.peers.tick(now, &seats, self.machine.ledger.map(), net);
+        for (server, lane) in self.peers.tick(now, &seats, self.machine.ledger.map(), net) {
+            self.on_stream_to_peer_lost(now, server, lane);
+        }
         self.guests.expel_silent(now, net);
         for asker in self.queries.overdue_statuses(now) {
             asker.reply(Reply::Status(self.status(now)), net);
@@ -251,6 +260,35 @@ impl VoterCore {
             self.send_beacons(now, net);
         }
         self.report_alive(now, net);
+    }
+
+    /// Whatever was on its way on that stream may not have arrived.
+    fn on_stream_to_peer_lost(&mut self, now: Time, server: ServerId, lane: Lane) {
+        if lane == Lane::Bulk {
+            self.outbound.on_broken(server);
+            if self.replica.is_leader() {
+                self.replica.on_peer_lost(now, server);
+            }
+            if self.forwarded_to.take_if(|leader| *leader == server).is_some() {
+                self.intake.report_loss();
+            }
+        }
+    }
+
+    /// The latest time at which this voter is known to have been connected, both ways, to a majority
+    /// that can vote. It needs no leader, so a slow election does not look like a partition.
+    fn majority_proven_at(&self, now: Time) -> Option<Time> {
+        let seats = self.replica.seats();
+        let mut contacts: Vec<Option<Time>> = Vec::new();
+        for (_, server) in seats.all().filter(|&(seat, _)| seats.votes(seat)) {
+            contacts.push(match server == self.config.me {
+                true => (!self.replica.is_recovering()).then_some(now),
+                false => self.peers.able_to_vote_at(server),
+            });
+        }
+        contacts.sort_by(|a, b| b.cmp(a));
+        let direct = contacts.get(contacts.len() / 2).copied().flatten();
+        direct.max(self.replica.leader_proven_at())
     }
 
     fn follow_leadership(&mut self, now: Time, net: &mut NetOut) {
@@ -327,15 +365,17 @@ impl VoterCore {
                 self.intake.pop();
                 proposed = true;
             }
-        } else if let Some(leader) = self.other_leader().filter(|&leader| self.peers.is_up(leader))
+        } else if let Some(leader) =
+            self.other_leader().filter(|&leader| self.peers.is_up(leader, Lane::Bulk))
         {
             while let Some(batch) = self.intake.pop() {
                 self.say(now, leader, &Council::Forward(batch), net);
+                self.forwarded_to = Some(leader);
             }
         } else if now - self.last_reached_leader < HOLD_COMMANDS_FOR {
             return false;
         } else {
-            self.intake = Intake::default();
+            self.intake.drop_all();
         }
         self.last_reached_leader = now;
         proposed
@@ -376,11 +416,22 @@ impl VoterCore {
                 }
                 Output::Work(work) => Job::Log(work).submit(out),
                 Output::ReadReady(token) => self.queries.on_confirmed(token),
-                Output::ReadFailed(token) => self.queries.on_unconfirmed(token, &mut out.net),
+                Output::ReadFailed(token) => {
+                    let refusal = self.refusal_for_delay(now);
+                    self.queries.on_unconfirmed(token, refusal, &mut out.net);
+                }
                 Output::SnapshotNeeded { to } => self.outbound.start(now, to, &mut self.machine),
                 Output::Unseated => self.stop(VoterEffect::Unseated, out),
                 Output::Failed(error) => self.stop(VoterEffect::Failed(error), out),
             }
+        }
+    }
+
+    /// What to answer when the log has not confirmed a request in time.
+    fn refusal_for_delay(&self, now: Time) -> Refusal {
+        match self.majority_proven_at(now) {
+            Some(at) if now - at < timeouts::LEADERLESS_VOTER => Refusal::Busy,
+            _ => Refusal::NoMajority,
         }
     }
 
@@ -404,15 +455,17 @@ impl VoterCore {
         Ok(office.healer.next_round())
     }
 
-    fn pulse(&mut self, now: Time, net: &mut NetOut) -> Pulse {
+    fn leader_status(&mut self, now: Time, net: &mut NetOut) -> LeaderStatus {
         let (leading, applied) = (self.office.is_some(), self.machine.ledger.index());
         let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
         let backlog = self.intake.bytes() as u64 + uncommitted + self.replica.untaken_bytes();
         if self.gauge.measure(backlog, &self.machine) && leading {
             self.send_beacons(now, net);
         }
-        let useful = self.can_serve() && !self.gauge.lags(now, applied);
-        Pulse {
+        let can_forward = self.other_leader().is_none_or(|it| self.peers.is_up(it, Lane::Bulk));
+        let useful = self.can_serve() && !self.gauge.lags(now, applied) && can_forward;
+        LeaderStatus {
+            losses: self.intake.losses(),
             leader_term: self.replica.leader_in_touch().filter(|_| useful),
             overloaded: self.gauge.is_overloaded(leading),
         }

@@ -1,45 +1,82 @@
-//! The streams on which this voter speaks to the others. Each voter opens its own.
+//! The streams on which this voter speaks to the others. Each voter opens its own, one for each
+//! [`Lane`], and only echoes come back on them.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
-use chunkcast_wire::{Addr, ClusterMap, NetOut, ServerId, StreamId, Time};
+use chunkcast_wire::{
+    Addr, Backoff, ClusterMap, FailureDetector, Message, NetOut, ServerId, StreamId, Time, timeouts,
+};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
-use crate::council::Council;
+use crate::council::{Council, Lane};
 
-const PROBE_EVERY: Duration = Duration::from_millis(500);
-/// A stream that a cut left in TCP's backoff is slower to recover than a new one is to open.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
-const CONNECT_WITHIN: Duration = Duration::from_secs(1);
-const REDIAL_AFTER: Duration = Duration::from_millis(50);
-/// How long a stream to a server with no seat is kept after its last use.
-const KEEP_UNUSED: Duration = Duration::from_secs(5);
+/// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
+/// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
+const BYTES_PER_PROBE: usize = 64 << 10;
 
-#[derive(Default)]
 struct Link {
-    stream: Option<StreamId>,
+    stream: Option<Stream>,
+    redial: Backoff,
+    redial_at: Time,
+    used_at: Time,
+}
+
+struct Stream {
+    id: StreamId,
+    opened_at: Time,
     up: bool,
-    /// When to give the stream up, unless an echo comes first.
-    deadline: Option<Time>,
-    /// When to probe an open stream, or to dial a closed one.
-    next: Time,
-    used: Time,
+    /// When each unanswered probe was sent. The stream is given up before many gather.
+    probes: VecDeque<Time>,
+    bytes_since_probe: usize,
+    detector: FailureDetector,
+}
+
+impl Stream {
+    fn probe(&mut self, now: Time, net: &mut NetOut) {
+        net.send(self.id, Council::Probe.message());
+        self.probes.push_back(now);
+        self.bytes_since_probe = 0;
+        self.detector.expect(now);
+    }
+
+    fn is_stuck(&self, now: Time) -> bool {
+        match self.up {
+            true => self.detector.is_suspect(now),
+            false => now - self.opened_at >= timeouts::PEER_CONNECT,
+        }
+    }
 }
 
 pub(crate) struct Peers {
     me: ServerId,
-    links: BTreeMap<ServerId, Link>,
+    links: BTreeMap<(ServerId, Lane), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
-    heard_at: BTreeMap<ServerId, Addr>,
+    addresses: BTreeMap<ServerId, Addr>,
+    /// When the newest probe left that each peer has answered while it was able to vote.
+    able_to_vote_at: BTreeMap<ServerId, Time>,
+    rng: SmallRng,
 }
 
 impl Peers {
-    pub fn new(me: ServerId) -> Peers {
-        Peers { me, links: BTreeMap::new(), heard_at: BTreeMap::new() }
+    pub fn new(me: ServerId, seed: u64) -> Peers {
+        Peers {
+            me,
+            links: BTreeMap::new(),
+            addresses: BTreeMap::new(),
+            able_to_vote_at: BTreeMap::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
-    pub fn is_up(&self, server: ServerId) -> bool {
-        self.links.get(&server).is_some_and(|link| link.up)
+    pub fn is_up(&self, server: ServerId, lane: Lane) -> bool {
+        let stream = self.links.get(&(server, lane)).and_then(|link| link.stream.as_ref());
+        stream.is_some_and(|stream| stream.up)
+    }
+
+    /// A time at or after which the peer heard this voter, was heard by it, and was able to vote.
+    pub fn able_to_vote_at(&self, server: ServerId) -> Option<Time> {
+        self.able_to_vote_at.get(&server).copied()
     }
 
     /// Drops the message if there is no stream and it is too soon to dial again.
@@ -51,8 +88,14 @@ impl Peers {
         map: &ClusterMap,
         net: &mut NetOut,
     ) {
-        if let Some(stream) = self.dial(now, to, map, net) {
-            net.send(stream, say.message());
+        let Some(stream) = self.dial(now, to, say.lane(), map, net) else { return };
+        let message = say.message();
+        if let Message::Council(bytes) = &message {
+            stream.bytes_since_probe += bytes.len();
+        }
+        net.send(stream.id, message);
+        if stream.bytes_since_probe >= BYTES_PER_PROBE {
+            stream.probe(now, net);
         }
     }
 
@@ -60,65 +103,162 @@ impl Peers {
         &mut self,
         now: Time,
         to: ServerId,
+        lane: Lane,
         map: &ClusterMap,
         net: &mut NetOut,
-    ) -> Option<StreamId> {
-        let link = self.links.entry(to).or_default();
-        link.used = now;
-        if link.stream.is_none() && now >= link.next {
+    ) -> Option<&mut Stream> {
+        let link = self.links.entry((to, lane)).or_insert(Link {
+            stream: None,
+            redial: Backoff::new(timeouts::PEER_REDIAL),
+            redial_at: now,
+            used_at: now,
+        });
+        link.used_at = now;
+        if link.stream.is_none() && now >= link.redial_at {
             let listed = map.location(to).map(|location| location.voter_addr());
-            let stream = net.open(self.heard_at.get(&to).copied().or(listed)?);
-            if let Some(mine) = map.location(self.me) {
-                net.send(stream, Council::Hello(mine.voter_addr()).message());
+            let id = net.open(self.addresses.get(&to).copied().or(listed)?);
+            if lane == Lane::Control {
+                net.prioritize(id);
             }
-            (link.stream, link.deadline) = (Some(stream), Some(now + CONNECT_WITHIN));
+            if let Some(mine) = map.location(self.me) {
+                net.send(id, Council::Hello(mine.voter_addr(), lane).message());
+            }
+            link.stream = Some(Stream {
+                id,
+                opened_at: now,
+                up: false,
+                probes: VecDeque::new(),
+                bytes_since_probe: 0,
+                detector: FailureDetector::new(timeouts::PEER_STUCK),
+            });
         }
-        link.stream
+        link.stream.as_mut()
     }
 
     pub fn on_hello(&mut self, from: ServerId, addr: Addr) {
-        self.heard_at.insert(from, addr);
+        self.addresses.insert(from, addr);
     }
 
     /// Whom the stream was opened to, if it is still in use.
-    pub fn owner(&self, stream: StreamId) -> Option<ServerId> {
-        self.links.iter().find(|(_, link)| link.stream == Some(stream)).map(|(server, _)| *server)
+    pub fn owner(&self, id: StreamId) -> Option<(ServerId, Lane)> {
+        let has_it = |link: &Link| link.stream.as_ref().is_some_and(|stream| stream.id == id);
+        self.links.iter().find(|(_, link)| has_it(link)).map(|(&owner, _)| owner)
     }
 
-    /// The handshake ended, or an echo came.
-    pub fn on_answer(&mut self, now: Time, server: ServerId) {
-        let link = self.links.entry(server).or_default();
-        (link.up, link.deadline, link.next) = (true, None, now + PROBE_EVERY);
+    pub fn on_up(&mut self, now: Time, server: ServerId, lane: Lane) {
+        if let Some(Link { stream: Some(stream), redial, .. }) = self.links.get_mut(&(server, lane))
+        {
+            stream.up = true;
+            stream.detector.on_sign_of_life(now);
+            redial.reset();
+        }
+    }
+
+    pub fn on_echo(&mut self, now: Time, server: ServerId, lane: Lane, can_vote: bool) {
+        let stream = self.links.get_mut(&(server, lane)).and_then(|link| link.stream.as_mut());
+        let Some(stream) = stream else { return };
+        let Some(sent_at) = stream.probes.pop_front() else { return };
+        stream.detector.on_answer(now);
+        if !stream.probes.is_empty() {
+            stream.detector.expect(now);
+        }
+        if can_vote {
+            let newest = self.able_to_vote_at.entry(server).or_default();
+            *newest = sent_at.max(*newest);
+        }
     }
 
     /// Returns whether the stream had been up.
-    pub fn on_closed(&mut self, now: Time, server: ServerId) -> bool {
-        let link = self.links.entry(server).or_default();
-        let closed = Link { next: now + REDIAL_AFTER, used: link.used, ..Link::default() };
-        let was_up = std::mem::replace(link, closed).up;
+    pub fn on_closed(&mut self, now: Time, server: ServerId, lane: Lane) -> bool {
+        let Some(link) = self.links.get_mut(&(server, lane)) else { return false };
+        link.redial_at = now + link.redial.next_pause(&mut self.rng);
+        let was_up = link.stream.take().is_some_and(|stream| stream.up);
         if !was_up {
-            self.heard_at.remove(&server);
+            self.addresses.remove(&server);
         }
         was_up
     }
 
-    /// Keeps a stream ready to each of `seats`, so that an election waits for no handshake.
-    pub fn tick(&mut self, now: Time, seats: &[ServerId], map: &ClusterMap, net: &mut NetOut) {
-        self.links.retain(|_, link| {
-            let stuck = link.deadline.is_some_and(|deadline| now >= deadline);
-            let keep = !stuck && now - link.used < KEEP_UNUSED;
-            match link.stream {
-                Some(stream) if !keep => net.close(stream),
-                Some(stream) if link.deadline.is_none() && now >= link.next => {
-                    net.send(stream, Council::Probe.message());
-                    link.deadline = Some(now + STUCK_AFTER);
-                }
-                _ => {}
+    /// Probes every stream, and keeps both lanes open to each of `seats`, so that an election waits
+    /// for no handshake. Returns the streams that it has given up.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        seats: &[ServerId],
+        map: &ClusterMap,
+        net: &mut NetOut,
+    ) -> Vec<(ServerId, Lane)> {
+        let mut given_up = Vec::new();
+        self.links.retain(|&(server, lane), link| {
+            let wanted = seats.contains(&server) || now - link.used_at < timeouts::PEER_UNUSED;
+            if let Some(stream) = link.stream.take_if(|stream| !wanted || stream.is_stuck(now)) {
+                net.close(stream.id);
+                given_up.push((server, lane));
             }
-            keep
+            wanted
         });
+        self.able_to_vote_at.retain(|server, _| seats.contains(server));
         for &server in seats {
-            self.dial(now, server, map, net);
+            self.dial(now, server, Lane::Control, map, net);
+            self.dial(now, server, Lane::Bulk, map, net);
         }
+        for stream in self.links.values_mut().filter_map(|link| link.stream.as_mut()) {
+            stream.probe(now, net);
+        }
+        given_up
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use chunkcast_wire::{Location, StreamOp};
+
+    use super::*;
+
+    const PEER: ServerId = ServerId(1);
+
+    fn at(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    fn connected(net: &mut NetOut) -> (Peers, ClusterMap) {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let map = ClusterMap::seed(addr, &[Location { server: PEER, rack: 0, addr }], &[PEER]);
+        let mut peers = Peers::new(ServerId(0), 1);
+        peers.tick(at(0), &[PEER], &map, net);
+        for lane in [Lane::Control, Lane::Bulk] {
+            peers.on_up(at(0), PEER, lane);
+        }
+        (peers, map)
+    }
+
+    #[test]
+    fn a_heartbeat_does_not_share_a_stream_with_commands() {
+        let net = &mut NetOut::default();
+        let (mut peers, map) = connected(net);
+        net.stream_ops.clear();
+        peers.send(at(1), PEER, &Council::Forward("claims".into()), &map, net);
+        peers.send(at(1), PEER, &Council::Beacon { committed: 1, overloaded: false }, &map, net);
+        let [(bulk, StreamOp::Send(_)), (control, StreamOp::Send(_))] = net.stream_ops[..] else {
+            panic!("{:?}", net.stream_ops)
+        };
+        assert_ne!(bulk, control);
+    }
+
+    #[test]
+    fn a_stream_that_works_through_a_long_queue_is_kept_and_a_silent_one_is_not() {
+        let net = &mut NetOut::default();
+        let (mut peers, map) = connected(net);
+        let batch = Council::Forward(vec![0; BYTES_PER_PROBE].into());
+        (0..100).for_each(|_| peers.send(at(0), PEER, &batch, &map, net));
+        let mut given_up = Vec::new();
+        for now in (200..10_000).step_by(200).map(at) {
+            peers.on_echo(now, PEER, Lane::Bulk, true);
+            given_up.extend(peers.tick(now, &[PEER], &map, net));
+        }
+        assert!(!given_up.is_empty() && given_up.iter().all(|&(_, lane)| lane == Lane::Control));
+        assert_eq!(peers.able_to_vote_at(PEER), Some(at(0)), "an echo is as old as its probe");
     }
 }

@@ -78,10 +78,10 @@ impl Queries {
         self.confirmed.extend(self.confirming.remove(&token).unwrap_or_default());
     }
 
-    pub fn on_unconfirmed(&mut self, token: u64, net: &mut NetOut) {
+    pub fn on_unconfirmed(&mut self, token: u64, refusal: Refusal, net: &mut NetOut) {
         for (asker, _) in self.confirming.remove(&token).unwrap_or_default() {
             self.reads -= 1;
-            asker.reply(Reply::Refused(Refusal::NoMajority), net);
+            asker.reply(Reply::Refused(refusal), net);
         }
     }
 
@@ -125,7 +125,7 @@ impl Queries {
         for (asker, order, deadline) in std::mem::take(&mut self.orders) {
             match is_in_force(machine, &order)? {
                 true => asker.reply(Reply::Done, net),
-                false if now >= deadline => asker.reply(Reply::Refused(Refusal::NoMajority), net),
+                false if now >= deadline => asker.reply(Reply::Refused(Refusal::Busy), net),
                 false => self.orders.push((asker, order, deadline)),
             }
         }

@@ -14,19 +14,28 @@ pub const MAX_PAGE_RECORDS: u32 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// The first message to a voter from a server or client. The voter answers with what is new in
-    /// the map and a `Pulse`, and from then on sends both whenever they change.
+    /// the map and a `Pong`, and from then on sends the map and its status whenever they change.
     Attach {
         map_version: u64,
         /// The log that the version is of. A voter of any other sends its whole map.
         founding: Option<Founding>,
     },
-    /// Asks a voter, or a holder that is read from, for a `Pulse`. From a server to its voter it is
+    /// The sender now uses another voter, and keeps this stream in reserve. The voter sends nothing
+    /// unasked until `Activate`.
+    Standby,
+    /// Ends `Standby`. It is answered like a `Ping`.
+    Activate,
+    /// Asks a voter, or a holder that is read from, for a `Pong`. From a server to its voter it is
     /// also its sign of life.
     Ping,
-    /// Answers `Attach` or `Ping`.
-    Pulse(Pulse),
-    /// The pulse has changed. It comes unasked, so it does not show that the voter hears us.
-    NewPulse(Pulse),
+    /// Exactly one answers each `Attach`, `Activate` and `Ping`, in their order.
+    Pong {
+        status: LeaderStatus,
+        /// How long ago the voter last had proof that it was connected to a majority of the voters.
+        majority_age_ms: Option<u32>,
+    },
+    /// It comes unasked, so it does not show that the voter hears us.
+    StatusChanged(LeaderStatus),
     Map(MapUpdate),
 
     Register(Registration),
@@ -34,7 +43,7 @@ pub enum Message {
         nonce: u64,
         admission: Admission,
     },
-    /// Claims may be dropped on their way to the log. Their server repeats them.
+    /// Each claim gets an outcome, unless the voter's [`LeaderStatus`] shows that it may be lost.
     Claims(Claims),
     /// Outcomes, by claim number, in the log's order.
     Outcomes {
@@ -69,12 +78,15 @@ pub enum Message {
 
 /// How a voter sees the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct LeaderStatus {
     /// The term of a leader that is in touch with a majority and with this voter, if there is one.
     /// When it changes, claims on their way may have been dropped.
     pub leader_term: Option<u64>,
     /// The log has more to order than it can. Servers refuse new writes as busy.
     pub overloaded: bool,
+    /// Rises whenever this voter may have lost a command or skipped an outcome for any other reason
+    /// than a new leader. A voter never loses either silently, so nobody repeats them on a timer.
+    pub losses: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

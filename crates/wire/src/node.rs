@@ -109,6 +109,7 @@ pub enum StreamEvent {
 pub enum StreamOp {
     Open(Addr),
     Send(Message),
+    Prioritize,
     Close,
 }
 
@@ -142,6 +143,11 @@ impl NetOut {
     /// Ignored if the stream has closed. A stream whose send queue overflows is closed.
     pub fn send(&mut self, stream: StreamId, message: Message) {
         self.stream_ops.push((stream, StreamOp::Send(message)));
+    }
+
+    /// From now on the stream is read and written before all ordinary ones. It must carry little.
+    pub fn prioritize(&mut self, stream: StreamId) {
+        self.stream_ops.push((stream, StreamOp::Prioritize));
     }
 
     /// Drops the stream with whatever it has not sent.

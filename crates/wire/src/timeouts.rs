@@ -12,22 +12,123 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+const _: () = {
+    assert!(HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + 1000 < MAJORITY_LOST.as_millis());
+    assert!(LEADERLESS_VOTER.as_millis() > 8 * RAFT_HEARTBEAT.as_millis());
+    assert!(STANDBY_PING.longest.as_millis() * 2 < IDLE_CONNECTION.as_millis());
+};
+
 // Between voters.
 
 /// How often the leader sends a heartbeat. The other timeouts of the Raft log are multiples of it.
 /// Five missed heartbeats start an election, so a frozen leader is replaced in about 0.3 s.
 pub const RAFT_HEARTBEAT: Duration = ms(50);
 
+/// How often a voter probes each stream to another voter. The echoes are its proof that a majority
+/// is connected, so this adds to the age of that proof.
+pub const PEER_PROBE: Duration = ms(200);
+/// A stream between voters that has brought no echo for this long is replaced. After a partition,
+/// TCP's own backoff can keep an old stream silent for longer than a new one takes to open.
+pub const PEER_STUCK: TimeoutBounds =
+    TimeoutBounds { min: ms(2000), initial: ms(2000), max: ms(4000) };
+/// How long a handshake with another voter may take. TCP repeats a lost SYN only after a second.
+pub const PEER_CONNECT: Duration = ms(1000);
+/// The pause before a voter dials a peer again. It stays short, because only five nodes do so and
+/// an election may be waiting.
+pub const PEER_REDIAL: BackoffPolicy = BackoffPolicy::new(ms(60), ms(120));
+/// How long a voter keeps the streams to a server that has no seat, after it last used them.
+pub const PEER_UNUSED: Duration = ms(5000);
+
 // From a server or a client to the voters.
 
+/// How often a node pings the voter that it uses. For a server this is also its sign of life.
+pub const HEARTBEAT: Duration = ms(400);
+/// How long the voter may owe answers and send none before it is pinged out of turn. It follows the
+/// usual gap between answers, so a log that is merely slow draws no pings.
+pub const ANSWER_GAP: TimeoutBounds = TimeoutBounds { min: ms(10), initial: ms(20), max: ms(400) };
 /// How long a ping may go unanswered before another peer is tried as well. The lower bound is above
 /// the scheduling noise of a quiet host, and the first answer also waits for a handshake.
 pub const PING: TimeoutBounds = TimeoutBounds { min: ms(20), initial: ms(40), max: ms(400) };
+/// How long a voter may report no leader before the others are asked. It is longer than an
+/// election, so that nobody moves because of one.
+pub const LEADERLESS_VOTER: Duration = ms(600);
+/// The pause between asking one voter and the next, while none has a leader.
+pub const VOTER_SEARCH: BackoffPolicy = BackoffPolicy::new(ms(25), ms(150));
+/// How long a stream to a voter may be silent before it is replaced, while no voter is of use. The
+/// reason is that of [`PEER_STUCK`].
+pub const VOTER_STUCK: Duration = ms(1000);
+/// The same for a server that still hears some voter, or for any node that has a good one. Its own
+/// network works, so the silent voter is probably frozen, and handshakes would pile up there.
+pub const STANDBY_STUCK: Duration = ms(8000);
+/// The pause before a stream is opened to a voter that is not needed yet. It spreads the handshakes,
+/// and a short-lived client makes none.
+pub const STANDBY_DIAL: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
+/// The pause between pings on a stream that is kept in reserve. It is also the least time for which
+/// a node stays away from its preferred voter, so a voter that stalls again and again is left alone.
+pub const STANDBY_PING: BackoffPolicy = BackoffPolicy::new(ms(10_000), ms(10_000));
+/// A voter closes a stream on which it has heard nothing for this long.
+pub const IDLE_CONNECTION: Duration = ms(30_000);
+
+/// A node says `no-majority` when its newest proof of a majority is this old. The promise is 2 s
+/// from the partition, and the rest is left for a busy host. A healthy node's proof is at most
+/// [`HEARTBEAT`] plus [`PEER_PROBE`] old, so its voter can be over a second late before it is wrong.
+pub const MAJORITY_LOST: Duration = ms(1700);
+/// Even then a new call waits this long, in case the partition has just healed.
+pub const NEW_CALL_GRACE: Duration = ms(400);
+/// A node that is polled this much later than it asked was itself frozen or starved. It then gives
+/// the voters [`OWN_STALL_GRACE`] to answer before it concludes anything from their silence.
+pub const OWN_STALL: Duration = ms(300);
+pub const OWN_STALL_GRACE: Duration = ms(800);
+/// Servers take writes through an election. Only a longer time with no leader refuses them.
+pub const RIDE_OUT_ELECTION: Duration = ms(900);
+
+/// After this long with no leader, all the voters in the map may have been replaced, and storage
+/// servers are asked for a newer one.
+pub const DOUBT_MAP: Duration = ms(800);
+/// A cluster file names only the first voters, so it is doubted soon enough to find their
+/// successors before a first call gives up on the majority.
+pub const DOUBT_CLUSTER_FILE: Duration = ms(150);
+/// While no server answers a request for its map, one more is asked this often.
+pub const MAP_NEXT_SERVER: Duration = ms(50);
+/// The pause between rounds of asking for a map. Clients stay at the first pause.
+pub const MAP_ROUND: BackoffPolicy = BackoffPolicy::new(ms(600), ms(4800));
+
+// From a server to the log.
+
+/// A claim that is still pending after this long is made again. The log expires the claims on a new
+/// chunk sooner, but sends no second outcome for a spare copy of a chunk that lacks a holder.
+pub const PENDING_CLAIM: Duration = ms(20_000);
+/// The log sends no second outcome for a damaged copy either, so the server asks again this often.
+pub const DAMAGED_CLAIM: Duration = ms(1000);
+/// A server lets as many claims wait as the log has answered in the last one or two such periods.
+/// That is well under the 2 s of a frame, and long enough that a slow fsync refuses nobody.
+pub const CLAIM_WINDOW_PERIOD: Duration = ms(300);
+/// However many claims wait, the log is not behind while it has answered all that are this old. A
+/// burst at an idle server is thus not refused.
+pub const CLAIM_BURST: Duration = ms(50);
+
+/// The least time between a server's questions to the log about copies that readers found missing.
+/// A lost copy that is being read is soon reported, and a reader of made-up chunks costs little.
+pub const MISSING_COPY_LOOKUP: Duration = ms(20);
 
 // From a reader to the holders.
 
 /// The pause before a request that was refused, or that no holder could serve, is made again. The
 /// usual cause is a holder that has yet to hear of the commit, which takes a few milliseconds.
 pub const REQUEST_RETRY: BackoffPolicy = BackoffPolicy::new(ms(10), ms(400));
+
+/// A holder that has sent nothing for this long, plus the time that its bytes take, is not waited
+/// for: the next holder is asked too. It covers a read from a disk, which a ping does not.
+pub const HOLDER_SILENT: Duration = ms(40);
+/// How often a reader with open fetches looks for such holders.
+pub const FETCH_CHECK: Duration = ms(10);
+/// A stream to a holder that stays silent for this much longer is closed.
+pub const HOLDER_STUCK: Duration = ms(1500);
+/// For this long after its silence, a holder is asked last.
+pub const HOLDER_AVOIDED: Duration = ms(2000);
+/// How long a stream to a holder is kept with nothing to do, which saves the next read a handshake.
+pub const IDLE_HOLDER_STREAM: Duration = ms(30_000);
+/// With no leader for this long, a read asks the servers themselves. An election is shorter.
+pub const FALLBACK_LOOKUP: Duration = ms(700);
 
 // From a writer to the servers.

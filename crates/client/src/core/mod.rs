@@ -14,7 +14,7 @@ use chunkcast_links::{Attachment, Fetched, Fetcher, Heard};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Refusal, Reply, ServerId,
-    Source, StreamEvent, StreamId, Time,
+    Source, StreamEvent, StreamId, Time, timeouts,
 };
 
 pub use self::call::*;
@@ -24,11 +24,6 @@ use self::question::Errand;
 use self::read::Read;
 use crate::Error;
 
-/// With no word of a leader for this long, calls that need a majority fail. It is well above an
-/// election, and with the time that a voter takes to notice a cut, under the promised 2 s.
-const MAJORITY_LOST_AFTER: Duration = Duration::from_millis(1100);
-/// Even then a new call waits this long, in case the cut has just healed.
-const MIN_WAIT_FOR_MAJORITY: Duration = Duration::from_millis(400);
 /// How often all calls are looked at, for deadlines and for what the attachment says.
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
 
@@ -175,8 +170,8 @@ impl ClientCore {
 
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         let Some(open) = self.calls.get_mut(&token) else { return };
-        let majority_lost = self.attachment.leaderless_for(now) >= MAJORITY_LOST_AFTER
-            && now - open.started_at >= MIN_WAIT_FOR_MAJORITY;
+        let majority_lost =
+            self.attachment.majority_lost(now) && now - open.started_at >= timeouts::NEW_CALL_GRACE;
         let turn = &Turn { now, token, deadline: open.deadline, majority_lost };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
         let (attachment, sweeps) = (&self.attachment, &mut self.sweeps);
@@ -282,7 +277,7 @@ impl Core for ClientCore {
         if now >= self.review_at || standing != self.reviewed {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
             // Thousands of writes may be queued, just when there is no time to advance them all.
-            let in_touch = self.attachment.leaderless_for(now) < MAJORITY_LOST_AFTER;
+            let in_touch = !self.attachment.majority_lost(now);
             let waits = |open: &Open| {
                 in_touch
                     && now < open.deadline

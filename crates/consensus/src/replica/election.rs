@@ -5,7 +5,6 @@ use std::time::Duration;
 use chunkcast_wire::{SeatId, ServerId, Time};
 use raft::StateRole;
 use raft::eraftpb::MessageType;
-use rand::Rng;
 
 use super::Replica;
 use super::engine::{Echo, raft_message};
@@ -14,9 +13,6 @@ use super::recovery::Standing;
 use crate::ballot::Ballot;
 use crate::log::LogId;
 use crate::message::{Body, VoteKind};
-
-/// Each election that fails doubles the time that the next is given, this often at most.
-const MAX_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -80,11 +76,11 @@ impl Replica {
     }
 
     pub(super) fn restart_election_timer(&mut self) {
-        let mut wait = self.rng.random_range(self.timing.min_election..self.timing.max_election);
-        if let Some(failed) = self.election.fruitless.checked_sub(1) {
+        let failed = self.election.fruitless.saturating_sub(1);
+        let mut wait = self.timing.election.pause(failed, &mut self.rng);
+        if self.election.fruitless > 0 {
             // An election is under way, and each voter has up to two writes to wait for.
-            let disks = (self.writes.latency() * 2).min(self.timing.long_grace);
-            wait = wait * (1 << failed.min(MAX_DOUBLINGS)) + disks;
+            wait += (self.writes.latency() * 2).min(self.timing.long_grace);
         }
         self.election.stand_at = self.now() + wait;
     }

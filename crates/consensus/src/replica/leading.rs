@@ -43,6 +43,8 @@ struct Follower {
     whole: bool,
     /// When its next heartbeat reply may make raft-rs probe it. Reads cause many more replies.
     probe_at: Time,
+    /// When it last acknowledged an append.
+    appended_at: Time,
     /// When it may next be found to need a snapshot: never, while one is being sent.
     snapshot_at: Time,
     /// The least index that its snapshot can have.
@@ -276,6 +278,10 @@ impl Replica {
                 let far = self.log().bytes_after(index) > CATCH_UP_BYTES;
                 let window = if far { CATCH_UP_APPENDS } else { MAX_APPENDS_IN_FLIGHT };
                 self.raft.adjust_max_inflight_msgs(from.seat.0, window);
+                let now = self.now();
+                if let Some(follower) = self.follower(from.seat) {
+                    follower.appended_at = now;
+                }
             }
             Body::AppendRefused { epoch, index, hint, commit } if Some(epoch) == expected => {
                 (reply.index, reply.commit, reply.reject) = (index, commit, true);
@@ -318,7 +324,10 @@ impl Replica {
                 self.outputs.extend(to.map(|to| Output::SnapshotNeeded { to }));
             }
         }
-        if now >= follower.probe_at {
+        // raft-rs takes a heartbeat reply at a full window for a sign of lost appends, and sends one
+        // more. But heartbeats overtake appends, so on a slow link that would overfill the window.
+        let draining = progress.ins.full() && now - follower.appended_at < self.timing.patience;
+        if now >= follower.probe_at && !draining {
             follower.probe_at = now + self.timing.heartbeat / 2;
             let mut reply = raft_message(MessageType::MsgHeartbeatResponse, from.seat, from.term);
             reply.commit = commit;

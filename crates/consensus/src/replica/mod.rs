@@ -289,6 +289,12 @@ impl Replica {
         (touch && self.leader_seat().is_some()).then_some(self.raft.term)
     }
 
+    /// While there is such a leader, a time at or after which it was in touch with a majority.
+    pub fn leader_proven_at(&self) -> Option<Time> {
+        self.leader_in_touch()?;
+        self.leading.as_ref().map_or(self.election.proven_at, |leading| leading.proof.dated())
+    }
+
     pub fn commit_index(&self) -> u64 {
         self.raft.raft_log.committed
     }

@@ -14,6 +14,8 @@ const KNOWN_PER_STRANGER: usize = 8;
 
 #[derive(Default)]
 pub struct ReadLine {
+    /// The streams that carry heartbeats and votes. They go before all others.
+    urgent: VecDeque<StreamId>,
     known: VecDeque<StreamId>,
     /// The newest goes first. The oldest is the likeliest to have given up already, so in their
     /// order of arrival an overloaded node would finish no handshake at all.
@@ -31,7 +33,14 @@ impl ReadLine {
         }
     }
 
+    pub fn push_urgent(&mut self, stream: StreamId) {
+        self.urgent.push_back(stream);
+    }
+
     pub fn pop(&mut self) -> Option<StreamId> {
+        if let Some(stream) = self.urgent.pop_front() {
+            return Some(stream);
+        }
         let their_turn = self.known.is_empty() || self.known_in_a_row >= KNOWN_PER_STRANGER;
         if their_turn && !self.strangers.is_empty() {
             self.known_in_a_row = 0;
@@ -42,7 +51,7 @@ impl ReadLine {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.known.is_empty() && self.strangers.is_empty()
+        self.urgent.is_empty() && self.known.is_empty() && self.strangers.is_empty()
     }
 }
 
@@ -51,6 +60,14 @@ mod tests {
     use chunkcast_wire::StreamId::{Accepted, Opened};
 
     use super::*;
+
+    #[test]
+    fn a_heartbeat_waits_behind_no_client() {
+        let mut line = ReadLine::default();
+        (0..1000).for_each(|number| line.push(Accepted(number), number % 2 == 0));
+        line.push_urgent(Opened(1));
+        assert_eq!(line.pop(), Some(Opened(1)));
+    }
 
     #[test]
     fn neither_a_crowd_nor_a_busy_stream_starves_the_other() {

@@ -1,23 +1,19 @@
 //! Getting claims to the log, and matching its outcomes to them.
+//!
+//! A claim is sent once. The stream to the voter is reliable, and a voter announces it whenever it
+//! may have lost something, so no timer repeats a claim that the log has yet to answer. However slow
+//! the log is, a waiting claim costs only its memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use chunkcast_links::Allowance;
+use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, Time};
+use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, Time, timeouts};
 
-/// The most claims on their way at once, so that a slow log is not buried in repeats.
-const MAX_UNANSWERED: usize = 1024;
-/// A change of voter or leader repeats claims at once. This timer is for the rarer drop.
-const REPEAT_UNANSWERED_AFTER: Duration = Duration::from_millis(700);
-const MAX_PATIENCE: Duration = Duration::from_secs(8);
-/// The log sends no later outcome for a damaged copy, so the server asks again.
-const REPEAT_DAMAGED_AFTER: Duration = Duration::from_secs(1);
-/// With many claims open, it waits this long for each, so that a ruined disk cannot flood the log.
-const REPEAT_DAMAGED_GAP: Duration = Duration::from_millis(1);
-/// Longer than a claim takes to expire. It covers an outcome that a voter skipped by snapshot.
-const REPEAT_COUNTED_AFTER: Duration = Duration::from_secs(20);
+/// With many claims open, a damaged copy waits this long for each of them before it is claimed
+/// again, so that a ruined disk cannot flood the log.
+const DAMAGED_CLAIM_GAP: Duration = Duration::from_millis(1);
 
 /// The claims that have no final outcome yet, at most one for each chunk.
 ///
@@ -25,124 +21,119 @@ const REPEAT_COUNTED_AFTER: Duration = Duration::from_secs(20);
 /// release never frees a copy that a later claim rests on.
 #[derive(Default)]
 pub struct OpenClaims {
-    claims: BTreeMap<Chunk, Open>,
-    by_number: BTreeMap<u64, Chunk>,
-    unsent: VecDeque<Chunk>,
-    unanswered: usize,
-    allowance: Allowance,
+    /// The number of each chunk's claim. It is never iterated, so its order cannot change a run.
+    numbers: HashMap<Chunk, u64>,
+    /// Each claim is in one of these three, by number. They are sent in the order of their numbers.
+    unsent: BTreeMap<u64, Open>,
+    /// With the time at which each was sent.
+    unanswered: BTreeMap<u64, (Open, Time)>,
+    /// Those that the log has counted, with the time at which to ask about each again.
+    pending: BTreeMap<u64, (Open, Time)>,
+    window: ClaimWindow,
     last_number: u64,
-    /// How long an answer is waited for, if that is more than usual. A repeat makes the server deaf
-    /// to the earlier outcome, so with a fixed wait it would never hear a log that is slower.
-    patience: Duration,
 }
 
 struct Open {
+    chunk: Chunk,
     kind: ClaimKind,
     disk: DiskNumber,
-    sent: Option<Sent>,
-}
-
-struct Sent {
-    number: u64,
-    at: Time,
-    repeat_at: Time,
-    counted: bool,
 }
 
 impl OpenClaims {
     /// Replaces any open claim for the chunk.
     pub fn open(&mut self, chunk: Chunk, kind: ClaimKind, disk: DiskNumber) {
-        self.close(&chunk);
-        self.claims.insert(chunk.clone(), Open { kind, disk, sent: None });
-        self.unsent.push_back(chunk);
+        self.last_number += 1;
+        if let Some(replaced) = self.numbers.insert(chunk.clone(), self.last_number) {
+            self.forget(replaced);
+        }
+        self.unsent.insert(self.last_number, Open { chunk, kind, disk });
     }
 
     /// Stops listening for the claim's outcome.
     pub fn close(&mut self, chunk: &Chunk) {
-        if let Some(sent) = self.claims.remove(chunk).and_then(|open| open.sent) {
-            self.by_number.remove(&sent.number);
-            self.unanswered -= usize::from(!sent.counted);
+        if let Some(number) = self.numbers.remove(chunk) {
+            self.forget(number);
         }
+    }
+
+    fn forget(&mut self, number: u64) {
+        self.unsent.remove(&number);
+        self.unanswered.remove(&number);
+        self.pending.remove(&number);
     }
 
     /// Whether the log owes an answer.
     pub fn waiting(&self) -> bool {
-        self.unanswered > 0 || !self.unsent.is_empty()
+        !self.unanswered.is_empty() || !self.unsent.is_empty()
     }
 
     /// Whether it owes more answers than it is likely to give soon.
     pub fn is_backed_up(&self, now: Time) -> bool {
-        self.allowance.is_spent(now, self.unanswered + self.unsent.len())
-            && !planted(Flaw::NoBatching)
+        let oldest_sent_at = self.unanswered.values().next().map(|&(_, at)| at);
+        let waiting = self.unanswered.len() + self.unsent.len();
+        self.window.is_backed_up(now, waiting, oldest_sent_at) && !planted(Flaw::NoBatching)
     }
 
     /// The chunk that the outcome is about, unless a later claim has replaced this one.
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
-        let chunk = self.by_number.get(&number)?.clone();
-        let spread = REPEAT_DAMAGED_GAP * self.claims.len() as u32;
-        let open = self.claims.get_mut(&chunk)?;
-        let sent = open.sent.as_mut()?;
-        if !std::mem::replace(&mut sent.counted, true) {
-            self.unanswered -= 1;
-            self.allowance.on_answer(now);
-            self.patience = (now - sent.at) * 2;
+        let first_answer = self.unanswered.remove(&number);
+        if first_answer.is_some() {
+            self.window.on_answer(now);
         }
-        sent.repeat_at = now
-            + match open.kind {
-                ClaimKind::Holds => REPEAT_COUNTED_AFTER,
-                ClaimKind::Damaged => REPEAT_DAMAGED_AFTER.max(spread),
-            };
+        let (open, _) = first_answer.or_else(|| self.pending.remove(&number))?;
         if outcome != Outcome::Pending {
-            self.close(&chunk);
+            self.numbers.remove(&open.chunk);
+            return Some(open.chunk);
         }
+        let pause = match open.kind {
+            ClaimKind::Holds => timeouts::PENDING_CLAIM,
+            ClaimKind::Damaged => {
+                timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
+            }
+        };
+        let chunk = open.chunk.clone();
+        self.pending.insert(number, (open, now + pause));
         Some(chunk)
     }
 
-    /// Repeats the claims that are due by `deadline`; with [`Time::NEVER`], all, for a new route.
-    pub fn repeat_due(&mut self, deadline: Time) {
-        let due = self.by_number.values().filter_map(|chunk| {
-            let open = &self.claims[chunk];
-            let sent = open.sent.as_ref().filter(|sent| sent.repeat_at <= deadline)?;
-            if !sent.counted {
-                self.patience = self.patience.max((sent.repeat_at - sent.at) * 2);
-            }
-            Some((chunk.clone(), open.kind, open.disk))
-        });
-        for (chunk, kind, disk) in due.collect::<Vec<_>>() {
+    /// Asks again about the claims that the log has left pending for long.
+    pub fn repeat_due(&mut self, now: Time) {
+        let due: Vec<_> = self.pending.extract_if(.., |_, (_, at)| *at <= now).collect();
+        for (_, (Open { chunk, kind, disk }, _)) in due {
             self.open(chunk, kind, disk);
-        }
-        if deadline == Time::NEVER {
-            self.patience = Duration::ZERO;
         }
     }
 
-    /// Numbers the claims that may be sent now, for as long as they are of one disk.
-    pub fn take_batch(&mut self, now: Time) -> Option<(DiskNumber, Vec<Claim>)> {
-        let (mut disk, mut batch) = (None, Vec::new());
-        while self.unanswered < MAX_UNANSWERED
-            && let Some(chunk) = self.unsent.pop_front()
-        {
-            let Some(open @ Open { sent: None, .. }) = self.claims.get_mut(&chunk) else {
-                continue;
-            };
-            if *disk.get_or_insert(open.disk) != open.disk {
-                self.unsent.push_front(chunk);
-                break;
-            }
-            self.last_number += 1;
-            self.unanswered += 1;
-            let number = self.last_number;
-            let repeat_at = now + self.patience.clamp(REPEAT_UNANSWERED_AFTER, MAX_PATIENCE);
-            open.sent = Some(Sent { number, at: now, repeat_at, counted: false });
-            self.by_number.insert(number, chunk.clone());
-            batch.push(Claim { number, chunk, kind: open.kind });
+    /// Makes every claim anew, oldest first. Call when claims or outcomes may have been lost.
+    pub fn repeat_all(&mut self) {
+        let sent = std::mem::take(&mut self.pending).into_values();
+        let sent = sent.chain(std::mem::take(&mut self.unanswered).into_values());
+        let all = sent.map(|(open, _)| open).chain(std::mem::take(&mut self.unsent).into_values());
+        for Open { chunk, kind, disk } in all {
+            self.open(chunk, kind, disk);
         }
-        Some((disk?, batch))
+    }
+
+    /// Takes the claims that the window lets out now, for as long as they are of one disk.
+    pub fn take_batch(&mut self, now: Time) -> Option<(DiskNumber, Vec<Claim>)> {
+        let disk = self.unsent.values().next()?.disk;
+        let limit = self.window.limit(now);
+        let mut batch = Vec::new();
+        while self.unanswered.len() < limit
+            && let Some(next) = self.unsent.first_entry().filter(|next| next.get().disk == disk)
+        {
+            let (number, open) = next.remove_entry();
+            batch.push(Claim { number, chunk: open.chunk.clone(), kind: open.kind });
+            self.unanswered.insert(number, (open, now));
+        }
+        (!batch.is_empty()).then_some((disk, batch))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
     use crate::core::tests::chunk;
 
@@ -155,7 +146,7 @@ mod tests {
         let mut claims = OpenClaims::default();
         claims.open(chunk(1), ClaimKind::Holds, 0);
         let first = batch(&mut claims, Time::ZERO)[0].number;
-        claims.repeat_due(Time::NEVER);
+        claims.repeat_all();
         assert_eq!(claims.on_outcome(Time::ZERO, first, Outcome::Expired), None);
         let second = batch(&mut claims, Time::ZERO)[0].number;
         assert!(second > first);
@@ -164,13 +155,16 @@ mod tests {
     }
 
     #[test]
-    fn only_so_many_claims_are_unanswered_at_once() {
+    fn a_backlog_stays_in_the_server_and_leaves_as_the_log_answers() {
         let mut claims = OpenClaims::default();
-        (0..=MAX_UNANSWERED).for_each(|n| claims.open(chunk(n), ClaimKind::Holds, 0));
-        assert_eq!(batch(&mut claims, Time::ZERO).len(), MAX_UNANSWERED);
+        (0..10_000).for_each(|n| claims.open(chunk(n), ClaimKind::Holds, 0));
+        let window = ClaimWindow::default().limit(Time::ZERO);
+        assert_eq!(batch(&mut claims, Time::ZERO).len(), window);
         assert_eq!(batch(&mut claims, Time::ZERO), []);
         claims.on_outcome(Time::ZERO, 1, Outcome::Pending);
-        assert_eq!(batch(&mut claims, Time::ZERO).len(), 1);
+        assert_eq!(batch(&mut claims, Time::ZERO).len(), 2);
+        claims.repeat_all();
+        assert_eq!(batch(&mut claims, Time::ZERO)[0].chunk, chunk(0), "the oldest goes first");
     }
 
     /// Runs `claims` against a log that gives each claim `outcome` after `delay`. Returns how many
@@ -191,10 +185,10 @@ mod tests {
     }
 
     #[test]
-    fn a_log_that_is_slower_than_the_repeats_is_still_heard() {
+    fn a_claim_is_sent_once_however_slow_the_log_is() {
         let mut claims = OpenClaims::default();
         claims.open(chunk(1), ClaimKind::Holds, 0);
-        run(&mut claims, Duration::from_secs(2), Outcome::Conflict);
+        assert_eq!(run(&mut claims, Duration::from_secs(50), Outcome::Conflict), 1);
         assert!(!claims.waiting());
     }
 

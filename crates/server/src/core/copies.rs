@@ -404,10 +404,9 @@ mod tests {
         bench.keep();
         assert_eq!(bench.claim(), None);
         bench.finish(Ok(Done::Saved));
-        bench.claim().unwrap();
+        let (number, _) = bench.claim().unwrap();
         bench.copies.on_tick(Time::NEVER, &mut bench.jobs);
         assert_eq!(bench.jobs.drain_new().count(), 0);
-        let (number, _) = bench.claim().unwrap();
         bench.outcome(number, Outcome::Holder { placement: placement(), whole: true });
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Note(_)));
         assert_eq!(bench.copies.len(), 0);

@@ -31,7 +31,7 @@ use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
     Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Founding, Holding,
     Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier, SeatId, Session, Source,
-    StreamEvent, StreamId, Time,
+    StreamEvent, StreamId, Time, timeouts,
 };
 
 use self::copies::{Copies, Want};
@@ -51,8 +51,6 @@ use self::tally::Tally;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
-/// Writes go on through an election. Only a longer time with no leader refuses them.
-const RIDE_OUT_ELECTION_FOR: Duration = Duration::from_millis(900);
 /// Chunks kept a second, over which the server goes from answering at once to working in batches.
 const BUSTLING: Range<f64> = 400.0..1400.0;
 const TICK: Duration = Duration::from_millis(250);
@@ -131,6 +129,8 @@ pub struct ServerCore {
     admins: BTreeSet<StreamId>,
     scrub_requests: Vec<ScrubRequest>,
     open_answers: usize,
+    /// When a copy that a reader found missing may next be looked up.
+    locate_missing_at: Time,
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
@@ -195,6 +195,7 @@ impl ServerCore {
             admins: BTreeSet::new(),
             scrub_requests: Vec::new(),
             open_answers: 0,
+            locate_missing_at: now,
             claimed_by: (0, None),
             damage_seen: 0,
             disks,
@@ -215,18 +216,22 @@ impl ServerCore {
     }
 
     fn in_touch(&self, now: Time) -> bool {
-        !self.disks.is_broken() && self.attachment.leaderless_for(now) < RIDE_OUT_ELECTION_FOR
+        !self.disks.is_broken() && self.attachment.leaderless_for(now) < timeouts::RIDE_OUT_ELECTION
     }
 
     fn log_is_behind(&self, now: Time) -> bool {
-        self.attachment.pulse().overloaded || self.copies.claims.is_backed_up(now)
+        self.attachment.status().overloaded || self.copies.claims.is_backed_up(now)
     }
 
     fn refusal(&self, now: Time) -> Option<Refusal> {
         if self.disks.is_broken() {
             Some(Refusal::NoSpace)
         } else if !self.in_touch(now) {
-            Some(Refusal::NoMajority)
+            Some(if self.attachment.majority_lost(now) {
+                Refusal::NoMajority
+            } else {
+                Refusal::Busy
+            })
         } else if self.disks.is_full(now) {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
@@ -252,6 +257,7 @@ impl ServerCore {
             Message::Reply { reply: Reply::Retirements { first, page }, .. } => {
                 self.retirements.on_page(first, page, &mut self.standings);
             }
+            Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),
             Message::Rebuild(records) => self.rebuilder.advise(now, records),
             _ => {}
         }
@@ -261,7 +267,7 @@ impl ServerCore {
         let session = self.registrar.session();
         let by = (self.attachment.route_changes(), session);
         if std::mem::replace(&mut self.claimed_by, by) != by {
-            self.copies.claims.repeat_due(Time::NEVER);
+            self.copies.claims.repeat_all();
             self.registrar.on_route_changed();
         }
         self.registrar.save_if_changed(now, &mut self.jobs);
@@ -358,7 +364,8 @@ impl ServerCore {
         let rates = Rates { routine_bytes_per_s, urgent_bytes_per_s: rate };
         let mut wake = self.patrol.poll(now, rates, &mut self.copies, &mut self.jobs);
         // Damaged copies can fill the table, and rebuilding may be the only way to mend them.
-        let only_crowded = |refusal| refusal == Refusal::Busy && !self.log_is_behind(now);
+        let only_crowded =
+            |refusal| refusal == Refusal::Busy && self.in_touch(now) && !self.log_is_behind(now);
         if self.refusal(now).is_none_or(only_crowded) {
             wake = wake.min(self.rebuilder.start_fetches(now, rate, &self.copies));
         }

@@ -3,8 +3,8 @@
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    ChunkId, Control, Holding, Message, NetOut, Refusal, Reply, Request, Role, Source, StreamEvent,
-    StreamId, Time,
+    Chunk, ChunkId, Control, Holder, Holding, Message, NetOut, Record, Refusal, Reply, Request,
+    Role, Source, StreamEvent, StreamId, Time, timeouts,
 };
 
 use super::ServerCore;
@@ -15,8 +15,8 @@ use super::reads::Read;
 
 /// Further `Ask`s are dropped, and their clients ask again.
 const MAX_OPEN_ANSWERS: usize = 1024;
-/// Beyond this many copies in progress, failed reads add none. A reader can name any chunk, and a
-/// wiped server is asked for all that it had: neither may crowd out the writes.
+/// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
+/// and that must not crowd out the writes.
 const MAX_COPIES_TO_INSPECT: usize = super::MAX_COPIES_IN_PROGRESS / 4;
 const MAX_SCRUB_REQUESTS: usize = 16;
 
@@ -44,7 +44,8 @@ impl ServerCore {
                 }
             }
             StreamEvent::Message(Message::Ping) => {
-                net.send(stream, Message::Pulse(self.attachment.pulse()));
+                let status = self.attachment.status();
+                net.send(stream, Message::Pong { status, majority_age_ms: None });
             }
             StreamEvent::BytesSent(size) => self.reads.release(now, stream, size),
             StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.dismiss(stream, net),
@@ -108,14 +109,41 @@ impl ServerCore {
             Ok(Done::Read { bytes, noted }) if noted || committed => Reply::Bytes(bytes),
             other => {
                 self.reads.release(now, stream, chunk.size as usize);
-                // The reader may have been sent here by the log, which should then know better.
-                if other.is_err() && self.copies.len() < MAX_COPIES_TO_INSPECT {
-                    self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+                match other {
+                    Ok(_) => {}
+                    Err(Failure::Missing) => self.ask_about_missing_copy(now, chunk.id, net),
+                    Err(_) => self.inspect(chunk),
                 }
                 Reply::Refused(Refusal::Unavailable)
             }
         };
         net.send(stream, Message::Reply { number, reply });
+    }
+
+    /// If the log sent the reader here, it must be told that the copy is gone. But a reader can name
+    /// any chunk, so its word alone never becomes a claim. The server looks the chunk up instead,
+    /// which adds nothing to the log, and does so at a bounded rate.
+    fn ask_about_missing_copy(&mut self, now: Time, id: ChunkId, net: &mut NetOut) {
+        if let Some(route) = self.attachment.route().filter(|_| now >= self.locate_missing_at) {
+            self.locate_missing_at = now + timeouts::MISSING_COPY_LOOKUP;
+            net.send(route, Message::Request { number: 0, request: Request::Locate(id) });
+        }
+    }
+
+    /// The voter's answer to [`Self::ask_about_missing_copy`].
+    pub(super) fn on_located(&mut self, record: Record) {
+        let me = self.config.location.server;
+        let Some(member) = self.attachment.map().members.get(&me) else { return };
+        let is_me = |it: &Holder| it.server == me && member.incarnations.contains(it.incarnation);
+        if record.placement.holders.iter().any(is_me) {
+            self.inspect(record.chunk);
+        }
+    }
+
+    fn inspect(&mut self, chunk: Chunk) {
+        if self.copies.len() < MAX_COPIES_TO_INSPECT {
+            self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+        }
     }
 
     pub(super) fn on_ask(&mut self, now: Time, from: Source, id: ChunkId) {

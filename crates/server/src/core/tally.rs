@@ -59,7 +59,7 @@ impl ServerCore {
             server,
             refusal: self.refusal(now),
             catching_up: self.registrar.lapses_to_make_good().is_some(),
-            leader_term: self.attachment.pulse().leader_term,
+            leader_term: self.attachment.status().leader_term,
             has_seat: self.attachment.map().seats.iter().any(|seat| seat.server == server),
             working_disks: self.disks.working() as u64,
             socket_bytes: self.config.socket_bytes as u64,

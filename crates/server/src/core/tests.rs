@@ -1,8 +1,8 @@
 //! A whole server against a scripted voter and disk.
 
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, ClusterId, Holder, Outcome, Placement, Pulse, Request, ServerId,
-    SimulatedAdmin, StreamOp,
+    Admission, Chunk, ChunkId, Claim, ClaimKind, ClusterId, Holder, LeaderStatus, Outcome,
+    Placement, Record, Request, ServerId, SimulatedAdmin, StreamOp,
 };
 
 use super::*;
@@ -25,6 +25,7 @@ struct Rig {
     /// When the voter last had a sign of life.
     heard_at: Time,
     jobs: Vec<(u64, Job)>,
+    claims: Vec<Claim>,
 }
 
 fn empty_disk(job: &Job) -> Option<Result<Done, Failure>> {
@@ -44,7 +45,14 @@ impl Rig {
         let config = ServerConfig::new(location, SimulatedAdmin.verifier(ClusterId(1)), 1);
         let assembler = chunkcast_store::assembler();
         let core = ServerCore::new(config, map, vec![Some(Recovered::default())], assembler, now);
-        let mut rig = Rig { core, out: Outbox::default(), now, heard_at: now, jobs: Vec::new() };
+        let mut rig = Rig {
+            core,
+            out: Outbox::default(),
+            now,
+            heard_at: now,
+            jobs: Vec::new(),
+            claims: Vec::new(),
+        };
         rig.run(1, empty_disk);
         assert_eq!(rig.core.refusal(rig.now), None);
         rig
@@ -58,6 +66,9 @@ impl Rig {
             for (stream, op) in std::mem::take(&mut self.out.net.stream_ops) {
                 if let (StreamId::Opened(_), StreamOp::Send(message)) = (stream, op) {
                     self.heard_at = self.now;
+                    if let Message::Claims(batch) = &message {
+                        self.claims.extend(batch.claims.clone());
+                    }
                     let answer = StreamEvent::Message(voter(message));
                     self.core.on_stream(self.now, stream, answer, &mut self.out);
                 }
@@ -97,7 +108,15 @@ fn voter(message: Message) -> Message {
             let outcomes = claims.iter().map(|claim| (claim.number, Outcome::Pending)).collect();
             Message::Outcomes { session, outcomes }
         }
-        _ => Message::Pulse(Pulse { leader_term: Some(1), overloaded: false }),
+        // Of all chunks, only the first is committed.
+        Message::Request { number, request: Request::Locate(id) } => {
+            let record = Record { chunk: chunk(0), placement: placement() };
+            Message::Reply { number, reply: Reply::Located((id == chunk(0).id).then_some(record)) }
+        }
+        _ => {
+            let status = LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() };
+            Message::Pong { status, majority_age_ms: Some(0) }
+        }
     }
 }
 
@@ -131,4 +150,21 @@ fn reads_of_chunks_that_it_lacks_do_not_make_a_server_refuse_writes() {
         rig.run(1, empty_disk);
     }
     assert_eq!(rig.core.refusal(rig.now), None);
+}
+
+#[test]
+fn a_missing_copy_is_reported_to_the_log_only_if_the_log_names_this_server() {
+    let mut rig = Rig::registered();
+    let mut map = rig.core.attachment.map().whole();
+    map.version += 1;
+    map.members[0].incarnations = chunkcast_wire::Incarnations::one(1);
+    let (voter, map) = (rig.core.attachment.stream().unwrap(), Message::Map(map));
+    rig.core.on_stream(rig.now, voter, StreamEvent::Message(map), &mut rig.out);
+
+    (1..500).for_each(|index| rig.read(index));
+    rig.run(2, empty_disk);
+    assert_eq!(rig.claims, []);
+    rig.read(0);
+    rig.run(1, empty_disk);
+    assert_eq!((&rig.claims[0].chunk, rig.claims[0].kind), (&chunk(0), ClaimKind::Damaged));
 }

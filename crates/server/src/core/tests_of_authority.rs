@@ -2,7 +2,7 @@
 
 use chunkcast_store::{Copy, Identity, Standing};
 use chunkcast_wire::{
-    Admission, ClusterId, Incarnations, MapUpdate, Mark, Outcome, Pulse, Request, Retirable,
+    Admission, ClusterId, Incarnations, LeaderStatus, MapUpdate, Mark, Outcome, Request, Retirable,
     Retirement, Role, Seat, ServerId, SimulatedAdmin, StreamOp,
 };
 
@@ -44,7 +44,8 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
         core.poll(now, &mut out);
         for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
             let reply = |reply| Message::Reply { number: 0, reply };
-            let pulse = Message::Pulse(Pulse { leader_term: Some(1), ..Pulse::default() });
+            let status = LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() };
+            let pong = Message::Pong { status, majority_age_ms: Some(0) };
             let answers = match op {
                 StreamOp::Open(addr) if addr.ip() == location(THIEF.0).addr.ip() => {
                     to_thief.insert(stream);
@@ -59,7 +60,7 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
                     Message::Request { request: Request::Retirements { from: 0 }, .. } => {
                         vec![reply(Reply::Retirements { first: 0, page: vec![retirement.clone()] })]
                     }
-                    Message::Attach { .. } => vec![Message::Map(forged.clone()), pulse],
+                    Message::Attach { .. } => vec![Message::Map(forged.clone()), pong],
                     Message::Register(request) => {
                         seen.registered = true;
                         let incarnations = Incarnations::one(1);
@@ -74,7 +75,8 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
                         seen.unexplained = copies;
                         continue;
                     }
-                    _ => vec![pulse],
+                    Message::Standby => continue,
+                    _ => vec![pong],
                 },
                 _ => continue,
             };

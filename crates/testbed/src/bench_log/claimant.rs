@@ -1,18 +1,12 @@
 //! A server as the log sees it: it registers, pings and claims.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use chunkcast_links::{Allowance, Attachment, Heard};
+use chunkcast_links::{Attachment, ClaimWindow, Heard};
 use chunkcast_wire::{
     Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, Mark,
     Message, NetOut, Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
 };
-
-/// A full queue drops commands without a word.
-const REPEAT_AFTER: Duration = Duration::from_secs(3);
-/// As for a real server.
-const MAX_UNANSWERED: usize = 1024;
 
 /// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
 pub type Hand = Vec<(u64, Chunk)>;
@@ -28,7 +22,6 @@ pub struct News {
 pub struct Claimant {
     attachment: Attachment,
     registration: Registration,
-    register_at: Time,
     session: Option<Session>,
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
@@ -37,7 +30,7 @@ pub struct Claimant {
     /// By claim number, with when each was sent.
     open: BTreeMap<u64, (Time, (u64, Chunk))>,
     last_number: u64,
-    allowance: Allowance,
+    window: ClaimWindow,
     overloaded: bool,
     outcomes: Vec<(u64, Outcome)>,
 }
@@ -48,13 +41,12 @@ impl Claimant {
         Claimant {
             attachment: Attachment::new(map, Some(location.server), location.server.0.into(), now),
             registration: Registration { location, nonce: 1, replaces: 0, disks },
-            register_at: now,
             session: None,
             claimed_by: (0, None),
             unsent: BTreeMap::new(),
             open: BTreeMap::new(),
             last_number: 0,
-            allowance: Allowance::default(),
+            window: ClaimWindow::default(),
             overloaded: false,
             outcomes: Vec::new(),
         }
@@ -78,7 +70,7 @@ impl Claimant {
                     if outcome != Outcome::Pending
                         && let Some((_, (dealt, _))) = self.open.remove(&number)
                     {
-                        self.allowance.on_answer(now);
+                        self.window.on_answer(now);
                         self.outcomes.push((dealt, outcome));
                     }
                 }
@@ -90,22 +82,20 @@ impl Claimant {
     fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
         let by = (self.attachment.route_changes(), self.session);
         let rerouted = std::mem::replace(&mut self.claimed_by, by) != by;
-        while let Some(oldest) = self.open.first_entry()
-            && (rerouted || now - oldest.get().0 >= REPEAT_AFTER)
-        {
-            self.unsent.extend([oldest.remove().1]);
+        if rerouted {
+            self.unsent
+                .extend(std::mem::take(&mut self.open).into_values().map(|(_, dealt)| dealt));
         }
         let Some(route) = self.attachment.route() else { return };
         let Some(session) = self.session else {
-            if rerouted || now >= self.register_at {
-                self.register_at = now + REPEAT_AFTER;
+            if rerouted {
                 net.send(route, Message::Register(self.registration.clone()));
             }
             return;
         };
         let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();
-        while self.open.len() < MAX_UNANSWERED
+        while self.open.len() < self.window.limit(now)
             && let Some((dealt, chunk)) = self.unsent.pop_first()
         {
             self.last_number += 1;
@@ -132,11 +122,11 @@ impl Core for Claimant {
         }
     }
 
-    /// Pings keep the turns coming, so repeats need no timer of their own.
     fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
         self.talk_to_log(now, &mut out.net);
-        let overloaded = self.attachment.pulse().overloaded
-            || self.allowance.is_spent(now, self.open.len() + self.unsent.len());
+        let oldest = self.open.values().next().map(|&(sent_at, _)| sent_at);
+        let overloaded = self.attachment.status().overloaded
+            || self.window.is_backed_up(now, self.open.len() + self.unsent.len(), oldest);
         let changed = std::mem::replace(&mut self.overloaded, overloaded) != overloaded;
         if changed || !self.outcomes.is_empty() {
             let outcomes = std::mem::take(&mut self.outcomes);

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
-use crate::council::Council;
+use crate::council::{Council, Lane};
 use crate::liveness::REPORT_COVERS;
 use crate::queries::Asker;
 
@@ -26,21 +26,26 @@ impl VoterCore {
         event: StreamEvent,
         net: &mut NetOut,
     ) {
-        let Some(server) = self.peers.owner(stream) else { return };
+        let Some((server, lane)) = self.peers.owner(stream) else { return };
         match event {
             StreamEvent::Up { peer } if peer != Role::Server(server) => {
                 tracing::warn!(%server, ?peer, "somebody else answers at a voter's address");
                 net.close(stream);
-                self.peers.on_closed(now, server);
+                self.peers.on_closed(now, server, lane);
             }
-            StreamEvent::Up { .. } | StreamEvent::Message(_) => self.peers.on_answer(now, server),
-            StreamEvent::Closed { .. } => {
-                self.outbound.on_broken(server);
-                if self.peers.on_closed(now, server) {
-                    self.replica.on_peer_lost(now, server);
+            StreamEvent::Up { .. } => self.peers.on_up(now, server, lane),
+            StreamEvent::Message(Message::Council(bytes)) => {
+                if let Some(Council::Echo { can_vote }) = Council::decode(&bytes) {
+                    self.peers.on_echo(now, server, lane, can_vote);
                 }
             }
-            StreamEvent::BytesSent(_) => {}
+            StreamEvent::Closed { .. } => {
+                if self.peers.on_closed(now, server, lane) && lane == Lane::Control {
+                    self.replica.on_peer_lost(now, server);
+                }
+                self.on_stream_to_peer_lost(now, server, lane);
+            }
+            StreamEvent::Message(_) | StreamEvent::BytesSent(_) => {}
         }
     }
 
@@ -82,6 +87,11 @@ impl VoterCore {
             (Message::Attach { map_version, founding }, _) => {
                 self.guests.attach(stream, map_version, founding, net);
             }
+            (Message::Standby, _) => self.guests.set_active(stream, false),
+            (Message::Activate, _) => {
+                self.guests.set_active(stream, true);
+                self.guests.ping(stream);
+            }
             (Message::Ping, _) => {
                 self.guests.ping(stream);
                 // The server may have been attached elsewhere, or nowhere, when it was fenced.
@@ -108,8 +118,7 @@ impl VoterCore {
                 }
             }
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
-                Some(Council::Probe) => net.send(stream, Council::Echo.message()),
-                Some(council) => self.on_council(now, server, council, net),
+                Some(council) => self.on_council(now, stream, server, council, net),
                 None => return false,
             },
             _ => return false,
@@ -162,15 +171,35 @@ impl VoterCore {
         asker.reply(Reply::Refused(refusal), net);
     }
 
-    fn on_council(&mut self, now: Time, from: ServerId, council: Council, net: &mut NetOut) {
+    fn on_council(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        from: ServerId,
+        council: Council,
+        net: &mut NetOut,
+    ) {
         let leads = self.replica.leader() == Some(from);
         let seated = leads || self.replica.seats().all().any(|(_, server)| server == from);
         match council {
-            Council::Hello(addr) => self.peers.on_hello(from, addr),
+            Council::Hello(addr, lane) => {
+                self.peers.on_hello(from, addr);
+                if lane == Lane::Control {
+                    net.prioritize(stream);
+                }
+            }
+            Council::Probe => {
+                let can_vote = !self.replica.is_recovering();
+                net.send(stream, Council::Echo { can_vote }.message());
+            }
             // The replica checks the seat itself, and tells a removed one that it was.
             Council::Raft(message) => self.replica.on_message(now, from, message),
             Council::Forward(batch) if seated && self.replica.is_leader() => {
-                self.intake.push_batch(&batch);
+                // Closing the stream is how the sender learns that its commands were dropped.
+                let queued = self.intake.push_batch(&batch);
+                if !queued {
+                    self.guests.expel(stream, net);
+                }
             }
             Council::Retire(retirement) if seated && self.replica.is_leader() => {
                 if self.config.verifier.verify(&retirement) {

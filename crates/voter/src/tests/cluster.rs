@@ -182,6 +182,7 @@ impl Cluster {
                         self.in_flight.push_back((node.0, other, StreamEvent::Message(message)));
                     }
                 }
+                StreamOp::Prioritize => {}
                 StreamOp::Close => self.close(end),
             }
         }

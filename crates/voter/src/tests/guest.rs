@@ -77,9 +77,9 @@ impl Guest {
     fn on_message(&mut self, now: Time, message: Message) {
         match message {
             Message::Map(update) => assert!(self.map.apply(update)),
-            Message::Pulse(pulse) | Message::NewPulse(pulse) => {
-                self.saw_overload |= pulse.overloaded;
-                if pulse.leader_term.is_some() {
+            Message::Pong { status, .. } | Message::StatusChanged(status) => {
+                self.saw_overload |= status.overloaded;
+                if status.leader_term.is_some() {
                     self.leave_at = now + Duration::from_secs(1);
                 }
             }

@@ -1,0 +1,120 @@
+//! One node's connection to one voter.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_wire::{
+    FailureDetector, LeaderStatus, Message, NetOut, ServerId, StreamId, Time, TimeoutBounds,
+    timeouts,
+};
+
+/// A voter that owes this many pongs is sent no further heartbeats.
+const MAX_UNANSWERED_PINGS: usize = 8;
+
+/// A voter of the map, whether or not a stream to it is open.
+pub struct VoterLink {
+    pub voter: ServerId,
+    pub connection: Option<Connection>,
+    /// When to open a stream, or to ping the open one, although the voter is not needed.
+    pub upkeep_at: Time,
+    /// When that was last done.
+    pub upkeep_pinged_at: Time,
+    /// Streams opened since the voter last answered.
+    pub failed_dials: u32,
+}
+
+impl VoterLink {
+    pub fn new(voter: ServerId, upkeep_at: Time) -> VoterLink {
+        VoterLink {
+            voter,
+            connection: None,
+            upkeep_at,
+            upkeep_pinged_at: Time::NEVER,
+            failed_dials: 0,
+        }
+    }
+}
+
+pub struct Connection {
+    pub stream: StreamId,
+    /// The voter's last word, once it has spoken.
+    pub status: Option<LeaderStatus>,
+    pub pinged_at: Time,
+    /// When each unanswered ping left, oldest first. Pongs come in the same order.
+    pings: VecDeque<Time>,
+    detector: FailureDetector,
+}
+
+impl Connection {
+    /// `crowd_factor` stretches the shortest silence that makes the voter a suspect.
+    pub fn new(stream: StreamId, crowd_factor: u32) -> Connection {
+        let TimeoutBounds { min, initial, max } = timeouts::PING;
+        let bounds = TimeoutBounds { min: min * crowd_factor, initial, max };
+        Connection {
+            stream,
+            status: None,
+            pinged_at: Time::ZERO,
+            pings: VecDeque::new(),
+            detector: FailureDetector::new(bounds),
+        }
+    }
+
+    /// Sends a message that the voter answers with a pong.
+    pub fn ask(&mut self, now: Time, message: Message, net: &mut NetOut) {
+        net.send(self.stream, message);
+        self.pinged_at = now;
+        self.pings.push_back(now);
+        self.detector.expect(now);
+    }
+
+    /// Returns when the ping left that this pong answers.
+    pub fn on_pong(&mut self, now: Time) -> Option<Time> {
+        let sent_at = self.pings.pop_front()?;
+        self.detector.on_answer(now);
+        if self.owes_pong() {
+            self.detector.expect(now);
+        }
+        Some(sent_at)
+    }
+
+    /// The voter has answered a claim or a request, so it is alive and hears us.
+    pub fn on_answer(&mut self, now: Time) {
+        self.detector.on_sign_of_life(now);
+    }
+
+    pub fn owes_pong(&self) -> bool {
+        !self.pings.is_empty()
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.status.is_some_and(|status| status.leader_term.is_some())
+    }
+
+    /// Heartbeats do not wait for the last pong. Each pong is proof as of its ping, so on a slow
+    /// path the proof would otherwise be up to two round trips old.
+    pub fn heartbeat_at(&self) -> Time {
+        match self.pings.len() < MAX_UNANSWERED_PINGS {
+            true => self.pinged_at + timeouts::HEARTBEAT,
+            false => Time::NEVER,
+        }
+    }
+
+    /// When the voter will have been silent for unusually long, if it owes a pong.
+    pub fn suspect_at(&self) -> Time {
+        self.detector.suspect_at()
+    }
+
+    /// When a pong will be so late that other voters should vouch for the majority, even if this one
+    /// is still sending older answers.
+    pub fn late_at(&self) -> Time {
+        self.pings.front().map_or(Time::NEVER, |&sent_at| sent_at + timeouts::LEADERLESS_VOTER)
+    }
+
+    pub fn silence(&self, now: Time) -> Duration {
+        self.detector.silence(now)
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.detector.timeout()
+    }
+}

@@ -1,0 +1,249 @@
+//! An attachment against five scripted voters, in steps of a millisecond.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use chunkcast_wire::StreamOp;
+
+use super::*;
+use crate::tests::{map_of, ms};
+
+#[derive(Clone, Copy)]
+struct Voter {
+    /// How many milliseconds an answer takes.
+    delay: u64,
+    frozen: bool,
+    dead: bool,
+    status: LeaderStatus,
+    /// When it lost its majority, if it has.
+    cut_off_at: Option<u64>,
+}
+
+struct Rig {
+    attachment: Attachment,
+    net: NetOut,
+    now: u64,
+    waiting: bool,
+    voters: [Voter; 5],
+    /// The voter at the other end of each stream, and the time of each ping that it owes a pong.
+    streams: BTreeMap<StreamId, (usize, VecDeque<u64>)>,
+    handshakes: usize,
+    servers_asked: Vec<usize>,
+    pings: usize,
+}
+
+impl Rig {
+    fn new(servers: u16, own_server: Option<ServerId>, spread: usize) -> Rig {
+        let status = LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() };
+        let voter = Voter { delay: 1, frozen: false, dead: false, status, cut_off_at: None };
+        Rig {
+            attachment: Attachment::new(map_of(servers), own_server, spread, ms(0)),
+            net: NetOut::default(),
+            now: 0,
+            waiting: false,
+            voters: [voter; 5],
+            streams: BTreeMap::new(),
+            handshakes: 0,
+            servers_asked: Vec::new(),
+            pings: 0,
+        }
+    }
+
+    /// A client that uses voter 0, and has had time to open its other streams.
+    fn settled() -> Rig {
+        let mut rig = Rig::new(6, None, 0);
+        rig.run(3000);
+        assert_eq!((rig.voter_in_use(), rig.handshakes), (Some(0), 5));
+        rig
+    }
+
+    fn run(&mut self, millis: u64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    /// Returns how many milliseconds it took.
+    fn until(&mut self, done: impl Fn(&Rig) -> bool) -> u64 {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now - start < 60_000, "timed out");
+            self.step();
+        }
+        self.now - start
+    }
+
+    fn step(&mut self) {
+        self.now += 1;
+        let mut events = Vec::new();
+        for (&stream, (voter, pings)) in &mut self.streams {
+            let Voter { delay, frozen, dead, status, cut_off_at } = self.voters[*voter];
+            if dead {
+                events.push((stream, StreamEvent::Closed { denied: false }));
+            } else if !frozen && pings.pop_front_if(|at| *at + delay <= self.now).is_some() {
+                let majority_age_ms = Some(cut_off_at.map_or(0, |at| self.now - at) as u32);
+                let pong = Message::Pong { status, majority_age_ms };
+                events.push((stream, StreamEvent::Message(pong)));
+            }
+        }
+        for (stream, event) in events {
+            self.attachment.on_stream(ms(self.now), stream, event, &mut self.net);
+        }
+        self.attachment.poll(ms(self.now), self.waiting, &mut self.net);
+        for (stream, op) in std::mem::take(&mut self.net.stream_ops) {
+            match op {
+                StreamOp::Open(addr) if addr.port() % 2 == 0 => {
+                    self.servers_asked.push(usize::from(addr.port() - 7000) / 2);
+                }
+                StreamOp::Open(addr) => {
+                    self.handshakes += 1;
+                    let voter = usize::from(addr.port() - 7000) / 2;
+                    self.streams.insert(stream, (voter, VecDeque::new()));
+                }
+                StreamOp::Send(Message::Attach { .. } | Message::Activate | Message::Ping) => {
+                    self.pings += 1;
+                    self.streams.entry(stream).and_modify(|(_, pings)| pings.push_back(self.now));
+                }
+                StreamOp::Close => drop(self.streams.remove(&stream)),
+                _ => {}
+            }
+        }
+    }
+
+    /// The voter in use announces a new status.
+    fn announce(&mut self, change: impl Fn(&mut LeaderStatus)) {
+        self.voters.iter_mut().for_each(|voter| change(&mut voter.status));
+        let news = Message::StatusChanged(self.voters[0].status);
+        let stream = self.attachment.stream().unwrap();
+        self.attachment.on_stream(ms(self.now), stream, StreamEvent::Message(news), &mut self.net);
+    }
+
+    fn voter_in_use(&self) -> Option<usize> {
+        Some(self.streams.get(&self.attachment.route()?)?.0)
+    }
+
+    fn majority_lost(&self) -> bool {
+        self.attachment.majority_lost(ms(self.now))
+    }
+}
+
+#[test]
+fn two_frozen_voters_in_a_row_are_passed_in_under_100_ms_with_no_handshake() {
+    let mut rig = Rig::settled();
+    let changes = rig.attachment.route_changes();
+    rig.waiting = true;
+    rig.voters[..2].iter_mut().for_each(|voter| voter.frozen = true);
+    assert!(rig.until(|rig| rig.voter_in_use() == Some(2)) < 100);
+    assert_eq!((rig.handshakes, rig.attachment.route_changes()), (5, changes + 1));
+}
+
+#[test]
+fn a_silent_voter_is_left_and_returned_to_only_after_a_rest() {
+    let mut rig = Rig::settled();
+    rig.voters[0].frozen = true;
+    rig.until(|rig| rig.voter_in_use() == Some(1));
+    rig.voters[0].frozen = false;
+    assert!((5000..=10_100).contains(&rig.until(|rig| rig.voter_in_use() == Some(0))));
+}
+
+#[test]
+fn the_servers_of_a_dead_voter_spread_over_the_others_with_no_handshake() {
+    let mut moved_to = [0; 5];
+    for server in (5..600).step_by(5).take(20) {
+        let mut rig = Rig::new(600, Some(ServerId(server)), server.into());
+        rig.run(9000);
+        rig.voters[0].dead = true;
+        assert!(rig.until(|rig| rig.voter_in_use().is_some_and(|voter| voter != 0)) < 10);
+        assert_eq!(rig.handshakes, 5);
+        moved_to[rig.voter_in_use().unwrap()] += 1;
+    }
+    assert_eq!(moved_to, [0, 5, 5, 5, 5]);
+}
+
+#[test]
+fn voters_that_are_a_second_late_are_not_taken_for_a_lost_majority() {
+    let mut rig = Rig::settled();
+    rig.waiting = true;
+    rig.voters.iter_mut().for_each(|voter| voter.delay = 990);
+    for _ in 0..20_000 {
+        rig.step();
+        assert!(!rig.majority_lost());
+    }
+    assert_eq!(rig.handshakes, 5);
+}
+
+#[test]
+fn a_log_that_owes_answers_for_long_draws_few_pings() {
+    let mut rig = Rig::settled();
+    (rig.waiting, rig.pings) = (true, 0);
+    let changes = rig.attachment.route_changes();
+    rig.run(4000);
+    assert!(rig.pings <= 20, "{}", rig.pings);
+    assert_eq!(rig.attachment.route_changes(), changes);
+}
+
+#[test]
+fn a_lost_majority_is_known_within_1700_ms_however_late_the_pongs_are() {
+    for delay in [1, 300, 900] {
+        for phase in (0..400).step_by(50) {
+            let mut rig = Rig::settled();
+            rig.voters.iter_mut().for_each(|voter| voter.delay = delay);
+            rig.run(3000 + phase);
+            rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = Some(rig.now));
+            assert!(rig.until(Rig::majority_lost) <= 1700);
+        }
+    }
+}
+
+#[test]
+fn news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing() {
+    let mut rig = Rig::settled();
+    rig.voters.iter_mut().for_each(|voter| voter.frozen = true);
+    rig.run(900);
+    rig.announce(|status| status.leader_term = Some(2));
+    assert!(rig.attachment.leaderless_for(ms(rig.now)) > Duration::from_millis(400));
+    assert!(rig.until(Rig::majority_lost) <= 800);
+}
+
+#[test]
+fn a_node_that_was_frozen_asks_before_it_concludes() {
+    let mut rig = Rig::settled();
+    rig.now += 5000;
+    for _ in 0..2000 {
+        rig.step();
+        assert!(!rig.majority_lost());
+    }
+}
+
+#[test]
+fn only_a_new_term_or_an_announced_loss_changes_the_route() {
+    let mut rig = Rig::settled();
+    let changes = rig.attachment.route_changes();
+    let mut changes_after = |change: fn(&mut LeaderStatus)| {
+        rig.announce(change);
+        rig.run(500);
+        rig.attachment.route_changes() - changes
+    };
+    assert_eq!(changes_after(|status| status.leader_term = None), 0);
+    assert_eq!(changes_after(|status| status.leader_term = Some(1)), 0);
+    assert_eq!(changes_after(|status| status.leader_term = Some(2)), 1);
+    assert_eq!(changes_after(|status| status.losses += 1), 2);
+}
+
+#[test]
+fn dead_voters_are_not_dialled_in_a_tight_loop_beside_a_live_one() {
+    for live in 0..5 {
+        let mut rig = Rig::new(6, None, 0);
+        rig.voters.iter_mut().for_each(|voter| voter.dead = true);
+        rig.voters[live].dead = false;
+        rig.voters[live].status.leader_term = None;
+        rig.run(10_000);
+        assert!(rig.handshakes <= 100, "{}", rig.handshakes);
+    }
+}
+
+#[test]
+fn a_new_client_soon_asks_servers_when_the_first_voters_are_dead_or_silent() {
+    for dead in [false, true] {
+        let mut rig = Rig::new(6, None, 5);
+        rig.voters.iter_mut().for_each(|voter| (voter.dead, voter.frozen) = (dead, true));
+        assert!(rig.until(|rig| rig.servers_asked.contains(&5)) < 500);
+    }
+}
