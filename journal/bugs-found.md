@@ -378,3 +378,19 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 
 - **Showed:** `surplus-freed` in one of 240 simulator seeds. The audit came 1 ms after a late rebuild had stored a fourth copy, which the log was about to release.
 - **Fix:** a server is not settled while it has advice to follow or a fetch under way.
+
+## A lost journal page, or a zeroed end, cost the copies that it named
+
+- **Showed:** by reading, while mending the missing file. The store gave up its identity, rightly, but then punched out the records that it no
+  longer knew. A test even required that they be unreadable.
+- **Fix:** it frees nothing until the log has judged its history, and takes every whole record back if that history is not intact;
+  `a_destroyed_page_costs_the_identity_and_no_copy` and `records_past_the_journals_end_stay_until_the_log_has_judged_the_disk`.
+
+## `retire` stopped ingest, and freed little of small chunks
+
+- **Showed:** retiring 240,000 chunks on ext4 with `discard` gave 138 s with no acknowledgement. Chunks of 1 to 4 kB gave nothing back, and
+  neither did a drain.
+- **Cause:** each copy was journaled and punched out singly, on the thread that also wrote checkpoints, and writes waited for those. A hole
+  frees only whole blocks. A draining server never learnt that its copies had moved.
+- **Fix:** [segments-or-extents.md](segments-or-extents.md); the tests are in `crates/store/tests/store/space.rs`. A draining server claims
+  its copies again and again, so the log releases those that have moved.

@@ -53,11 +53,12 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         Job::Keep { chunk, .. } => (KEEPS, chunk.size.into()),
         Job::Note(_)
         | Job::Free(_)
+        | Job::Retire(_)
         | Job::SaveIdentity(_)
         | Job::SaveMap(_)
         | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
-        Job::Lookup(_) | Job::List { .. } => (LOOKUPS, 0),
+        Job::Lookup(_) | Job::List { .. } | Job::Measure => (LOOKUPS, 0),
     }
 }
 
@@ -186,6 +187,7 @@ impl World {
 fn trace(job: &Job) {
     match job {
         Job::Keep { chunk, .. } => tracing::debug!("runs Keep({chunk:?})"),
+        Job::Measure => {}
         Job::SaveMap(_) => tracing::debug!("runs SaveMap"),
         _ => tracing::debug!("runs {job:?}"),
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use chunkcast_lab::{Payload, mix};
 use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered, Standing};
 use chunkcast_wire::{
-    Assembler, Assembly, Chunk, ChunkId, Digest, MAX_CHUNK_BYTES, Mark, Placement, Record,
+    Assembler, Assembly, Chunk, ChunkId, Digest, MAX_CHUNK_BYTES, Mark, Placement, Record, Space,
 };
 
 /// What the real store rounds a record up to, header included.
@@ -19,6 +19,8 @@ const RECORD_BYTES: u64 = chunkcast_disk::BLOCK_BYTES as u64;
 fn record_bytes(chunk: &Chunk) -> u64 {
     (u64::from(chunk.size) + 1).next_multiple_of(RECORD_BYTES)
 }
+/// The real store calls itself full when less than about a segment is left.
+const UNUSABLE_BYTES: u64 = 16 << 20;
 
 pub fn bytes(size: usize) -> Bytes {
     static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
@@ -111,6 +113,22 @@ impl HollowStore {
                     self.used_bytes -= record_bytes(&chunk);
                 }
                 Ok(Done::Saved)
+            }
+            Job::Retire(run) => {
+                let first = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
+                let later = self.copies.range(first..).map(|(chunk, _)| chunk.clone());
+                let in_run = later.take_while(|chunk| chunk.id.as_str().starts_with(run.prefix()));
+                for chunk in in_run.collect::<Vec<_>>() {
+                    self.copies.remove(&chunk);
+                    self.used_bytes -= record_bytes(&chunk);
+                }
+                Ok(Done::Saved)
+            }
+            Job::Measure => {
+                let unusable = UNUSABLE_BYTES.min(capacity / 16);
+                let free_bytes = capacity.saturating_sub(self.used_bytes + unusable);
+                let capacity_bytes = capacity.max(self.used_bytes);
+                Ok(Done::Measured(Space { capacity_bytes, free_bytes, ..Space::default() }))
             }
             Job::Read(chunk) => {
                 let noted = self.good(&chunk)?.noted.is_some();

@@ -18,7 +18,7 @@ pub struct Audit {
     pub identity: Identity,
     /// What a restart would find, in order.
     pub copies: Vec<Audited>,
-    /// Taken by segments, with what is allocated ahead of the last record.
+    /// Taken by segment files, with those that wait to be overwritten.
     pub bytes_on_disk: u64,
 }
 
@@ -40,15 +40,17 @@ pub fn audit(disk: &dyn Disk) -> Result<Audit, OpenError> {
     let mut audit = Audit { server: Some(label.server), identity, ..Audit::default() };
 
     let mut slots = index.list(None, usize::MAX)?;
-    slots.sort_by_key(|(_, slot)| (slot.extent.segment, slot.extent.start));
+    slots.sort_by_key(|(_, slot)| (slot.extent.segment.file, slot.extent.start));
     let mut slots = slots.into_iter().peekable();
     let buffers = Buffers::default();
     let mut copies = Vec::new();
     for segment in segments::list(disk)? {
         let file = disk.open_read_only(&segments::file_name(segment), Access::Direct)?;
         audit.bytes_on_disk += file.used_bytes()?;
-        while let Some((chunk, slot)) = slots.next_if(|(_, slot)| slot.extent.segment <= segment) {
-            let sound = slot.extent.segment == segment
+        while let Some((chunk, slot)) =
+            slots.next_if(|(_, slot)| slot.extent.segment.file <= segment)
+        {
+            let sound = slot.extent.segment.file == segment
                 && segments::read(&*file, slot.extent, &buffers).is_ok_and(|b| chunk.matches(&b));
             copies.push(Audited { chunk, noted: slot.noted, sound });
         }

@@ -11,7 +11,7 @@ pub struct StoreConfig {
     pub server: ServerId,
     /// The space that the store may use. With `None`, only the file system limits it.
     pub capacity_bytes: Option<u64>,
-    /// A segment takes no more records once it is this long.
+    /// The largest size to which a segment file grows. A store with little space uses smaller ones.
     pub segment_bytes: u32,
     /// Chunks are refused when less than this is free, which leaves room for notes and frees.
     pub reserve_bytes: u64,
@@ -30,7 +30,7 @@ impl StoreConfig {
             cluster,
             server,
             capacity_bytes: None,
-            segment_bytes: 1 << 30,
+            segment_bytes: 256 << 20,
             reserve_bytes: 128 << 20,
             voter_space: VoterSpace::default(),
             checkpoint_changes: 16_384,

@@ -1,7 +1,9 @@
 //! What a server asks of its store, as data, so that threads or a simulator can carry it out.
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Session};
+use chunkcast_wire::{
+    Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Run, Session, Space,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Standing;
@@ -20,13 +22,21 @@ pub enum Job {
     /// Forgets the copy and gives its space back. Ends in [`Done::Saved`]. A crash may bring the
     /// copy back, but it never undoes a later `Keep`.
     Free(Chunk),
+    /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
+    /// back in the background. A copy that is stored later may be freed too, or may stay.
+    Retire(Run),
+    /// Ends in [`Done::Measured`].
+    Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
     /// Ends in [`Done::Found`], from the index alone.
     Lookup(ChunkId),
     /// Copies that sort after `after`. Ends in [`Done::Listed`]; an empty list is the end.
     List { after: Option<Chunk>, limit: usize },
-    /// Durably replaces the identity. Ends in [`Done::Saved`].
+    /// Durably replaces the identity. Ends in [`Done::Saved`] or [`Done::Salvaged`].
+    ///
+    /// It is the first change that a server makes, and tells the store what the log thinks of its
+    /// history. Until a first change, the store frees and overwrites nothing.
     SaveIdentity(Identity),
     /// Durably replaces the server's encoded map. Ends in [`Done::Saved`].
     SaveMap(Bytes),
@@ -42,6 +52,10 @@ pub enum Done {
         mark: Mark,
     },
     Saved,
+    /// The identity is saved. It has a new incarnation, so the store looked for copies that its
+    /// journal had lost, and found these. They have no note.
+    Salvaged(Vec<Chunk>),
+    Measured(Space),
     Read {
         bytes: Bytes,
         noted: bool,
@@ -60,7 +74,7 @@ pub enum Failure {
     #[error("the copy on the disk is damaged or unreadable")]
     Damaged,
     /// Passes when space comes back. Notes, frees and identities draw on a reserve.
-    #[error("the disk is full; add servers or free space on it")]
+    #[error("the disk is full; retire runs, add servers or free space on it")]
     Full,
     /// Lasts until the store is opened again. Reads go on.
     #[error("the disk failed ({0}) and takes no more writes; check it and restart the server")]

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::{OpenError, StoreConfig};
 
 /// Covers every format in the folder. It is the first four bytes of the label's content.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+/// Its files are read as they are. The label is raised before anything of a later format is written,
+/// so that an old build refuses the folder instead of taking new journal pages for damage.
+const OLDEST_VERSION: u32 = 1;
 const LABEL_FILE: &str = "label";
 pub(crate) const MAP_FILE: &str = "map";
 const MAX_FILE_BYTES: u64 = 64 << 20;
@@ -20,6 +23,8 @@ const MAX_FILE_BYTES: u64 = 64 << 20;
 pub(crate) struct Label {
     pub cluster: ClusterId,
     pub server: ServerId,
+    #[serde(skip)]
+    pub is_outdated: bool,
 }
 
 impl Label {
@@ -32,7 +37,10 @@ impl Label {
         let (version, rest) =
             unseal(file).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
         match u32::from_le_bytes(*version) {
-            VERSION => codec::decode(rest).map_err(|_| damaged()),
+            version @ OLDEST_VERSION..=VERSION => {
+                let label = codec::decode(rest).map_err(|_| damaged())?;
+                Ok(Label { is_outdated: version < VERSION, ..label })
+            }
             other => Err(OpenError::UnknownVersion(other)),
         }
     }
@@ -97,8 +105,8 @@ mod tests {
 
     #[test]
     fn a_label_of_another_version_is_refused() {
-        let error = Label::decode(&seal(&[2, 0, 0, 0, 9, 9, 9]));
-        assert!(matches!(error, Err(OpenError::UnknownVersion(2))));
+        let error = Label::decode(&seal(&[3, 0, 0, 0, 9, 9, 9]));
+        assert!(matches!(error, Err(OpenError::UnknownVersion(3))));
     }
 
     #[test]

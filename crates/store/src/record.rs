@@ -1,7 +1,10 @@
 //! How chunks lie in a segment: each is a header that describes it, then its bytes.
 //!
-//! A header is `MAGIC`, a CRC-32C, the length of the rest (u16), and the encoded [`Chunk`]. The
-//! checksum also covers the record's position, so a segment stored *as* a chunk fools no scan.
+//! A header is `MAGIC`, the segment's generation (u32), a CRC-32C, the length of the rest (u16), and
+//! the encoded [`Chunk`]. The checksum also covers the record's position, so a segment stored *as* a
+//! chunk fools no scan. The generation tells a record from what its file held before.
+//!
+//! In format 1 files were never reused, and a header had another magic and no generation.
 
 use std::ops::Range;
 
@@ -16,19 +19,86 @@ use crate::buffer::{Buffer, Buffers};
 /// From this size on a record has its blocks to itself and its header takes a whole one, so that
 /// its bytes are written without a copy. Smaller records are packed.
 pub(crate) const LARGE_BYTES: usize = 256 << 10;
-pub(crate) const MAGIC: [u8; 4] = *b"\xccrec";
+pub(crate) const MAGIC_START: u8 = 0xcc;
+const MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'2'];
+const FORMAT_1_MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'c'];
+/// The most that a header takes besides the chunk's ID.
+const MAX_HEADER_OVERHEAD_BYTES: u64 = 14 + 2 + 32 + 5;
 
-/// Where a record is. No place is ever used twice, so giving it back twice does no harm.
+/// One filling of a segment file. It is encoded as one number, which in format 1 was the file's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub(crate) struct SegmentId {
+    pub file: u32,
+    pub generation: u32,
+}
+
+impl SegmentId {
+    pub fn first_in(file: u32) -> SegmentId {
+        SegmentId { file, generation: 1 }
+    }
+
+    /// The segment that overwrites this one.
+    pub fn next(self) -> SegmentId {
+        SegmentId { generation: self.generation + 1, ..self }
+    }
+
+    /// Such a file is large and has holes, so it is deleted instead of being overwritten.
+    pub fn is_of_first_format(self) -> bool {
+        self.generation == 0
+    }
+
+    pub fn is_possible(self) -> bool {
+        self.file < u32::MAX && self.generation < u32::MAX
+    }
+}
+
+impl From<u64> for SegmentId {
+    fn from(number: u64) -> SegmentId {
+        SegmentId { file: number as u32, generation: (number >> 32) as u32 }
+    }
+}
+
+impl From<SegmentId> for u64 {
+    fn from(id: SegmentId) -> u64 {
+        u64::from(id.generation) << 32 | u64::from(id.file)
+    }
+}
+
+/// A chunk's ID up to and with its last slash. Whatever retires one chunk of a directory retires all.
+pub(crate) fn directory_of(chunk: &Chunk) -> &str {
+    let id = chunk.id.as_str();
+    id.rfind('/').map_or("", |slash| &id[..=slash])
+}
+
+/// The deepest directory that both `a` and `b` lie under.
+pub(crate) fn shared_directory<'a>(a: &'a str, b: &str) -> &'a str {
+    let shared = a.bytes().zip(b.bytes()).take_while(|(a, b)| a == b).count();
+    let slash = a.as_bytes()[..shared].iter().rposition(|&byte| byte == b'/');
+    slash.map_or("", |slash| &a[..=slash])
+}
+
+/// A record of `chunk` that follows one which ends at `end` reaches no further than this.
+pub(crate) fn end_after(end: u64, chunk: &Chunk) -> u64 {
+    let size = u64::from(chunk.size);
+    if size >= LARGE_BYTES as u64 {
+        end.next_multiple_of(BLOCK) + BLOCK + size.next_multiple_of(BLOCK)
+    } else {
+        end + MAX_HEADER_OVERHEAD_BYTES + chunk.id.as_str().len() as u64 + size
+    }
+}
+
+/// Where a record is. No two records ever have the same extent, because generations only rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {
-    pub segment: u32,
+    pub segment: SegmentId,
     pub start: u64,
     pub header_bytes: u16,
     pub size: u32,
 }
 
 impl Extent {
-    fn new(segment: u32, start: u64, header_bytes: usize, size: u32) -> Extent {
+    fn new(segment: SegmentId, start: u64, header_bytes: usize, size: u32) -> Extent {
         let header_bytes = if size as usize >= LARGE_BYTES { BLOCK_BYTES } else { header_bytes };
         Extent { segment, start, header_bytes: header_bytes as u16, size }
     }
@@ -43,32 +113,36 @@ impl Extent {
         if self.size as usize >= LARGE_BYTES { end.next_multiple_of(BLOCK) } else { end }
     }
 
-    /// The bytes of the blocks that no other record shares.
-    pub fn own_blocks(&self) -> Range<u64> {
-        self.start.next_multiple_of(BLOCK)..self.end() / BLOCK * BLOCK
-    }
-
     /// Whether a record could be here. It keeps the sums above in range, and reads bounded.
     pub fn is_possible(&self) -> bool {
-        self.segment < u32::MAX && self.start < 1 << 48 && self.size as usize <= MAX_CHUNK_BYTES
+        self.segment.is_possible() && self.start < 1 << 48 && self.size as usize <= MAX_CHUNK_BYTES
     }
 }
 
-fn checksum(segment: u32, start: u64, body: &[u8]) -> [u8; 4] {
-    let position = crc32c::crc32c_append(segment, &start.to_le_bytes());
-    crc32c::crc32c_append(position, body).to_le_bytes()
+fn checksum(segment: SegmentId, start: u64, body: &[u8]) -> [u8; 4] {
+    let mut sum = crc32c::crc32c_append(segment.file, &start.to_le_bytes());
+    if !segment.is_of_first_format() {
+        sum = crc32c::crc32c_append(sum, &segment.generation.to_le_bytes());
+    }
+    crc32c::crc32c_append(sum, body).to_le_bytes()
 }
 
-fn encode_header(segment: u32, start: u64, chunk: &Chunk) -> Vec<u8> {
+fn encode_header(segment: SegmentId, start: u64, chunk: &Chunk) -> Vec<u8> {
     let body = codec::encode(chunk);
     let len = (body.len() as u16).to_le_bytes();
-    [&MAGIC[..], &checksum(segment, start, &body), &len, &body].concat()
+    let generation = segment.generation.to_le_bytes();
+    [&MAGIC[..], &generation, &checksum(segment, start, &body), &len, &body].concat()
 }
 
-/// The record at `start` of `segment`, if `bytes` begin with its header.
-#[cfg(feature = "faults")]
-pub(crate) fn decode_header(segment: u32, start: u64, bytes: &[u8]) -> Option<(Chunk, Extent)> {
-    let (sum, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
+/// The record at `start` of `file`, of whichever generation, if `bytes` begin with its header.
+pub(crate) fn decode_header(file: u32, start: u64, bytes: &[u8]) -> Option<(Chunk, Extent)> {
+    let (generation, rest) = match bytes.split_first_chunk()? {
+        (&MAGIC, rest) => rest.split_first_chunk()?,
+        (&FORMAT_1_MAGIC, rest) => (&[0; 4], rest),
+        _ => return None,
+    };
+    let segment = SegmentId { file, generation: u32::from_le_bytes(*generation) };
+    let (sum, rest) = rest.split_first_chunk()?;
     let (len, rest) = rest.split_first_chunk()?;
     let body = rest.get(..usize::from(u16::from_le_bytes(*len)))?;
     if *sum != checksum(segment, start, body) {
@@ -99,7 +173,12 @@ fn split_borrowable(bytes: &[u8]) -> (&[u8], &[u8]) {
 
 impl<'a> Layout<'a> {
     /// `start` is on a block boundary.
-    pub fn new(segment: u32, start: u64, chunks: &[&'a (Chunk, Bytes)], pool: &Buffers) -> Self {
+    pub fn new(
+        segment: SegmentId,
+        start: u64,
+        chunks: &[&'a (Chunk, Bytes)],
+        pool: &Buffers,
+    ) -> Self {
         let room = |(_, bytes): &&(Chunk, Bytes)| 3 * BLOCK_BYTES + split_borrowable(bytes).1.len();
         let mut layout = Layout {
             extents: Vec::with_capacity(chunks.len()),
@@ -169,7 +248,8 @@ mod tests {
             let bytes = assembly.finish();
             (Chunk::of(ChunkId::new("run/1").unwrap(), &bytes).unwrap(), bytes)
         });
-        let layout = Layout::new(3, 0, &chunks.each_ref(), &Buffers::default());
+        let layout =
+            Layout::new(SegmentId::first_in(3), 0, &chunks.each_ref(), &Buffers::default());
         assert_eq!(layout.parts()[1].as_ptr(), chunks[2].1.as_ptr());
         assert!(layout.parts().into_iter().all(is_aligned));
 
@@ -178,6 +258,7 @@ mod tests {
             let record = &file[extent.start as usize..];
             assert_eq!(decode_header(3, extent.start, record), Some((chunk.clone(), *extent)));
             assert_eq!(decode_header(3, extent.start + BLOCK, record), None);
+            assert!(extent.end() <= end_after(extent.start, chunk));
             assert!(file[extent.payload().start as usize..].starts_with(bytes));
         }
     }
@@ -187,7 +268,8 @@ mod tests {
         bolero::check!().for_each(|bytes: &[u8]| {
             decode_header(0, 0, bytes);
             let len = (bytes.len() as u16).to_le_bytes();
-            decode_header(0, 0, &[&MAGIC[..], &checksum(0, 0, bytes), &len, bytes].concat());
+            let sum = checksum(SegmentId::first_in(0), 0, bytes);
+            decode_header(0, 0, &[&MAGIC[..], &[1, 0, 0, 0], &sum, &len, bytes].concat());
         });
     }
 }

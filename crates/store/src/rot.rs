@@ -7,19 +7,22 @@ use chunkcast_disk::{Access, Aligned, BLOCK_BYTES, Disk, File};
 use chunkcast_wire::{Chunk, Digest, codec};
 
 use crate::buffer::Buffers;
-use crate::record::{Extent, MAGIC, decode_header};
 use crate::{BLOCK, segments};
 
-const WINDOW_BYTES: usize = 16 * BLOCK_BYTES;
-
 /// Flips one bit in a tenth of the records, rounded up and chosen by `seed`, and says which.
-/// Empty chunks cannot rot. A small copy that was freed lately may be among those hit.
+/// Empty chunks cannot rot. A copy that was freed lately may be among those hit.
 ///
 /// For a running server, pass `RealDisk::trespass` of its folder.
 pub fn rot(disk: &dyn Disk, seed: u64) -> io::Result<Vec<Chunk>> {
     let mut records = Vec::new();
     for segment in segments::list(disk)? {
-        scan(&*disk.open(&segments::file_name(segment), Access::Direct)?, segment, &mut records)?;
+        let file = match disk.open_read_only(&segments::file_name(segment), Access::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            file => file?,
+        };
+        let found = segments::scan(&*file, segment, 0..u64::MAX)?.records;
+        let newest = found.iter().map(|(_, extent)| extent.segment).max();
+        records.extend(found.into_iter().filter(|(_, extent)| Some(extent.segment) == newest));
     }
     let draw = |chunk: &Chunk| {
         let Digest([a, b, c, d, ..]) = Digest::of(&codec::encode(&(seed, chunk)));
@@ -35,7 +38,7 @@ pub fn rot(disk: &dyn Disk, seed: u64) -> io::Result<Vec<Chunk>> {
         if hit.len() == wanted {
             break;
         }
-        let file = disk.open(&segments::file_name(extent.segment), Access::Direct)?;
+        let file = disk.open(&segments::file_name(extent.segment.file), Access::Direct)?;
         // Passes over what is half written, freed or rotten already.
         if segments::read(&*file, extent, &buffers).is_ok_and(|bytes| chunk.matches(&bytes)) {
             flip(&*file, extent.payload().start + u64::from(draw(&chunk) % chunk.size))?;
@@ -51,30 +54,4 @@ fn flip(file: &dyn File, offset: u64) -> io::Result<()> {
     block[(offset % BLOCK) as usize] ^= 1 << (offset % 8);
     file.write_at(offset / BLOCK * BLOCK, &[&block])?;
     file.sync()
-}
-
-fn scan(file: &dyn File, segment: u32, records: &mut Vec<(Chunk, Extent)>) -> io::Result<()> {
-    let size = file.size()? / BLOCK * BLOCK;
-    let mut window = Aligned::zeroed(WINDOW_BYTES);
-    let mut at = 0;
-    while at < size {
-        let start = at / BLOCK * BLOCK;
-        let window = &mut window[..WINDOW_BYTES.min((size - start) as usize)];
-        file.read_at(start, window)?;
-        // A header is shorter than a block, so those that start before the last one are whole.
-        let end = size.min(start + WINDOW_BYTES as u64 - BLOCK);
-        while at < end {
-            let rest = &window[(at - start) as usize..];
-            if rest.starts_with(&[0; BLOCK_BYTES]) {
-                at += BLOCK;
-            } else if let Some((chunk, extent)) = decode_header(segment, at, rest) {
-                at = extent.end();
-                records.push((chunk, extent));
-            } else {
-                let skip = rest[1..].iter().position(|byte| *byte == MAGIC[0]);
-                at += skip.map_or(rest.len(), |skip| skip + 1) as u64;
-            }
-        }
-    }
-    Ok(())
 }

@@ -2,6 +2,8 @@
 //! never stands behind megabytes.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
@@ -25,7 +27,10 @@ pub struct Workers {
     changes: Arc<Pool<(u64, Change)>>,
     reads: Arc<Pool<(u64, Errand)>>,
     lookups: Arc<Pool<(u64, Errand)>>,
-    tidying: Arc<Pool<()>>,
+    /// Apart from lookups, which a writer may be waiting for.
+    listings: Arc<Pool<(u64, Errand)>>,
+    maintenance: Arc<Pool<()>>,
+    stopping: Arc<AtomicBool>,
 }
 
 impl Workers {
@@ -36,18 +41,26 @@ impl Workers {
         on_done: impl Fn(u64, Result<Done, Failure>) + Send + Sync + 'static,
     ) -> Workers {
         let (store, report): (_, Report) = (Arc::new(store), Arc::new(on_done));
-        let tidying = Pool::new("store-tidy", 1, 1, {
-            let store = store.clone();
-            move |_| store.tidy()
+        let stopping = Arc::new(AtomicBool::new(false));
+        let maintenance = Pool::new("store-maintain", 1, 1, {
+            let (store, stopping) = (store.clone(), stopping.clone());
+            move |_| while store.maintain() && !stopping.load(Relaxed) {}
         });
+        let start_maintenance = {
+            let (store, maintenance) = (store.clone(), maintenance.clone());
+            move || {
+                if store.needs_maintenance() && maintenance.is_empty() {
+                    maintenance.push([(1, ())]);
+                }
+            }
+        };
         let changes = Pool::new("store-journal", 1, MAX_CHANGES_PER_SYNC, {
-            let (store, report, tidying) = (store.clone(), report.clone(), tidying.clone());
+            let (store, report) = (store.clone(), report.clone());
+            let start_maintenance = start_maintenance.clone();
             move |batch| {
                 let (tags, changes): (Vec<u64>, Vec<Change>) = batch.into_iter().unzip();
-                tags.into_iter().zip(store.commit(changes)).for_each(|(tag, o)| report(tag, o));
-                if store.is_untidy() && tidying.is_empty() {
-                    tidying.push([(1, ())]);
-                }
+                tags.into_iter().zip(store.change(changes)).for_each(|(tag, o)| report(tag, o));
+                start_maintenance();
             }
         });
         let writes = Pool::new("store-write", store.config.write_lanes, MAX_WRITE_BYTES, {
@@ -56,12 +69,22 @@ impl Workers {
         });
         let errands = |name, threads| {
             let (store, report) = (store.clone(), report.clone());
+            let start_maintenance = start_maintenance.clone();
             Pool::new(name, threads, 1, move |batch| {
                 batch.into_iter().for_each(|(tag, errand)| report(tag, store.perform(errand)));
+                start_maintenance();
             })
         };
-        let (reads, lookups) = (errands("store-read", READ_THREADS), errands("store-lookup", 1));
-        Workers { meter: store.meter(), writes, changes, reads, lookups, tidying }
+        Workers {
+            meter: store.meter(),
+            writes,
+            changes,
+            reads: errands("store-read", READ_THREADS),
+            lookups: errands("store-lookup", 1),
+            listings: errands("store-list", 1),
+            maintenance,
+            stopping,
+        }
     }
 
     pub fn submit(&self, tag: u64, job: Job) {
@@ -70,9 +93,10 @@ impl Workers {
                 self.writes.push([(bytes.len().max(BLOCK_BYTES), (tag, (chunk, bytes)))]);
             }
             Task::Change(change) => self.changes.push([(1, (tag, change))]),
-            Task::Errand(errand @ (Errand::Lookup(_) | Errand::List { .. })) => {
+            Task::Errand(errand @ (Errand::Lookup(_) | Errand::Measure)) => {
                 self.lookups.push([(1, (tag, errand))]);
             }
+            Task::Errand(errand @ Errand::List { .. }) => self.listings.push([(1, (tag, errand))]),
             Task::Errand(errand) => self.reads.push([(1, (tag, errand))]),
         }
     }
@@ -106,6 +130,8 @@ impl Drop for Workers {
         self.changes.close();
         self.reads.close();
         self.lookups.close();
-        self.tidying.close();
+        self.listings.close();
+        self.stopping.store(true, Relaxed);
+        self.maintenance.close();
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, ServerId};
+use crate::{Refusal, ServerId, Space};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
@@ -15,6 +15,8 @@ pub struct Vitals {
     pub catching_up: bool,
     pub leader_term: Option<u64>,
     pub has_seat: bool,
+    /// `None` in the moment before its disks are first measured.
+    pub space: Option<Space>,
     pub working_disks: u64,
     /// The receive buffer that its datagram socket really has.
     pub socket_bytes: u64,

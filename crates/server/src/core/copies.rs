@@ -17,7 +17,8 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Stage, Time, Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Run, Stage, Time,
+    Verdict,
 };
 
 use super::claims::OpenClaims;
@@ -163,6 +164,16 @@ impl Copies {
             // One inspection at a time is enough, however many readers trip over the copy.
             (_, Want::Inspect) => {}
             (_, want) => copy.deferred.push_back(want),
+        }
+    }
+
+    /// Frees those of a retired run's copies that are not at rest. The disks free all others.
+    pub fn discard_run(&mut self, run: &Run, jobs: &mut Jobs) {
+        let first = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
+        let chunks = self.table.range(first..).map(|(chunk, _)| chunk.clone());
+        let in_run = chunks.take_while(|chunk| chunk.id.as_str().starts_with(run.prefix()));
+        for chunk in in_run.collect::<Vec<_>>() {
+            self.want(chunk, Want::Discard, jobs);
         }
     }
 

@@ -44,7 +44,7 @@ impl ServerCore {
     /// Call only with a session. A deletion raises the disk's mark, which before registering could
     /// hide that the disk is an old copy.
     pub(super) fn carry_out_retirements(&mut self, now: Time) {
-        let (copies, jobs) = (&self.copies, &mut self.jobs);
+        let (copies, jobs) = (&mut self.copies, &mut self.jobs);
         self.purge.poll(copies, jobs);
         self.retirements.poll(now, &mut self.standings, &self.purge, copies, jobs);
     }

@@ -1,12 +1,13 @@
-//! Judging the disk by what becomes of its jobs.
+//! Judging the disk by what becomes of its jobs, and keeping track of its space.
 
 use std::time::Duration;
 
 use chunkcast_store::Failure;
-use chunkcast_wire::Time;
+use chunkcast_wire::{Space, Time};
 
-/// After a full disk refuses a copy, the next write is let in this much later, to try again.
-const REST_FULL_DISK_FOR: Duration = Duration::from_millis(500);
+/// The rate at which the disk fills is averaged over about this long, so that it nets out the
+/// retirements of short runs.
+const FILL_RATE_WINDOW: Duration = Duration::from_secs(30);
 /// A disk that has not finished its oldest job in this time is more than slow.
 const HUNG_AFTER: Duration = Duration::from_secs(60);
 /// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
@@ -14,7 +15,14 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct DiskHealth {
-    full_until: Time,
+    /// `None` until it is first measured.
+    space: Option<Space>,
+    measured_at: Time,
+    /// How much time the fill rate covers so far.
+    measured_for: Duration,
+    is_measuring: bool,
+    /// It has refused a job for want of space since it was last measured.
+    has_refused: bool,
     failed: bool,
     hung: bool,
     /// The oldest open job, and for how long it has been that.
@@ -23,17 +31,43 @@ pub struct DiskHealth {
 }
 
 impl DiskHealth {
-    pub fn on_failure(&mut self, now: Time, failure: &Failure) {
-        let news = match failure {
-            Failure::Full => {
-                now >= std::mem::replace(&mut self.full_until, now + REST_FULL_DISK_FOR)
+    pub fn on_failure(&mut self, failure: &Failure) {
+        match failure {
+            Failure::Full => self.has_refused = true,
+            Failure::Failed(_) if !self.failed => {
+                tracing::error!("{failure}");
+                self.failed = true;
             }
-            Failure::Failed(_) => !std::mem::replace(&mut self.failed, true),
-            _ => false,
-        };
-        if news {
-            tracing::error!("{failure}");
+            _ => {}
         }
+    }
+
+    /// Whether to measure the disk's space now. One measurement is open at a time.
+    pub fn start_measuring(&mut self) -> bool {
+        !self.failed && !std::mem::replace(&mut self.is_measuring, true)
+    }
+
+    pub fn on_measured(&mut self, now: Time, mut space: Space) {
+        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
+        if let Some(last) = self.space.filter(|_| !elapsed.is_zero()) {
+            self.measured_for = FILL_RATE_WINDOW.min(self.measured_for + elapsed).max(elapsed);
+            let taken = last.free_bytes as f64 - space.free_bytes as f64;
+            let expected = last.filling_bytes_per_s as f64 * elapsed.as_secs_f64();
+            let correction = (taken - expected) / self.measured_for.as_secs_f64();
+            space.filling_bytes_per_s = (last.filling_bytes_per_s as f64 + correction) as i64;
+        }
+        match (self.space.is_some_and(|last| last.is_full()), space.is_full()) {
+            (false, true) => tracing::error!("{}", Failure::Full),
+            (true, false) => tracing::info!("the disk has room again"),
+            _ => {}
+        }
+        self.space = Some(space);
+        self.is_measuring = false;
+        self.has_refused = false;
+    }
+
+    pub fn space(&self) -> Option<Space> {
+        self.space
     }
 
     pub fn on_tick(&mut self, now: Time, oldest_job: Option<u64>) {
@@ -59,7 +93,37 @@ impl DiskHealth {
         self.hung
     }
 
-    pub fn is_full(&self, now: Time) -> bool {
-        now < self.full_until
+    pub fn is_full(&self) -> bool {
+        self.has_refused || self.space.is_some_and(|space| space.is_full())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn measure(health: &mut DiskHealth, seconds: u64, free_bytes: u64) {
+        let space = Space { capacity_bytes: 1 << 40, free_bytes, ..Space::default() };
+        health.on_measured(Time::ZERO + Duration::from_secs(seconds), space);
+    }
+
+    #[test]
+    fn a_full_disk_stays_full_until_it_is_measured_to_have_room() {
+        let mut health = DiskHealth::default();
+        health.on_failure(&Failure::Full);
+        assert!(health.is_full());
+        (1..100).for_each(|second| measure(&mut health, second, 0));
+        assert!(health.is_full());
+        measure(&mut health, 100, 1);
+        assert!(!health.is_full());
+    }
+
+    #[test]
+    fn the_time_left_follows_from_the_rate_of_filling() {
+        let mut health = DiskHealth::default();
+        (0..=5).for_each(|second| measure(&mut health, second, (100 - second) * 1_000_000));
+        assert_eq!(health.space().unwrap().time_left(), Some(Duration::from_secs(95)));
+        measure(&mut health, 6, 200_000_000);
+        assert_eq!(health.space().unwrap().time_left(), None);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
-use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Source};
+use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Run, Source};
 
 use super::reads::Read;
 
@@ -18,7 +18,7 @@ pub enum Purpose {
         otherwise: Holding,
     },
     Patrol,
-    Purge,
+    Purge(Run),
     Retirement,
     Standing(DiskNumber),
     Identity(DiskNumber),

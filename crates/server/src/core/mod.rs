@@ -165,7 +165,7 @@ impl ServerCore {
         }
         let mut disks = Shelves::new(opened().map(|(disk, _)| disk));
         for (disk, _) in opened().filter(|(_, it)| it.read_only) {
-            disks.on_read_only(now, disk);
+            disks.on_read_only(disk);
         }
         let read_bytes = config.memory_bytes / READ_MEMORY_SHARE;
         let memory_bytes = config.memory_bytes - read_bytes;
@@ -232,7 +232,7 @@ impl ServerCore {
             } else {
                 Refusal::Busy
             })
-        } else if self.disks.is_full(now) {
+        } else if self.disks.is_full() {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
             Some(Refusal::Unavailable)
@@ -321,11 +321,13 @@ impl ServerCore {
             }
             (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
             (Purpose::Patrol, _) => self.patrol.on_listed(None),
-            (Purpose::Identity(disk), result) => self.registrar.on_saved(now, disk, result.is_ok()),
-            (Purpose::Purge, result) => {
-                let listed =
-                    if let Ok(Done::Listed(copies)) = result { copies } else { Vec::new() };
-                self.purge.on_listed(listed, &mut self.copies, &mut self.jobs);
+            (Purpose::Identity(disk), result) => {
+                self.registrar.on_saved(now, disk, result.is_ok());
+                if let Ok(Done::Salvaged(chunks)) = result {
+                    for chunk in chunks {
+                        self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
+                    }
+                }
             }
             (Purpose::Retirement, result) => {
                 let listed =
@@ -334,6 +336,7 @@ impl ServerCore {
                 self.retirements.on_listed(now, listed, purge, copies, jobs);
             }
             (Purpose::Standing(disk), result) => self.standings.on_saved(now, disk, result.is_ok()),
+            (Purpose::Purge(run), result) => self.purge.on_done(run, result.is_ok()),
             (Purpose::Map, _) => self.saving_map = false,
         }
     }
@@ -378,6 +381,7 @@ impl ServerCore {
         self.disks.on_tick(now);
         self.take_disk_news(now, &mut out.net);
         self.copies.on_tick(now, &mut self.jobs);
+        self.purge.on_tick();
         if let Some(stream) = self.reads.stuck_stream(now) {
             self.dismiss(stream, &mut out.net);
         }
@@ -446,6 +450,7 @@ impl Core for ServerCore {
         if let Some(map) = self.attachment.take_new_map() {
             let me = self.config.location.server;
             net.joins = Some(map.joins(me));
+            self.patrol.set_draining(map.members.get(&me).is_some_and(|member| member.draining));
             let newest = map.seats.iter().map(|seat| seat.id).max();
             let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
@@ -479,7 +484,7 @@ impl Core for ServerCore {
         let receiving = self.receiver.poll(now, net);
         self.tally.on_sent(&net.transmits[sent..]);
         for (tag, disk, job) in self.jobs.drain_new() {
-            self.disks.submit(now, tag, disk, job);
+            self.disks.submit(tag, disk, job);
         }
         let to_run = self.disks.to_run.drain(..);
         out.effects.extend(to_run.map(|(tag, disk, job)| ServerEffect::Job { tag, disk, job }));

@@ -14,6 +14,7 @@ const PAGE_COPIES: usize = 256;
 const MAX_OPEN: usize = 64;
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 const REST_BETWEEN_ROUTINE_WALKS: Duration = Duration::from_secs(60);
+const REST_WHILE_DRAINING: Duration = Duration::from_secs(2);
 
 /// Why the disk is walked. A later variant does all that an earlier one does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +23,8 @@ pub enum Errand {
     Routine,
     /// Verify at the rate of healing: an admin asked, or damage was found, which seldom comes alone.
     Urgent,
+    /// Verify and claim, on a draining server, so that the log releases the copies that have moved.
+    Release,
     /// Verify and claim. This also frees the copies that were rebuilt elsewhere meanwhile.
     Reclaim { lapses: u32 },
     /// Verify and claim, and free even the committed copies that the log has no record of. Only an
@@ -47,6 +50,7 @@ pub struct Patrol {
     listing: bool,
     wanted: Option<Errand>,
     routine_at: Time,
+    is_draining: bool,
     pace: Pace,
     walks_begun: u64,
 }
@@ -66,6 +70,7 @@ impl Patrol {
             listing: false,
             wanted: None,
             routine_at: now + REST_BETWEEN_ROUTINE_WALKS,
+            is_draining: false,
             pace: Pace::default(),
             walks_begun: 0,
         }
@@ -80,6 +85,14 @@ impl Patrol {
     pub fn request(&mut self, errand: Errand) -> u64 {
         self.wanted = self.wanted.max(Some(errand));
         self.walks_begun + 1
+    }
+
+    /// Nobody tells a server that one of its copies has moved, so it keeps asking while it drains,
+    /// and once more when the drain is called off.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        if std::mem::replace(&mut self.is_draining, is_draining) != is_draining {
+            self.request(Errand::Release);
+        }
     }
 
     /// `None` if the list could not be read.
@@ -100,7 +113,8 @@ impl Patrol {
         let walk = self.walk.as_mut()?;
         walk.open.retain(|chunk| copies.in_progress(chunk));
         let walk = self.walk.take_if(|walk| walk.listed_all && walk.open.is_empty())?;
-        self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
+        let rest = if self.is_draining { REST_WHILE_DRAINING } else { REST_BETWEEN_ROUTINE_WALKS };
+        self.routine_at = now + rest;
         Some((walk.errand, self.walks_begun))
     }
 
@@ -117,7 +131,7 @@ impl Patrol {
             let (want, rate) = match walk.errand {
                 Errand::Routine => (Want::Inspect, rates.routine_bytes_per_s),
                 Errand::Urgent => (Want::Inspect, rates.urgent_bytes_per_s),
-                Errand::Reclaim { .. } | Errand::Discard => {
+                Errand::Release | Errand::Reclaim { .. } | Errand::Discard => {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
             };
@@ -137,7 +151,7 @@ impl Patrol {
 
     fn begin_if_due(&mut self, now: Time, copies: &mut Copies) {
         if self.walk.is_none() && now >= self.routine_at {
-            self.request(Errand::Routine);
+            self.request(if self.is_draining { Errand::Release } else { Errand::Routine });
         }
         // A weightier errand starts over. Any other waits for the end of this walk.
         let under_way = self.errand();

@@ -1,24 +1,23 @@
-//! Freeing the copies of retired runs.
+//! Handing retired runs to the disks, which free their copies in the background.
 
 use std::collections::VecDeque;
 
-use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Chunk, Digest, Run};
+use chunkcast_store::Job;
+use chunkcast_wire::Run;
 
-use super::copies::{Copies, Want};
+use super::copies::Copies;
 use super::jobs::{Jobs, Purpose};
 
-/// Most runs have no copy here, or none left, so the first page of each is a single copy.
-const PAGE_COPIES: usize = 512;
+/// So many runs may share one sync of a disk's journal.
+const MAX_OPEN_JOBS: usize = 256;
 
-/// Frees every copy of a run whose retirement has been verified.
+/// A copy that is stored after its run was handed over is claimed, and the log releases it singly.
 #[derive(Default)]
 pub struct Purge {
-    /// The first is being swept, and has come this far.
     waiting: VecDeque<Run>,
-    after: Option<Chunk>,
-    listing: bool,
-    open: Vec<Chunk>,
+    open_jobs: usize,
+    /// Runs that a disk could not record. They wait for the next tick.
+    refused: Vec<Run>,
 }
 
 impl Purge {
@@ -26,52 +25,51 @@ impl Purge {
         self.waiting.push_back(run);
     }
 
-    /// Whether every run that was started is durably gone.
+    /// Whether every disk has durably taken on every run that was started.
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.open_jobs == 0 && self.refused.is_empty()
     }
 
-    pub fn poll(&mut self, copies: &Copies, jobs: &mut Jobs) {
-        self.open.retain(|chunk| copies.in_progress(chunk));
-        let Some(run) = self.waiting.front().filter(|_| !self.listing && self.open.is_empty())
-        else {
-            return;
-        };
-        // No bytes have this digest, so it sorts before every copy in the run.
-        let start = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
-        let (after, limit) = self.after.take().map_or((start, 1), |after| (after, PAGE_COPIES));
-        self.listing = true;
-        jobs.submit(Job::List { after: Some(after), limit }, Purpose::Purge);
-    }
-
-    pub fn on_listed(&mut self, listed: Vec<Copy>, copies: &mut Copies, jobs: &mut Jobs) {
-        self.listing = false;
-        let Some(run) = self.waiting.front() else { return };
-        let chunks = listed.into_iter().map(|copy| copy.chunk);
-        self.open = chunks.filter(|chunk| chunk.id.as_str().starts_with(run.prefix())).collect();
-        self.open.iter().for_each(|chunk| copies.want(chunk.clone(), Want::Discard, jobs));
-        self.after = self.open.last().cloned();
-        if self.after.is_none() {
-            self.waiting.pop_front();
+    pub fn poll(&mut self, copies: &mut Copies, jobs: &mut Jobs) {
+        while self.open_jobs < MAX_OPEN_JOBS
+            && let Some(run) = self.waiting.pop_front()
+        {
+            self.open_jobs += 1;
+            copies.discard_run(&run, jobs);
+            jobs.submit(Job::Retire(run.clone()), Purpose::Purge(run));
         }
+    }
+
+    pub fn on_done(&mut self, run: Run, is_saved: bool) {
+        self.open_jobs -= 1;
+        if !is_saved {
+            self.refused.push(run);
+        }
+    }
+
+    pub fn on_tick(&mut self) {
+        self.waiting.extend(self.refused.drain(..));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::core::tests::chunk;
 
     #[test]
-    fn only_the_copies_of_the_retired_run_are_freed() {
+    fn a_retirement_that_a_disk_refused_is_handed_over_again() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        let mut purge = Purge::default();
-        purge.start(Run::new("run").unwrap());
+        let (mut purge, run) = (Purge::default(), Run::new("run").unwrap());
+        purge.start(run.clone());
+        for is_saved in [false, true] {
+            purge.poll(copies, jobs);
+            let asked: Vec<_> = jobs.drain_new().map(|(_, _, job)| job).collect();
+            assert_eq!(asked, [Job::Retire(run.clone())]);
+            purge.on_done(run.clone(), is_saved);
+            assert_eq!(purge.is_idle(), is_saved);
+            purge.on_tick();
+        }
         purge.poll(copies, jobs);
-        let neighbour = Chunk::of("run2/0".parse().unwrap(), b"").unwrap();
-        let listed = [chunk(1), neighbour].map(|chunk| Copy { chunk, noted: None });
-        purge.on_listed(listed.into(), copies, jobs);
-        let asked: Vec<_> = jobs.drain_new().map(|(_, _, job)| job).collect();
-        assert_eq!(asked[1..], [Job::Free(chunk(1))]);
+        assert_eq!(jobs.drain_new().count(), 0);
     }
 }

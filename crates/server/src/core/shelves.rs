@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::{Done, Failure, Job};
-use chunkcast_wire::{Chunk, DiskNumber, Time};
+use chunkcast_wire::{Chunk, DiskNumber, Space, Time};
 
 use super::health::DiskHealth;
 
 type Outcome = Result<Done, Failure>;
+
+/// The server's own tags start at 1.
+const NO_SERVER_JOB: u64 = 0;
 
 /// Each disk is a store of its own, and knows nothing of the others.
 ///
@@ -56,9 +59,9 @@ impl Shelves {
     }
 
     /// For a disk that was found read-only at the start.
-    pub fn on_read_only(&mut self, now: Time, disk: DiskNumber) {
+    pub fn on_read_only(&mut self, disk: DiskNumber) {
         if let Some(health) = self.disks.get_mut(&disk) {
-            health.on_failure(now, &Failure::Failed("its file system is read-only".into()));
+            health.on_failure(&Failure::Failed("its file system is read-only".into()));
         }
         self.drop_broken();
     }
@@ -71,19 +74,24 @@ impl Shelves {
         self.disks.values().filter(|disk| !disk.is_broken()).count()
     }
 
-    pub fn is_full(&self, now: Time) -> bool {
-        self.disks.values().all(|disk| disk.is_full(now))
+    pub fn is_full(&self) -> bool {
+        self.disks.values().all(DiskHealth::is_full)
+    }
+
+    /// Of all working disks together, once each has been measured.
+    pub fn space(&self) -> Option<Space> {
+        self.disks.values().filter(|disk| !disk.is_broken()).map(DiskHealth::space).sum()
     }
 
     /// Runs the job on the disk named, or else wherever it belongs.
-    pub fn submit(&mut self, now: Time, tag: u64, only: Option<DiskNumber>, job: Job) {
+    pub fn submit(&mut self, tag: u64, only: Option<DiskNumber>, job: Job) {
         let mut untried: Vec<_> = match only {
             Some(disk) => vec![disk],
             None => self.disks.keys().copied().collect(),
         };
         match &job {
             Job::Keep { chunk, .. } if only.is_none() => {
-                untried.sort_by_key(|disk| (!self.disks[disk].is_full(now), rank(chunk, *disk)));
+                untried.sort_by_key(|disk| (!self.disks[disk].is_full(), rank(chunk, *disk)));
             }
             Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
             _ => {}
@@ -91,7 +99,8 @@ impl Shelves {
         if is_read(&job) {
             untried.splice(..0, self.read_only.iter().copied());
         }
-        let at_once = matches!(job, Job::Free(_) | Job::List { .. } | Job::SaveMap(_));
+        let at_once =
+            matches!(job, Job::Free(_) | Job::Retire(_) | Job::List { .. } | Job::SaveMap(_));
         let count = if at_once { untried.len() } else { 1 };
         self.errands.insert(tag, Errand { job, untried, awaited: 0, best: None });
         self.go_on(tag, count);
@@ -99,8 +108,10 @@ impl Shelves {
 
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
         let Some((disk, tag)) = self.open.remove(&own_tag) else { return };
-        if let (Some(health), Err(failure)) = (self.disks.get_mut(&disk), &outcome) {
-            health.on_failure(now, failure);
+        match (self.disks.get_mut(&disk), &outcome) {
+            (Some(health), Err(failure)) => health.on_failure(failure),
+            (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
+            _ => {}
         }
         self.drop_broken();
         self.take_outcome(tag, disk, outcome);
@@ -110,6 +121,11 @@ impl Shelves {
         for (&disk, health) in &mut self.disks {
             let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
             health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
+            if health.start_measuring() {
+                self.last_tag += 1;
+                self.open.insert(self.last_tag, (disk, NO_SERVER_JOB));
+                self.to_run.push((self.last_tag, disk, Job::Measure));
+            }
         }
         self.drop_broken();
     }
@@ -219,8 +235,8 @@ fn combine(
             (disk, Ok(Done::Listed(all)))
         }
         // The disks that lack the copy succeed too, so only a failure tells anything.
-        (Job::Free(_), (_, Ok(_)), later) => later,
-        (Job::Free(_), earlier, _) => earlier,
+        (Job::Free(_) | Job::Retire(_), (_, Ok(_)), later) => later,
+        (Job::Free(_) | Job::Retire(_), earlier, _) => earlier,
         (_, earlier, later) if worth(&later.1) > worth(&earlier.1) => later,
         (_, earlier, _) => earlier,
     }
@@ -240,7 +256,7 @@ mod tests {
         job: Job,
         disk: impl Fn(DiskNumber) -> Outcome,
     ) -> (Vec<DiskNumber>, Outcome) {
-        shelves.submit(Time::ZERO, 1, None, job);
+        shelves.submit(1, None, job);
         let mut asked = Vec::new();
         while let Some((tag, number, _)) = shelves.to_run.pop() {
             asked.push(number);
@@ -265,7 +281,7 @@ mod tests {
         let (written, _) = run(&mut shelves, keep(), at_home(Failure::Full));
         let (searched, found) = run(&mut shelves, Job::Verify(chunk(1)), at_home(Failure::Missing));
         assert_eq!((written.len(), &searched, found), (2, &written, Ok(Done::Saved)));
-        assert!(!shelves.is_full(Time::ZERO));
+        assert!(!shelves.is_full());
     }
 
     #[test]
@@ -279,7 +295,7 @@ mod tests {
     #[test]
     fn a_read_only_disk_still_serves_reads_but_backs_no_claim() {
         let mut shelves = Shelves::new(0..2);
-        shelves.on_read_only(Time::ZERO, 1);
+        shelves.on_read_only(1);
         let only_on_1 = |disk| if disk == 1 { Ok(Done::Saved) } else { Err(Failure::Missing) };
         let read = run(&mut shelves, Job::Read(chunk(1)), only_on_1);
         assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
@@ -299,7 +315,7 @@ mod tests {
     #[test]
     fn a_disk_is_dropped_for_hanging_but_not_because_the_process_was_frozen() {
         let mut shelves = Shelves::new(0..2);
-        shelves.submit(Time::ZERO, 1, None, keep());
+        shelves.submit(1, None, keep());
         let mut dropped_after = |seconds: std::ops::Range<u64>| {
             seconds.for_each(|at| shelves.on_tick(Time(at * 1_000_000_000)));
             shelves.dropped.len()

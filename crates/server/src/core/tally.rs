@@ -61,6 +61,7 @@ impl ServerCore {
             catching_up: self.registrar.lapses_to_make_good().is_some(),
             leader_term: self.attachment.status().leader_term,
             has_seat: self.attachment.map().seats.iter().any(|seat| seat.server == server),
+            space: self.disks.space(),
             working_disks: self.disks.working() as u64,
             socket_bytes: self.config.socket_bytes as u64,
             held_bytes: self.receiver.held_bytes() as u64,

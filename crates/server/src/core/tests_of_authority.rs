@@ -93,6 +93,7 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
                     Done::Listed(Vec::from_iter(listed.then_some(copy)))
                 }
                 Job::Verify(_) => Done::Kept { mark: Mark::default() },
+                Job::Measure => Done::Saved,
                 Job::SaveIdentity(_) | Job::SaveMap(_) | Job::SaveStanding { .. } => Done::Saved,
                 _ => {
                     seen.deleted = true;

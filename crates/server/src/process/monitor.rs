@@ -108,7 +108,8 @@ impl Monitor {
             // Being busy is back-pressure at work, and passes in milliseconds.
             None | Some(Refusal::Busy) => None,
             Some(Refusal::NoMajority) => Some("not in touch with a majority of the voters"),
-            Some(Refusal::NoSpace) => Some("every disk is full or has failed"),
+            Some(Refusal::NoSpace) if vitals.working_disks == 0 => Some("every disk has failed"),
+            Some(Refusal::NoSpace) => Some("every disk is full; retire runs or add space"),
             Some(_) => Some("not registered with the log yet"),
         });
         match path {
@@ -153,6 +154,13 @@ fn add_state(sheet: &mut Sheet, vitals: &Vitals) {
     sheet.gauge("voter", "Whether it has a seat on the log", vitals.has_seat);
     sheet.gauge("leader_term", "The leader's term, or 0", vitals.leader_term.unwrap_or(0));
     sheet.gauge("disks_working", "Disks in use", vitals.working_disks);
+    if let Some(space) = vitals.space {
+        sheet.gauge("capacity_bytes", "The space that chunks may take", space.capacity_bytes);
+        sheet.gauge("free_bytes", "The space left for chunks; 0 is full", space.free_bytes);
+        if let Some(left) = space.time_left() {
+            sheet.gauge("seconds_until_full", "At the present rate, if filling", left.as_secs());
+        }
+    }
     sheet.gauge("socket_buffer_bytes", "The receive buffer", vitals.socket_bytes);
     sheet.gauge("held_bytes", "Memory in chunks on their way in", vitals.held_bytes);
     sheet.gauge("copies_in_progress", "Waiting for disk or log", vitals.copies_in_progress);

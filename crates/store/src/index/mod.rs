@@ -1,32 +1,47 @@
 //! Which copies there are and where: recent changes in memory, over a checkpoint in a table.
 //!
 //! Changes are applied only once the journal has them, so whatever a reader sees is durable.
+//!
+//! A retired run's rows are not removed one by one. Recycling its segments hides them, and a later
+//! checkpoint clears their whole range of keys.
 
 mod rows;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
-use chunkcast_disk::{Changes, Table};
-use chunkcast_wire::{Chunk, ChunkId, codec};
+use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
+use chunkcast_wire::{Chunk, ChunkId, Run, codec};
 
-use self::rows::{COPY, HEAD, SEGMENT, UNDECIDED};
-pub(crate) use self::rows::{Head, Slot, Usage};
+use self::rows::{COPY, HEAD, RETIRING, SEGMENT, UNDECIDED};
+pub(crate) use self::rows::{Head, Slot};
+pub(crate) use self::usage::{Occupancy, Sweep};
+use self::usage::{Usage, Usages, ancestors};
 use crate::journal::{Entry, Tail};
 use crate::lock;
-use crate::record::Extent;
 
 pub(crate) const TABLE: &str = "index";
 
 /// A page takes about as long to replay as this many entries.
 const CHANGES_PER_PAGE: usize = 4;
+/// Rows are read this many at a time, which bounds how long the index is locked.
+const PAGE_ROWS: usize = 1024;
 
 /// An entry, and the slot that it replaces.
 pub(crate) struct Update {
     pub entry: Entry,
     pub old: Option<Slot>,
+}
+
+/// The copies among some consecutive rows.
+#[derive(Default)]
+pub(crate) struct RowPage {
+    pub copies: Vec<(Chunk, Slot)>,
+    /// Where the next page starts, unless this was the last.
+    pub next_key: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,11 +56,12 @@ struct Changed {
 type Layer = BTreeMap<Vec<u8>, Changed>;
 
 /// The index at one page of the journal, less what the table has.
-#[derive(Default)]
 pub(crate) struct Checkpoint {
     pub head: Head,
     layer: Layer,
-    segments: Vec<(u32, Option<Usage>)>,
+    files: Vec<(u32, Option<Usage>)>,
+    retiring: Vec<Run>,
+    cleared: BTreeSet<Run>,
 }
 
 #[derive(Default)]
@@ -54,11 +70,7 @@ struct State {
     recent: Layer,
     /// On its way to the table.
     frozen: Option<Arc<Checkpoint>>,
-    /// Segments that have copies.
-    usage: BTreeMap<u32, Usage>,
-    changed_segments: BTreeSet<u32>,
-    /// Dead records whose space has not been given back.
-    released: Vec<Extent>,
+    usages: Usages,
     /// Changes since the table's checkpoint, and how many of them are frozen.
     backlog: usize,
     frozen_backlog: usize,
@@ -72,25 +84,24 @@ pub(crate) struct Index {
 impl Index {
     /// The index as of its last checkpoint.
     pub fn open(table: Arc<dyn Table>) -> io::Result<Index> {
-        let index = Index { table, state: Mutex::default() };
-        let mut state = lock(&index.state);
-        if let Some(head) = index.table.get(&[HEAD])? {
+        let mut state = State::default();
+        if let Some(head) = table.get(&[HEAD])? {
             state.head = rows::value(&head)?;
         }
-        index.scan_table(&[SEGMENT], &[SEGMENT], |key, value| {
-            state.usage.insert(rows::segment_of(key)?, rows::value(value)?);
+        scan_table(&*table, &prefix_range(&[SEGMENT]), |key, value| {
+            state.usages.load(rows::file_of(key)?, rows::usage(value)?);
             Ok(true)
         })?;
-        drop(state);
-        Ok(index)
+        scan_table(&*table, &prefix_range(&[RETIRING]), |key, _| {
+            state.usages.retire(rows::run_of(key)?);
+            Ok(true)
+        })?;
+        Ok(Index { table, state: Mutex::new(state) })
     }
 
     pub fn replay(&self, tail: &Tail) -> io::Result<()> {
         for entry in tail.pages.iter().flat_map(|page| &page.entries) {
-            let old = match entry {
-                Entry::Copy(chunk, _) => self.get(chunk)?,
-                Entry::Identity(_) => None,
-            };
+            let old = if let Entry::Copy(chunk, _) = entry { self.get(chunk)? } else { None };
             lock(&self.state).update(Update { entry: entry.clone(), old });
         }
         self.apply(Vec::new(), tail.next_page);
@@ -114,108 +125,182 @@ impl Index {
         lock(&self.state).backlog
     }
 
-    pub fn usage(&self, segment: u32) -> Option<Usage> {
-        lock(&self.state).usage.get(&segment).copied()
+    /// About how many rows of retired runs a checkpoint would clear now.
+    pub fn rows_to_clear(&self) -> u64 {
+        let usages = &lock(&self.state).usages;
+        if usages.swept.is_empty() { 0 } else { usages.hidden_rows }
     }
 
-    /// Takes a record that the journal will never name.
-    pub fn release(&self, extent: Extent) {
-        lock(&self.state).released.push(extent);
+    pub fn table_bytes(&self) -> u64 {
+        self.table.used_bytes()
     }
 
-    pub fn has_released(&self) -> bool {
-        !lock(&self.state).released.is_empty()
+    pub fn occupancy(&self, file: u32) -> Option<Occupancy> {
+        lock(&self.state).usages.occupancy(file)
     }
 
-    pub fn take_released(&self) -> Vec<Extent> {
-        std::mem::take(&mut lock(&self.state).released)
+    pub fn occupancies(&self) -> BTreeMap<u32, Occupancy> {
+        lock(&self.state).usages.occupancies()
+    }
+
+    pub fn forget_file(&self, file: u32) {
+        lock(&self.state).usages.forget(file);
     }
 
     pub fn get(&self, chunk: &Chunk) -> io::Result<Option<Slot>> {
         let key = rows::key(COPY, chunk);
-        if let Some(changed) = lock(&self.state).layers().find_map(|layer| layer.get(&key)) {
-            return Ok(changed.slot);
+        let state = lock(&self.state);
+        if let Some(changed) = state.layers().find_map(|layer| layer.get(&key)) {
+            return Ok(changed.slot.filter(|slot| state.counts(slot)));
         }
-        self.table.get(&key)?.map(|value| rows::slot(&value)).transpose()
+        drop(state);
+        self.current(&key, self.table_slot(&key)?)
+    }
+
+    fn table_slot(&self, key: &[u8]) -> io::Result<Option<Slot>> {
+        self.table.get(key)?.map(|value| rows::slot(&value)).transpose()
+    }
+
+    /// What counts for a row that was read without the lock. If its segment has been recycled, the
+    /// copy may have been moved just before, so the row is read again.
+    fn current(&self, key: &[u8], mut slot: Option<Slot>) -> io::Result<Option<Slot>> {
+        while let Some(read) = slot {
+            let state = lock(&self.state);
+            if state.counts(&read) {
+                break;
+            }
+            if let Some(changed) = state.layers().find_map(|layer| layer.get(key)) {
+                return Ok(changed.slot.filter(|slot| state.counts(slot)));
+            }
+            drop(state);
+            slot = self.table_slot(key)?.filter(|again| *again != read);
+        }
+        Ok(slot)
     }
 
     /// Every content that is held under `id`.
     pub fn rivals(&self, id: &ChunkId) -> io::Result<Vec<(Chunk, Slot)>> {
-        let prefix = rows::id_prefix(COPY, id);
-        self.scan(&prefix, &prefix, usize::MAX)
+        self.copies_in(prefix_range(&rows::id_prefix(COPY, id)), usize::MAX)
     }
 
     pub fn list(&self, after: Option<&Chunk>, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
-        let from = after.map_or(vec![COPY], |after| [rows::key(COPY, after), vec![0]].concat());
-        self.scan(&[COPY], &from, limit)
+        let mut range = prefix_range(&[COPY]);
+        if let Some(after) = after {
+            range.start = successor(rows::key(COPY, after));
+        }
+        self.copies_in(range, limit)
     }
 
-    /// Each layer gives its first `limit` copies that no higher one hides. The first `limit` of
-    /// the whole are among those.
-    fn scan(&self, prefix: &[u8], from: &[u8], limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
-        let mut seen: BTreeMap<Vec<u8>, Option<Slot>> = BTreeMap::new();
-        for layer in lock(&self.state).layers() {
-            let mut found = 0;
-            for (key, changed) in layer.range::<[u8], _>((Bound::Included(from), Bound::Unbounded))
-            {
-                if found == limit || !key.starts_with(prefix) {
-                    break;
+    fn copies_in(&self, mut range: KeyRange, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
+        let mut copies = Vec::new();
+        while copies.len() < limit {
+            let page = self.page(&range)?;
+            copies.extend(page.copies);
+            let Some(next_key) = page.next_key else { break };
+            range.start = next_key;
+        }
+        copies.truncate(limit);
+        Ok(copies)
+    }
+
+    /// Each layer gives its first [`PAGE_ROWS`] rows. The first so many of the whole are among them.
+    fn page(&self, range: &KeyRange) -> io::Result<RowPage> {
+        loop {
+            let mut rows: BTreeMap<Vec<u8>, Option<Slot>> = BTreeMap::new();
+            let state = lock(&self.state);
+            for layer in state.layers() {
+                for (key, changed) in layer.range(range.clone()).take(PAGE_ROWS) {
+                    rows.entry(key.clone()).or_insert(changed.slot);
                 }
-                found += usize::from(seen.entry(key.clone()).or_insert(changed.slot).is_some());
+            }
+            let segments_ended = state.usages.segments_ended;
+            drop(state);
+            let mut found = 0;
+            scan_table(&*self.table, range, |key, value| {
+                rows.entry(key.into()).or_insert(Some(rows::slot(value)?));
+                found += 1;
+                Ok(found < PAGE_ROWS)
+            })?;
+
+            let next_key = rows.keys().nth(PAGE_ROWS - 1).cloned().map(successor);
+            let rows =
+                rows.into_iter().take(PAGE_ROWS).filter_map(|(key, slot)| Some((key, slot?)));
+            let state = lock(&self.state);
+            let (live, hidden): (Vec<_>, Vec<_>) = rows.partition(|(_, slot)| state.counts(slot));
+            // A copy that was moved meanwhile, out of a segment that then ended, only looks hidden.
+            if hidden.is_empty() || state.usages.segments_ended == segments_ended {
+                drop(state);
+                let copy = |(key, slot): (Vec<u8>, Slot)| Ok((rows::chunk_of(&key)?, slot));
+                let copies = live.into_iter().map(copy).collect::<io::Result<_>>()?;
+                return Ok(RowPage { copies, next_key });
             }
         }
-        let mut found = 0;
-        self.scan_table(prefix, from, |key, value| {
-            found +=
-                usize::from(seen.entry(key.into()).or_insert(Some(rows::slot(value)?)).is_some());
-            Ok(found < limit)
-        })?;
-        let copies = seen.into_iter().filter_map(|(key, slot)| Some((key, slot?)));
-        copies.take(limit).map(|(key, slot)| Ok((rows::chunk_of(&key)?, slot))).collect()
-    }
-
-    /// Goes on while keys have the prefix and `visit` returns true.
-    fn scan_table(
-        &self,
-        prefix: &[u8],
-        from: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> io::Result<bool>,
-    ) -> io::Result<()> {
-        let mut more = Ok(true);
-        self.table.scan(from, &mut |key, value| {
-            more = if key.starts_with(prefix) { visit(key, value) } else { Ok(false) };
-            if let Ok(true) = more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        more.map(drop)
     }
 
     /// Copies with no note. Only for a restart, when nothing is frozen.
     pub fn undecided(&self) -> io::Result<Vec<Chunk>> {
-        let mut chunks = BTreeSet::new();
-        self.scan_table(&[UNDECIDED], &[UNDECIDED], |key, _| {
-            chunks.insert(rows::chunk_of(key)?);
+        let mut candidates = BTreeSet::new();
+        scan_table(&*self.table, &prefix_range(&[UNDECIDED]), |key, _| {
+            candidates.insert(rows::chunk_of(key)?);
             Ok(true)
         })?;
         for (key, changed) in &lock(&self.state).recent {
-            match is_undecided(changed.slot) {
-                true => chunks.insert(rows::chunk_of(key)?),
-                false => chunks.remove(&rows::chunk_of(key)?),
-            };
+            if is_undecided(changed.slot) {
+                candidates.insert(rows::chunk_of(key)?);
+            }
         }
-        Ok(chunks.into_iter().collect())
+        let mut chunks = Vec::new();
+        for chunk in candidates {
+            if is_undecided(self.get(&chunk)?) {
+                chunks.push(chunk);
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// A retired run that may still have copies.
+    pub fn next_sweep(&self) -> Option<(Run, Sweep)> {
+        let state = lock(&self.state);
+        state.usages.sweeps.first_key_value().map(|(run, sweep)| (run.clone(), sweep.clone()))
+    }
+
+    /// The next of the copies that a retired run still has.
+    pub fn sweep_page(&self, run: &Run, sweep: &Sweep) -> io::Result<RowPage> {
+        if sweep.next_key.is_none() && !lock(&self.state).usages.may_hold(run) {
+            return Ok(RowPage::default());
+        }
+        let mut range = rows::run_range(COPY, run);
+        range.start = sweep.next_key.clone().unwrap_or(range.start);
+        self.page(&range)
+    }
+
+    /// Records that the copies of a [`Index::sweep_page`] are freed.
+    pub fn advance_sweep(&self, run: Run, from: &Sweep, next_key: Option<Vec<u8>>) {
+        let usages = &mut lock(&self.state).usages;
+        let Some(sweep) = usages.sweeps.get_mut(&run).filter(|sweep| *sweep == from) else {
+            return;
+        };
+        sweep.next_key = next_key;
+        if sweep.next_key.is_none() {
+            usages.sweeps.remove(&run);
+            usages.swept.insert(run);
+        }
     }
 
     /// The next checkpoint, which is the last one again if that could not be saved.
     pub fn freeze(&self) -> Arc<Checkpoint> {
         let state = &mut *lock(&self.state);
         let frozen = state.frozen.get_or_insert_with(|| {
-            let changed = std::mem::take(&mut state.changed_segments).into_iter();
-            let segments = changed.map(|n| (n, state.usage.get(&n).copied())).collect();
             state.frozen_backlog = state.backlog;
+            if state.usages.sweeps.is_empty() {
+                state.usages.hidden_rows = 0;
+            }
             Arc::new(Checkpoint {
                 head: state.head,
                 layer: std::mem::take(&mut state.recent),
-                segments,
+                files: state.usages.take_changes(),
+                retiring: state.usages.sweeps.keys().cloned().collect(),
+                cleared: std::mem::take(&mut state.usages.swept),
             })
         });
         frozen.clone()
@@ -223,12 +308,34 @@ impl Index {
 
     /// One thread at a time may freeze and save.
     pub fn save(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.table.commit(checkpoint.changes())?;
+        let ranges = |run| [COPY, UNDECIDED].map(|kind| rows::run_range(kind, run));
+        let cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
+        self.table.clear_and_commit(&cleared, checkpoint.changes())?;
         let mut state = lock(&self.state);
         state.frozen = None;
         state.backlog -= state.frozen_backlog;
         Ok(())
     }
+}
+
+/// Goes on while `visit` returns true.
+fn scan_table(
+    table: &dyn Table,
+    range: &KeyRange,
+    mut visit: impl FnMut(&[u8], &[u8]) -> io::Result<bool>,
+) -> io::Result<()> {
+    let mut more = Ok(true);
+    table.scan_range(&range.start, Some(&range.end), &mut |key, value| {
+        more = visit(key, value);
+        if let Ok(true) = more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    more.map(drop)
+}
+
+/// The first key that sorts after `key`.
+fn successor(mut key: Vec<u8>) -> Vec<u8> {
+    key.push(0);
+    key
 }
 
 fn is_undecided(slot: Option<Slot>) -> bool {
@@ -241,42 +348,51 @@ impl State {
         std::iter::once(&self.recent).chain(self.frozen.as_ref().map(|frozen| &frozen.layer))
     }
 
+    fn counts(&self, slot: &Slot) -> bool {
+        self.usages.is_current(slot.extent.segment)
+    }
+
     fn update(&mut self, Update { entry, old }: Update) {
         self.backlog += 1;
-        let (chunk, slot) = match entry {
-            Entry::Copy(chunk, slot) => (chunk, slot),
-            Entry::Identity(identity) => return self.head.identity = identity,
-        };
+        match entry {
+            Entry::Copy(chunk, slot) => self.update_copy(&chunk, old, slot),
+            Entry::Identity(identity) => self.head.identity = identity,
+            Entry::Retire(run) => self.usages.retire(run),
+            Entry::Recycle(next) => self.usages.begin(next),
+        }
+    }
+
+    fn update_copy(&mut self, chunk: &Chunk, old: Option<Slot>, slot: Option<Slot>) {
         let first = Changed { slot, was_undecided: is_undecided(old) };
-        self.recent.entry(rows::key(COPY, &chunk)).or_insert(first).slot = slot;
+        self.recent.entry(rows::key(COPY, chunk)).or_insert(first).slot = slot;
 
         let (old, new) = (old.map(|slot| slot.extent), slot.map(|slot| slot.extent));
         if old == new {
             return;
         }
-        if let Some(extent) = new {
-            let usage = self.usage.entry(extent.segment).or_default();
-            *usage = Usage { copies: usage.copies + 1, end: usage.end.max(extent.end()) };
-            self.head.unused_segment = self.head.unused_segment.max(extent.segment + 1);
-        }
         if let Some(extent) = old {
-            match self.usage.get_mut(&extent.segment) {
-                Some(usage) if usage.copies > 1 => usage.copies -= 1,
-                _ => drop(self.usage.remove(&extent.segment)),
-            }
-            self.released.push(extent);
+            self.usages.remove(extent);
         }
-        self.changed_segments.extend(old.iter().chain(&new).map(|extent| extent.segment));
+        if let Some(extent) = new {
+            self.usages.add(chunk, extent);
+            self.head.unused_file = self.head.unused_file.max(extent.segment.file + 1);
+        }
     }
 }
 
 impl Checkpoint {
     fn changes(&self) -> Changes {
         let mut changes = vec![(vec![HEAD], Some(codec::encode(&self.head)))];
-        for (segment, usage) in &self.segments {
-            changes.push((rows::segment_key(*segment), usage.as_ref().map(codec::encode)));
+        for (file, usage) in &self.files {
+            changes.push((rows::file_key(*file), usage.as_ref().map(codec::encode)));
         }
-        for (key, changed) in &self.layer {
+        for run in &self.retiring {
+            changes.push((rows::run_key(RETIRING, run), Some(Vec::new())));
+        }
+        for run in &self.cleared {
+            changes.push((rows::run_key(RETIRING, run), None));
+        }
+        for (key, changed) in self.layer.iter().filter(|(key, _)| !self.clears(key)) {
             changes.push((key.clone(), changed.slot.as_ref().map(codec::encode)));
             let undecided = is_undecided(changed.slot);
             if undecided != changed.was_undecided {
@@ -284,5 +400,10 @@ impl Checkpoint {
             }
         }
         changes
+    }
+
+    fn clears(&self, key: &[u8]) -> bool {
+        let is_cleared = |id| ancestors(id).any(|directory| self.cleared.contains(directory));
+        !self.cleared.is_empty() && rows::id_of(key).is_some_and(is_cleared)
     }
 }

@@ -2,9 +2,11 @@
 
 use std::io;
 
-use chunkcast_wire::{Chunk, ChunkId, Digest, Placement, codec};
+use chunkcast_disk::{KeyRange, prefix_range};
+use chunkcast_wire::{Chunk, ChunkId, Digest, Placement, Run, codec};
 use serde::{Deserialize, Serialize};
 
+use super::usage::Usage;
 use crate::Identity;
 use crate::record::Extent;
 
@@ -12,7 +14,9 @@ use crate::record::Extent;
 pub(super) const COPY: u8 = b'c';
 /// The only row with a [`Head`].
 pub(super) const HEAD: u8 = b'h';
-/// A segment's number, and its [`Usage`].
+/// A retired run whose rows are not cleared yet, and nothing.
+pub(super) const RETIRING: u8 = b'r';
+/// A segment file's number, and its [`Usage`].
 pub(super) const SEGMENT: u8 = b's';
 /// A chunk with no note, and nothing. A restart finds these without reading every copy's row.
 pub(super) const UNDECIDED: u8 = b'u';
@@ -27,16 +31,9 @@ pub(crate) struct Slot {
 pub(crate) struct Head {
     /// The first page of the journal that is not applied.
     pub next_page: u64,
-    /// No entry has ever named this segment or a higher one.
-    pub unused_segment: u32,
+    /// No entry has ever named this segment file or a higher one.
+    pub unused_file: u32,
     pub identity: Identity,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Usage {
-    pub copies: u64,
-    /// No copy reaches past this byte.
-    pub end: u64,
 }
 
 pub(super) fn id_prefix(kind: u8, id: &ChunkId) -> Vec<u8> {
@@ -49,8 +46,17 @@ pub(super) fn key(kind: u8, chunk: &Chunk) -> Vec<u8> {
         .concat()
 }
 
-pub(super) fn segment_key(segment: u32) -> Vec<u8> {
-    [&[SEGMENT][..], &segment.to_be_bytes()].concat()
+pub(super) fn file_key(file: u32) -> Vec<u8> {
+    [&[SEGMENT][..], &file.to_be_bytes()].concat()
+}
+
+pub(super) fn run_key(kind: u8, run: &Run) -> Vec<u8> {
+    [&[kind], run.prefix().as_bytes()].concat()
+}
+
+/// The keys of all of a run's chunks.
+pub(super) fn run_range(kind: u8, run: &Run) -> KeyRange {
+    prefix_range(&run_key(kind, run))
 }
 
 fn malformed() -> io::Error {
@@ -67,7 +73,22 @@ pub(super) fn chunk_of(key: &[u8]) -> io::Result<Chunk> {
     parse().ok_or_else(malformed)
 }
 
-pub(super) fn segment_of(key: &[u8]) -> io::Result<u32> {
+pub(super) fn id_of(key: &[u8]) -> Option<&str> {
+    str::from_utf8(key.get(1..)?.split(|&byte| byte == 0).next()?).ok()
+}
+
+pub(super) fn run_of(key: &[u8]) -> io::Result<Run> {
+    id_of(key).and_then(|name| Run::new(name).ok()).ok_or_else(malformed)
+}
+
+pub(super) fn usage(bytes: &[u8]) -> io::Result<Usage> {
+    // Format 1 did not count bytes, so all are taken for live until their copies are freed.
+    let of_first_format =
+        |(copies, end)| Usage { copies, live_bytes: end, end, ..Usage::default() };
+    value(bytes).or_else(|_| value(bytes).map(of_first_format))
+}
+
+pub(super) fn file_of(key: &[u8]) -> io::Result<u32> {
     match *key {
         [SEGMENT, a, b, c, d] => Ok(u32::from_be_bytes([a, b, c, d])),
         _ => Err(malformed()),
@@ -92,8 +113,8 @@ mod tests {
             if let Ok(chunk) = chunk_of(bytes) {
                 assert_eq!(key(bytes[0], &chunk), bytes);
             }
-            let _ = (segment_of(bytes), value::<Head>(bytes), value::<Usage>(bytes));
-            let _ = slot(bytes).map(|slot| slot.extent.own_blocks());
+            let _ = (file_of(bytes), run_of(bytes), value::<Head>(bytes), usage(bytes));
+            let _ = slot(bytes).map(|slot| slot.extent.end());
         });
     }
 }

@@ -3,11 +3,12 @@
 //! A page is a CRC-32C of the rest of the block, the length of its body (u16), and the body.
 
 use chunkcast_disk::BLOCK_BYTES;
-use chunkcast_wire::{Chunk, codec};
+use chunkcast_wire::{Chunk, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
 use crate::index::Slot;
+use crate::record::SegmentId;
 
 /// What is left of a block after the checksum, the length and the page's own fields.
 const ENTRY_ROOM_BYTES: usize = BLOCK_BYTES - 32;
@@ -17,6 +18,10 @@ const ENTRY_ROOM_BYTES: usize = BLOCK_BYTES - 32;
 pub(crate) enum Entry {
     Copy(Chunk, Option<Slot>),
     Identity(Identity),
+    /// Every copy of the run is to be freed.
+    Retire(Run),
+    /// The segment's file holds no copy any more, and this segment may overwrite it.
+    Recycle(SegmentId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +66,7 @@ impl Page {
         let page: Page = codec::decode(rest.get(..usize::from(u16::from_le_bytes(*len)))?).ok()?;
         let possible = page.entries.iter().all(|entry| match entry {
             Entry::Copy(_, Some(slot)) => slot.extent.is_possible(),
+            Entry::Recycle(segment) => segment.is_possible(),
             _ => true,
         });
         (possible && page.number == number && page.synced <= number).then_some(page)

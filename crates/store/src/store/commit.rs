@@ -1,23 +1,37 @@
 //! The two steps of a change: its bytes, if it has any, and then its entry in the journal.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, Record};
+use chunkcast_wire::{Chunk, Record, Run};
 
 use super::{Outcome, Store};
 use crate::index::{Slot, Update};
 use crate::journal::{AppendError, Entry};
-use crate::record::Extent;
-use crate::segments::Pin;
+use crate::record::{Extent, SegmentId};
+use crate::segments::{Appended, Pin, Writer};
 use crate::{Done, Failure, Identity, lock};
 
 /// A job that needs only the journal from here on.
 pub(crate) enum Change {
-    Stored { chunk: Chunk, extent: Extent, _pin: Pin },
+    Stored {
+        chunk: Chunk,
+        extent: Extent,
+        _pin: Pin,
+    },
     Note(Record),
     Free(Chunk),
     Identity(Identity),
+    Retire(Run),
+    /// Compaction has copied a record. It counts unless the copy was freed or replaced meanwhile.
+    Moved {
+        chunk: Chunk,
+        from: Extent,
+        to: Extent,
+        _pin: Pin,
+    },
+    Recycle(SegmentId),
 }
 
 /// What is left of a `Keep` after [`Store::stage`].
@@ -27,8 +41,12 @@ pub(crate) enum Staged {
 }
 
 impl Store {
-    /// Checks chunks, and writes those that have no good copy yet with one sync.
+    /// Checks chunks, and writes those that have no good copy yet with one sync for each directory.
     pub(crate) fn stage(&self, keeps: &[(Chunk, Bytes)]) -> Vec<Staged> {
+        if keeps.is_empty() {
+            return Vec::new();
+        }
+        self.confirm_history();
         self.wait_for_checkpoints();
         let settled: Vec<_> =
             keeps.iter().map(|(chunk, bytes)| self.settle(chunk, bytes)).collect();
@@ -37,16 +55,22 @@ impl Store {
         if new.is_empty() {
             return settled.into_iter().flatten().map(Staged::Finished).collect();
         }
-        let written = self.check_writable().and_then(|()| {
-            self.segments.append(&new).map_err(|error| self.fail_unless_full(error))
-        });
-        let mut written = new.iter().enumerate().map(|(place, (chunk, _))| match &written {
-            Ok((extents, pin)) => Staged::Written(Change::Stored {
-                chunk: chunk.clone(),
-                extent: extents[place],
-                _pin: pin.clone(),
-            }),
-            Err(failure) => Staged::Finished(Err(failure.clone())),
+        let Appended { places, error } = match self.check_writable() {
+            Ok(()) => self.segments.append(&new, Writer::Ingest),
+            Err(_) => Appended { places: vec![None; new.len()], error: None },
+        };
+        let failure = match error {
+            Some(error) => self.fail_unless_full(error),
+            None => self.check_writable().err().unwrap_or(Failure::Full),
+        };
+        let mut written = new.iter().zip(places).map(|((chunk, _), place)| match place {
+            Some((extent, pin)) => {
+                Staged::Written(Change::Stored { chunk: chunk.clone(), extent, _pin: pin })
+            }
+            None => {
+                self.request_maintenance();
+                Staged::Finished(Err(failure.clone()))
+            }
         });
         settled
             .into_iter()
@@ -65,8 +89,53 @@ impl Store {
         }
     }
 
+    /// Commits the server's changes.
+    pub(crate) fn change(&self, changes: Vec<Change>) -> Vec<Outcome> {
+        if changes.is_empty() {
+            return Vec::new();
+        }
+        let frees = changes.iter().any(|it| matches!(it, Change::Free(_) | Change::Retire(_)));
+        let outcomes = match changes[..] {
+            [Change::Identity(identity)] if !self.history_confirmed.load(Relaxed) => {
+                vec![self.save_first_identity(identity)]
+            }
+            _ => {
+                self.confirm_history();
+                self.commit(changes)
+            }
+        };
+        if frees {
+            self.request_maintenance();
+        }
+        outcomes
+    }
+
+    /// The log lets a disk keep its incarnation only if its journal reaches as far as every claim
+    /// that was made from it. That is the evidence that records past its end were never claimed.
+    fn save_first_identity(&self, identity: Identity) -> Outcome {
+        let is_intact = identity.incarnation == self.index.head().identity.incarnation;
+        let found = if is_intact { Vec::new() } else { self.salvage(&self.index.occupancies())? };
+        self.commit_all(vec![Change::Identity(identity)])?;
+        self.confirm_history();
+        Ok(if found.is_empty() { Done::Saved } else { Done::Salvaged(found) })
+    }
+
+    fn confirm_history(&self) {
+        if !self.history_confirmed.swap(true, Relaxed) {
+            self.request_maintenance();
+        }
+    }
+
+    /// Commits the store's own changes.
+    pub(super) fn commit_all(&self, changes: Vec<Change>) -> Result<(), Failure> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.commit(changes).into_iter().try_for_each(|outcome| outcome.map(drop))
+    }
+
     /// Makes changes durable with one sync, and then visible.
-    pub(crate) fn commit(&self, changes: Vec<Change>) -> Vec<Outcome> {
+    fn commit(&self, changes: Vec<Change>) -> Vec<Outcome> {
         let mut journal = lock(&self.journal);
         let mut batch = Batch { store: self, updates: Vec::new(), slots: BTreeMap::new() };
         let added: Vec<_> = changes.iter().map(|change| batch.add(change)).collect();
@@ -93,10 +162,6 @@ impl Store {
         ) {
             (Change::Stored { .. }, Ok(())) => Ok(Done::Kept { mark }),
             (_, Ok(())) => Ok(Done::Saved),
-            (Change::Stored { extent, .. }, Err(Failure::Full)) => {
-                self.index.release(extent);
-                Err(Failure::Full)
-            }
             (_, Err(failure)) => Err(failure),
         };
         changes.into_iter().zip(added).map(outcome).collect()
@@ -122,11 +187,19 @@ impl<'a> Batch<'a> {
                 Ok(Some(Slot { noted: newer.or(Some(*placement)), ..old }))
             }),
             Change::Free(chunk) => self.replace(chunk, |_| Ok(None)),
-            Change::Identity(identity) => {
-                self.updates.push(Update { entry: Entry::Identity(*identity), old: None });
-                Ok(())
-            }
+            Change::Moved { chunk, from, to, .. } => self.replace(chunk, |old| {
+                Ok(old
+                    .map(|old| if old.extent == *from { Slot { extent: *to, ..old } } else { old }))
+            }),
+            Change::Identity(identity) => self.push(Entry::Identity(*identity)),
+            Change::Retire(run) => self.push(Entry::Retire(run.clone())),
+            Change::Recycle(next) => self.push(Entry::Recycle(*next)),
         }
+    }
+
+    fn push(&mut self, entry: Entry) -> Result<(), Failure> {
+        self.updates.push(Update { entry, old: None });
+        Ok(())
     }
 
     fn replace(

@@ -1,10 +1,13 @@
 //! The store itself. It has no threads and reads no clock; any number of threads may call it.
 
 mod commit;
+mod compaction;
+mod maintenance;
 mod open;
-mod tidy;
+mod salvage;
 
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -12,12 +15,16 @@ use chunkcast_disk::Disk;
 use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement};
 
 pub(crate) use self::commit::{Change, Staged};
+use self::compaction::{Compactor, Stuck};
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
 use crate::label::{self, MAP_FILE};
 use crate::segments::Segments;
 use crate::standing::SavedStanding;
 use crate::{Copy, Done, Failure, Job, Meter, Standing, StoreConfig};
+
+/// [`Store::run`] does at most so many steps of maintenance before it returns.
+const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
 
 pub(crate) type Outcome = Result<Done, Failure>;
 
@@ -30,7 +37,13 @@ pub struct Store {
     segments: Segments,
     /// The first error that left the disk in doubt. Nothing is written after it.
     failure: OnceLock<Failure>,
-    tidying: Mutex<()>,
+    /// Whether the server has made a change, which it does only once the log has judged this disk.
+    history_confirmed: AtomicBool,
+    maintenance_requested: AtomicBool,
+    /// Held for a whole step of maintenance.
+    compactor: Mutex<Compactor>,
+    stuck: Mutex<Stuck>,
+    checkpointing: Mutex<()>,
     standing: Mutex<SavedStanding>,
 }
 
@@ -49,6 +62,7 @@ pub(crate) enum Errand {
     List { after: Option<Chunk>, limit: usize },
     SaveMap(Bytes),
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
+    Measure,
 }
 
 impl From<Job> for Task {
@@ -58,6 +72,8 @@ impl From<Job> for Task {
             Job::Note(record) => Task::Change(Change::Note(record)),
             Job::Free(chunk) => Task::Change(Change::Free(chunk)),
             Job::SaveIdentity(identity) => Task::Change(Change::Identity(identity)),
+            Job::Retire(run) => Task::Change(Change::Retire(run)),
+            Job::Measure => Task::Errand(Errand::Measure),
             Job::Verify(chunk) => Task::Errand(Errand::Verify(chunk)),
             Job::Read(chunk) => Task::Errand(Errand::Read(chunk)),
             Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
@@ -95,10 +111,10 @@ impl Store {
                 Staged::Written(change) => changes.extend([(place, change)]),
             }
         }
-        outcomes.extend(changes.0.into_iter().zip(self.commit(changes.1)));
+        outcomes.extend(changes.0.into_iter().zip(self.change(changes.1)));
         outcomes.extend(errands.into_iter().map(|(place, errand)| (place, self.perform(errand))));
-        if self.is_untidy() {
-            self.tidy();
+        if self.needs_maintenance() {
+            (0..MAX_INLINE_MAINTENANCE_STEPS).all(|_| self.maintain());
         }
         outcomes.sort_by_key(|(place, _)| *place);
         outcomes.into_iter().map(|(_, outcome)| outcome).collect()
@@ -133,6 +149,12 @@ impl Store {
                     .map_err(|e| self.fail_unless_full(e))?;
                 Ok(Done::Saved)
             }
+            Errand::Measure => {
+                // What the file system and the voter leave to the store changes without notice.
+                self.request_maintenance();
+                self.check_writable()?;
+                self.measure().map(Done::Measured).map_err(|error| self.fail(error))
+            }
             Errand::SaveMap(map) => {
                 self.check_writable()?;
                 label::replace(&*self.disk, MAP_FILE, &map)
@@ -148,7 +170,7 @@ impl Store {
 
     fn read(&self, chunk: &Chunk) -> Result<(Bytes, Slot), Failure> {
         let mut tried = None;
-        // A record's space goes only after the index has let go of it. So a bad read is damage
+        // A record is overwritten only after the index has let go of it. So a bad read is damage
         // only if the index still points there afterwards.
         loop {
             let slot = self.slot(chunk)?.ok_or(Failure::Missing)?;

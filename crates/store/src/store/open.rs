@@ -1,18 +1,27 @@
 //! Founding a store, and finding it again after any kind of stop.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, Table};
 
 use super::{Change, Store};
-use crate::index::{self, Index};
+use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE};
 use crate::segments::{self, Segments};
 use crate::standing::SavedStanding;
 use crate::{Identity, Meter, OpenError, Recovered, StoreConfig};
+
+struct Loaded {
+    store: Store,
+    tail: Tail,
+    /// The segments as of the checkpoint, before the journal was replayed.
+    checkpointed: BTreeMap<u32, Occupancy>,
+}
 
 impl Store {
     /// Opens the store in a folder, founding it if there is none. A full disk can be opened, and so
@@ -30,23 +39,28 @@ impl Store {
     fn open_writable(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Store, OpenError> {
         // A process that was killed leaves names that a power cut could still take back.
         disk.sync_names()?;
+        let label = Label { cluster: config.cluster, server: config.server, is_outdated: false };
         match Label::load(&*disk)? {
-            Some(label) => label.check(&config)?,
+            Some(found) => {
+                found.check(&config)?;
+                if found.is_outdated {
+                    label.save(&*disk)?;
+                }
+            }
             None if !segments::list(&*disk)?.is_empty() => {
                 return Err(OpenError::Damaged("it has chunks but no label"));
             }
             None => {
                 journal::found(&*disk)?;
-                Label { cluster: config.cluster, server: config.server }.save(&*disk)?;
+                label.save(&*disk)?;
             }
         }
         let table = disk.table(index::TABLE, config.index_memory_bytes)?;
-        let (store, tail) = Store::load(disk, config, table)?;
+        let Loaded { store, tail, checkpointed } = Store::load(disk, config, table)?;
         crate::lock(&store.journal).make_durable(&tail)?;
         if !tail.lost.is_empty() {
-            store.disown_history(&tail.lost)?;
+            store.disown_history(&tail.lost, &checkpointed)?;
         }
-        store.sweep();
         Ok(store)
     }
 
@@ -60,7 +74,7 @@ impl Store {
         let Some(label) = Label::load(&*disk)? else { return Err(error.into()) };
         label.check(&config)?;
         let table = disk.table_read_only(index::TABLE, config.index_memory_bytes)?;
-        let (store, _) = Store::load(disk, config, table)?;
+        let store = Store::load(disk, config, table)?.store;
         store.fail(error);
         let (store, recovered) = store.report()?;
         Ok((store, Recovered { read_only: true, ..recovered }))
@@ -71,20 +85,36 @@ impl Store {
         disk: Arc<dyn Disk>,
         config: StoreConfig,
         table: Arc<dyn Table>,
-    ) -> Result<(Store, Tail), OpenError> {
+    ) -> Result<Loaded, OpenError> {
         let meter = Meter::default();
         let index = Index::open(table)?;
         let tail = Tail::read(&*disk, index.head().next_page)?;
         let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
+        let checkpointed = index.occupancies();
         index.replay(&tail)?;
-        let unused = index.head().unused_segment;
-        let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused)?;
-        let standing = Mutex::new(SavedStanding::load(&*disk)?);
-        let (failure, tidying) = (OnceLock::new(), Mutex::default());
-        Ok((
-            Store { disk, config, meter, index, journal, segments, failure, tidying, standing },
-            tail,
-        ))
+        let unused_file = index.head().unused_file;
+        let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused_file)?;
+        segments.set_index_bytes(index.table_bytes());
+        let files = segments.survey();
+        for file in index.occupancies().into_keys().filter(|file| !files.contains_key(file)) {
+            index.forget_file(file);
+        }
+        let store = Store {
+            standing: Mutex::new(SavedStanding::load(&*disk)?),
+            disk,
+            config,
+            meter,
+            index,
+            journal,
+            segments,
+            failure: OnceLock::new(),
+            history_confirmed: AtomicBool::new(false),
+            maintenance_requested: AtomicBool::new(false),
+            compactor: Mutex::default(),
+            stuck: Mutex::default(),
+            checkpointing: Mutex::default(),
+        };
+        Ok(Loaded { store, tail, checkpointed })
     }
 
     fn report(self) -> Result<(Store, Recovered), OpenError> {
@@ -109,14 +139,17 @@ impl Store {
 
     /// The log may count on copies that only the lost pages named. With no identity this disk
     /// registers as a new incarnation, which holds nothing until it claims it again.
-    fn disown_history(&self, lost: &[u64]) -> io::Result<()> {
+    fn disown_history(
+        &self,
+        lost: &[u64],
+        checkpointed: &BTreeMap<u32, Occupancy>,
+    ) -> io::Result<()> {
         tracing::error!(
             ?lost,
             "pages of the journal are destroyed; all copies will be claimed anew"
         );
-        for result in self.commit(vec![Change::Identity(Identity::default())]) {
-            result.map_err(io::Error::other)?;
-        }
+        self.commit_all(vec![Change::Identity(Identity::default())]).map_err(io::Error::other)?;
+        self.salvage(checkpointed).map_err(io::Error::other)?;
         crate::lock(&self.journal).write_off(lost)
     }
 }

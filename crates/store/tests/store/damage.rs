@@ -1,4 +1,4 @@
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Access, Disk};
 use chunkcast_store::{OpenError, audit, rot};
 
 use crate::*;
@@ -27,7 +27,7 @@ fn rot_in_one_block_of_a_page_is_mended() {
 }
 
 #[test]
-fn a_destroyed_page_costs_the_identity_and_hides_no_other_copy() {
+fn a_destroyed_page_costs_the_identity_and_no_copy() {
     for page in 1..4 {
         for operations in 0..12 {
             let (disk, frames) = short_history();
@@ -39,9 +39,8 @@ fn a_destroyed_page_costs_the_identity_and_hides_no_other_copy() {
 
             let (store, recovered) = open(&disk);
             assert_eq!((recovered.identity, recovered.mark.session), (Identity::default(), 0));
-            for (number, frame) in (1..).zip(&frames) {
-                assert_eq!(frame.read(&store).is_ok(), number != page);
-            }
+            assert!(recovered.undecided.iter().eq(frames.iter().map(|frame| &frame.chunk)));
+            frames.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
             one(&store, Job::SaveIdentity(identity(2))).unwrap();
             assert_eq!(open(&disk).1.identity, identity(2));
         }
@@ -102,4 +101,38 @@ fn a_read_only_disk_serves_its_copies_before_and_after_a_restart() {
     assert!(recovered.read_only);
     frames.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
     assert!(matches!(one(&store, frames[0].free()), Err(Failure::Failed(_))));
+}
+
+/// A journal whose last pages are zeroed looks like one that was never written that far.
+#[test]
+fn records_past_the_journals_end_stay_until_the_log_has_judged_the_disk() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    // The later ones overwrite a retired run, whose records must not come back.
+    let retired = Vec::from_iter((0..40).map(|n| Frame::named(&format!("old/{n}"), 30_000)));
+    let kept = Vec::from_iter((0..70).map(|n| Frame::new(n, 30_000)));
+    retired.iter().chain(&kept[..45]).for_each(|frame| drop(one(&store, frame.keep())));
+    one(&store, retire("old")).unwrap();
+    let without_the_rest = disk.snapshot();
+    kept[45..].iter().for_each(|frame| drop(one(&store, frame.keep())));
+
+    let old = SimDisk::new(0);
+    old.restore(&without_the_rest);
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("segment")) {
+        let file = disk.open(name, Access::Buffered).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        old.open(name, Access::Buffered).unwrap().write_at(0, &[&bytes]).unwrap();
+    }
+    for _restart in 0..2 {
+        let (store, _) = open(&old);
+        one(&store, Job::Measure).unwrap();
+        assert_eq!(kept[45].read(&store), Err(Failure::Missing));
+    }
+    let (store, _) = open(&old);
+    let found = one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(2) }));
+    assert!(matches!(found, Ok(Done::Salvaged(chunks)) if chunks.len() == 25));
+    kept.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    retired.iter().for_each(|frame| assert_eq!(frame.read(&store), Err(Failure::Missing)));
 }

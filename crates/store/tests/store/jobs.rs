@@ -66,8 +66,10 @@ fn freed_space_comes_back_and_the_journal_stays_short() {
     let frames = Vec::from_iter((0..1200).map(|n| Frame::new(n, 20_000)));
     frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
     let full = audit(&disk).unwrap().bytes_on_disk;
-    store.run(frames.iter().step_by(2).map(Frame::free).collect());
+    let survivors = Vec::from_iter(frames.iter().step_by(4));
+    store.run(frames.chunks(4).flat_map(|four| &four[1..]).map(Frame::free).collect());
     assert!(audit(&disk).unwrap().bytes_on_disk < full * 2 / 3);
+    survivors.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
     store.run(frames.iter().map(Frame::free).collect());
     open(&disk);
     assert_eq!(disk.list().unwrap(), ["journal-000000000001", "label"]);

@@ -1,13 +1,14 @@
 mod crashes;
 mod damage;
 mod jobs;
+mod space;
 mod threads;
 mod upgrade;
 
 use bytes::Bytes;
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_store::{Done, Failure, Identity, Job, Recovered, Store, StoreConfig};
-use chunkcast_wire::{Chunk, ChunkId, ClusterId, Holder, Placement, Record, ServerId};
+use chunkcast_wire::{Chunk, ChunkId, ClusterId, Holder, Placement, Record, Run, ServerId};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -27,6 +28,10 @@ fn one(store: &Store, job: Job) -> Result<Done, Failure> {
 
 fn identity(session: u32) -> Identity {
     Identity { incarnation: 1, session, lapses_made_good: 0 }
+}
+
+fn retire(run: &str) -> Job {
+    Job::Retire(Run::new(run).unwrap())
 }
 
 fn placement(generation: u32) -> Placement {
@@ -49,6 +54,11 @@ impl Frame {
         let mut assembly = chunkcast_store::assembler()(size);
         assembly.put(0, &bytes);
         Frame { chunk, bytes: if number % 2 == 1 { assembly.finish() } else { bytes.into() } }
+    }
+
+    fn named(id: &str, size: usize) -> Frame {
+        let Frame { chunk, bytes } = Frame::new(crc32c::crc32c(id.as_bytes()).into(), size);
+        Frame { chunk: Chunk { id: ChunkId::new(id).unwrap(), ..chunk }, bytes }
     }
 
     fn keep(&self) -> Job {

@@ -28,6 +28,31 @@ fn workers_fill_a_real_folder_that_can_rot_under_them() {
 }
 
 #[test]
+fn a_read_that_races_compaction_and_overwriting_always_finds_its_copy() {
+    let config = StoreConfig { capacity_bytes: Some(8 << 20), ..config() };
+    let (store, _) = Store::open(SimDisk::new(0).shared(), config).unwrap();
+    let (survivor, others) = (Frame::new(0, 9000), [1, 2].map(|n| Frame::new(n, 100_000)));
+    one(&store, survivor.keep()).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for _ in 0..1000 {
+                assert!(
+                    store.run(others.iter().map(Frame::keep).collect()).iter().all(Result::is_ok)
+                );
+                store.run(others.iter().map(Frame::free).collect());
+            }
+        });
+        while !writer.is_finished() {
+            assert_eq!(survivor.read(&store), Ok(false));
+            let Ok(Done::Listed(copies)) = one(&store, Job::List { after: None, limit: 1 }) else {
+                panic!("no list");
+            };
+            assert_eq!(copies[0].chunk, survivor.chunk);
+        }
+    });
+}
+
+#[test]
 fn a_read_that_races_a_free_never_reports_damage() {
     let (store, _) = open(&SimDisk::new(0));
     let frame = Frame::new(1, 270_000);

@@ -60,3 +60,17 @@ fn a_table_can_be_read_without_opening_it_in_place() {
     let table = RealDisk::open(&folder).unwrap().table_read_only("index", 1 << 20).unwrap();
     assert!(table.get(b"h").unwrap().is_some());
 }
+
+#[test]
+fn segments_of_the_first_format_are_compacted_and_then_deleted() {
+    let folder = copy_of_saved_folder();
+    let (store, _) = open_real(&folder);
+    one(&store, retire("new")).unwrap();
+    assert!(!folder.path().join("segment-0000000001").exists());
+    for number in [0, 1, 2, 8, 9, 10, 11, 16, 17, 19] {
+        assert_eq!(saved_frame(number).read(&store), Ok(number % 5 != 0));
+    }
+    one(&store, retire("old")).unwrap();
+    drop(store);
+    assert_eq!(chunkcast_store::audit(&RealDisk::open(&folder).unwrap()).unwrap().bytes_on_disk, 0);
+}

@@ -1,0 +1,80 @@
+//! How much space segments may take, and how large they should therefore be.
+
+use crate::{BLOCK, StoreConfig};
+
+/// A store has about this many segments, unless that would make them smaller than the usual
+/// minimum or larger than [`StoreConfig::segment_bytes`].
+const SEGMENTS_IN_A_STORE: u64 = 128;
+/// A record never spans segments, so each loses half a record on average: an eighth of this size
+/// with frames of 4 MB.
+const USUAL_MIN_SEGMENT_BYTES: u64 = 16 << 20;
+/// A tiny store has this many segments, however small that makes them.
+const SEGMENTS_IN_A_TINY_STORE: u64 = 16;
+const MIN_SEGMENT_BYTES: u64 = 64 << 10;
+/// Open segments take at most this fraction of the capacity.
+const OPEN_SHARE: u64 = 4;
+/// Each open segment holds a file descriptor.
+const MAX_OPEN_SEGMENTS: u64 = 256;
+/// The journal's files between two checkpoints, and the fraction of a small store set aside for them.
+const JOURNAL_BYTES: u64 = 48 << 20;
+const JOURNAL_SHARE: u64 = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    /// What all segment files together may take.
+    pub capacity_bytes: u64,
+    /// By how much they may still grow. It is negative when they should shrink.
+    pub growth_bytes: i64,
+    /// What the files that wait to be overwritten take.
+    pub free_file_bytes: u64,
+    /// The size to which a file grows.
+    pub segment_bytes: u64,
+    pub max_open_segments: usize,
+}
+
+/// What the store takes now.
+pub(super) struct Taken {
+    pub file_bytes: u64,
+    pub free_file_bytes: u64,
+    pub index_bytes: u64,
+}
+
+impl Budget {
+    pub(super) fn new(config: &StoreConfig, file_system_free_bytes: u64, taken: Taken) -> Budget {
+        let signed = |bytes: u64| bytes.min(1 << 62) as i64;
+        let voter = &config.voter_space;
+        let reserve = config.reserve_bytes + voter.reserve_bytes();
+        let mut growth_bytes = signed(file_system_free_bytes) - signed(reserve);
+        if let Some(capacity) = config.capacity_bytes {
+            let journal = JOURNAL_BYTES.min(capacity / JOURNAL_SHARE);
+            let others = journal + taken.index_bytes + voter.used_bytes() + voter.reserve_bytes();
+            growth_bytes = growth_bytes.min(signed(capacity) - signed(others + taken.file_bytes));
+        }
+        let capacity_bytes = taken.file_bytes.saturating_add_signed(growth_bytes);
+        let smallest = USUAL_MIN_SEGMENT_BYTES.min(capacity_bytes / SEGMENTS_IN_A_TINY_STORE);
+        let segment_bytes = (capacity_bytes / SEGMENTS_IN_A_STORE)
+            .max(smallest)
+            .min(config.segment_bytes.into())
+            .max(MIN_SEGMENT_BYTES)
+            .next_multiple_of(BLOCK);
+        let max_open = (capacity_bytes / OPEN_SHARE / segment_bytes).clamp(1, MAX_OPEN_SEGMENTS);
+        Budget {
+            capacity_bytes,
+            growth_bytes,
+            free_file_bytes: taken.free_file_bytes,
+            segment_bytes,
+            max_open_segments: max_open as usize,
+        }
+    }
+
+    /// What compaction may write. It is negative if the store is over its limits.
+    pub fn available_bytes(&self) -> i64 {
+        self.growth_bytes.saturating_add_unsigned(self.free_file_bytes)
+    }
+
+    /// What new chunks may take. They leave one segment, without which compaction could not free
+    /// any other.
+    pub fn spare_bytes(&self) -> i64 {
+        self.available_bytes().saturating_sub_unsigned(self.segment_bytes)
+    }
+}

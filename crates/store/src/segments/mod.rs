@@ -1,0 +1,334 @@
+//! The files that hold chunks' bytes.
+//!
+//! A *segment* is one filling of a file, from front to back. Once all its records are dead, the
+//! file is overwritten in place by a segment of the next *generation*, so that in the steady state
+//! the file system allocates, zeroes and frees nothing.
+//!
+//! Nothing is appended to a segment after a restart or an error. Every write starts on a fresh
+//! block, so a torn one cannot touch what was synced before it.
+
+mod allocator;
+mod budget;
+mod scan;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use chunkcast_disk::{Access, Disk, File};
+use chunkcast_wire::Chunk;
+use chunkcast_wire::plant::{Flaw, planted};
+
+pub(crate) use self::allocator::FileState;
+use self::allocator::{Allocator, Grant};
+pub(crate) use self::budget::Budget;
+use self::budget::Taken;
+pub(crate) use self::scan::{Scanned, scan};
+use crate::buffer::Buffers;
+use crate::record::{Extent, LARGE_BYTES, Layout, SegmentId, directory_of, shared_directory};
+use crate::{BLOCK, Meter, StoreConfig, lock};
+
+const MAX_FILES_OPEN_FOR_READING: usize = 64;
+/// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
+/// are written together instead, and give up being freed without compaction.
+const MAX_SMALL_STREAMS: usize = 8;
+/// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
+const WRITES_PER_LATE_SYNC: u64 = 64;
+
+pub(crate) fn file_name(file: u32) -> String {
+    format!("segment-{file:010}")
+}
+
+pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<u32>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix("segment-")?.parse().ok()).collect())
+}
+
+/// The whole blocks that `extents`, which are in order, lie in.
+fn blocks_of(extents: &[Extent]) -> Range<u64> {
+    let (Some(first), Some(last)) = (extents.first(), extents.last()) else { return 0..0 };
+    first.payload().start / BLOCK * BLOCK..last.payload().end.next_multiple_of(BLOCK)
+}
+
+/// The payloads of records that lie close together, unchecked, with one read.
+fn read_all(file: &dyn File, extents: &[Extent], buffers: &Buffers) -> io::Result<Vec<Bytes>> {
+    let range = blocks_of(extents);
+    let mut blocks = buffers.take((range.end - range.start) as usize);
+    file.read_at(range.start, &mut blocks)?;
+    let blocks = Bytes::from_owner(blocks);
+    let payload = |extent: &Extent| {
+        let skip = (extent.payload().start - range.start) as usize;
+        blocks.slice(skip..skip + extent.size as usize)
+    };
+    Ok(extents.iter().map(payload).collect())
+}
+
+/// A record's payload, unchecked.
+pub(crate) fn read(file: &dyn File, extent: Extent, buffers: &Buffers) -> io::Result<Bytes> {
+    Ok(read_all(file, &[extent], buffers)?.remove(0))
+}
+
+/// Keeps a segment from being recycled while it has records that the index does not know yet.
+pub(crate) type Pin = Arc<()>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Writer {
+    Ingest,
+    /// May use the last segment's worth of space.
+    Compaction,
+}
+
+pub(crate) struct Appended {
+    /// For each chunk, where it is durable. `None` if there was no room, or after `error`.
+    pub places: Vec<Option<(Extent, Pin)>>,
+    pub error: Option<io::Error>,
+}
+
+pub(crate) struct Segments {
+    disk: Arc<dyn Disk>,
+    config: StoreConfig,
+    meter: Meter,
+    buffers: Buffers,
+    allocator: Mutex<Allocator>,
+    readers: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
+    index_bytes: AtomicU64,
+    /// The largest chunk that found no room since [`Segments::take_surplus_file`] last looked.
+    refused_bytes: AtomicU64,
+}
+
+impl Segments {
+    /// New files are numbered from `unused_file` at the least.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        meter: Meter,
+        unused_file: u32,
+    ) -> io::Result<Segments> {
+        let size =
+            |file| Ok((file, disk.open_read_only(&file_name(file), Access::Direct)?.size()?));
+        let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
+        Ok(Segments {
+            allocator: Mutex::new(Allocator::new(sizes, unused_file)),
+            disk,
+            config,
+            meter,
+            buffers: Buffers::default(),
+            readers: Mutex::default(),
+            index_bytes: AtomicU64::new(0),
+            refused_bytes: AtomicU64::new(0),
+        })
+    }
+
+    /// The index counts against the store's capacity too.
+    pub fn set_index_bytes(&self, bytes: u64) {
+        self.index_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn budget(&self) -> io::Result<Budget> {
+        let file_system_free_bytes = self.disk.free_bytes()?;
+        Ok(self.budget_of(&lock(&self.allocator), file_system_free_bytes))
+    }
+
+    fn budget_of(&self, allocator: &Allocator, file_system_free_bytes: u64) -> Budget {
+        let taken = Taken {
+            file_bytes: allocator.total_bytes,
+            free_file_bytes: allocator.free_bytes,
+            index_bytes: self.index_bytes.load(Relaxed),
+        };
+        Budget::new(&self.config, file_system_free_bytes, taken)
+    }
+
+    /// Writes and syncs `chunks`, each directory's together.
+    pub fn append(&self, chunks: &[&(Chunk, Bytes)], writer: Writer) -> Appended {
+        let mut places = vec![None; chunks.len()];
+        let written = streams(chunks).into_iter().try_for_each(|(directory, members)| {
+            let stream = Vec::from_iter(members.iter().map(|&member| chunks[member]));
+            let mut done = 0;
+            while done < stream.len() {
+                let Some(grant) = self.grant(directory, &stream[done..], writer)? else {
+                    self.refused_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
+                    break;
+                };
+                for place in self.write(grant, &stream[done..])? {
+                    places[members[done]] = Some(place);
+                    done += 1;
+                }
+            }
+            Ok(())
+        });
+        Appended { places, error: written.err() }
+    }
+
+    fn grant(
+        &self,
+        directory: &str,
+        chunks: &[&(Chunk, Bytes)],
+        writer: Writer,
+    ) -> io::Result<Option<Grant>> {
+        let chunks = Vec::from_iter(chunks.iter().map(|(chunk, _)| chunk));
+        let file_system_free_bytes = self.disk.free_bytes()?;
+        let mut allocator = lock(&self.allocator);
+        let budget = self.budget_of(&allocator, file_system_free_bytes);
+        let allowance = match writer {
+            Writer::Ingest => budget.spare_bytes(),
+            Writer::Compaction => budget.available_bytes(),
+        };
+        let Ok(allowance) = u64::try_from(allowance) else { return Ok(None) };
+        Ok(allocator.grant(directory, &chunks, &budget, allowance))
+    }
+
+    fn write(
+        &self,
+        mut grant: Grant,
+        chunks: &[&(Chunk, Bytes)],
+    ) -> io::Result<Vec<(Extent, Pin)>> {
+        match self.write_granted(&mut grant, chunks) {
+            Ok(extents) => {
+                let pin = grant.segment.pin.clone();
+                lock(&self.allocator).put_back(grant.segment);
+                Ok(extents.into_iter().map(|extent| (extent, pin.clone())).collect())
+            }
+            Err(error) => {
+                // The first error is the one to report. The size only corrects the accounts.
+                let size = grant.segment.file.as_ref().and_then(|file| file.size().ok());
+                lock(&self.allocator).abandon(grant.segment, size);
+                Err(error)
+            }
+        }
+    }
+
+    fn write_granted(
+        &self,
+        grant: &mut Grant,
+        chunks: &[&(Chunk, Bytes)],
+    ) -> io::Result<Vec<Extent>> {
+        let segment = &mut grant.segment;
+        let file = match &segment.file {
+            Some(file) => file,
+            None => {
+                segment.file.insert(self.disk.open(&file_name(segment.id.file), Access::Direct)?)
+            }
+        };
+        if grant.is_new_file {
+            self.disk.sync_names()?;
+        }
+        if let Some(size) = grant.grow_to {
+            file.allocate(size)?;
+        }
+        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
+        file.write_at(segment.end, &layout.parts())?;
+        self.meter.add(layout.end - segment.end);
+        segment.end = layout.end;
+        segment.writes += 1;
+        if !planted(Flaw::ClaimBeforeFsync) || segment.writes.is_multiple_of(WRITES_PER_LATE_SYNC) {
+            file.sync()?;
+        }
+        Ok(layout.extents)
+    }
+
+    fn reader(&self, number: u32) -> io::Result<Arc<dyn File>> {
+        let mut readers = lock(&self.readers);
+        if let Some((_, file)) = readers.iter().find(|(open, _)| *open == number) {
+            return Ok(file.clone());
+        }
+        if !lock(&self.allocator).contains(number) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        let file = self.disk.open_read_only(&file_name(number), Access::Direct)?;
+        readers.truncate(MAX_FILES_OPEN_FOR_READING - 1);
+        readers.push_front((number, file.clone()));
+        Ok(file)
+    }
+
+    pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
+        read(&*self.reader(extent.segment.file)?, extent, &self.buffers)
+    }
+
+    /// The payloads of records that lie close together in `file`, unchecked.
+    pub fn read_all(&self, file: u32, extents: &[Extent]) -> io::Result<Vec<Bytes>> {
+        read_all(&*self.reader(file)?, extents, &self.buffers)
+    }
+
+    pub fn scan(&self, file: u32, range: Range<u64>) -> io::Result<Scanned> {
+        scan(&*self.reader(file)?, file, range)
+    }
+
+    /// Makes records durable that an earlier process wrote. Its sync may have failed, after which
+    /// no later one covers those blocks, so they are written again first.
+    pub fn make_durable(&self, file: u32, extents: &[Extent]) -> io::Result<()> {
+        let range = blocks_of(extents);
+        let file = self.disk.open(&file_name(file), Access::Direct)?;
+        let mut blocks = self.buffers.take((range.end - range.start) as usize);
+        file.read_at(range.start, &mut blocks)?;
+        file.write_at(range.start, &[&blocks])?;
+        file.sync()
+    }
+
+    /// Every file's size and state.
+    pub fn survey(&self) -> BTreeMap<u32, (u64, FileState)> {
+        lock(&self.allocator).survey()
+    }
+
+    /// Closes the segment in `file` if it is idle. Returns whether it is now closed and the index
+    /// has heard of every record that it ever will there.
+    pub fn close(&self, file: u32) -> bool {
+        lock(&self.allocator).close(file)
+    }
+
+    /// Lets the segment `next` overwrite its file. The journal must have ended the one before it.
+    pub fn add_free(&self, next: SegmentId) {
+        lock(&self.allocator).add_free(next);
+    }
+
+    /// Takes a free file out of use, if its space is better given back to the file system.
+    pub fn take_surplus_file(&self) -> io::Result<Option<u32>> {
+        let budget = self.budget()?;
+        let mut allocator = lock(&self.allocator);
+        // A chunk that is larger than every free file needs their space in one piece.
+        let refused = self.refused_bytes.swap(0, Relaxed);
+        let needed = if refused == 0 { 0 } else { (refused + 2 * BLOCK) as i64 };
+        let makes_room = budget.growth_bytes < needed && budget.spare_bytes() >= needed;
+        if makes_room {
+            self.refused_bytes.fetch_max(refused, Relaxed);
+        }
+        // Space that was set aside for the store is its own to keep. Otherwise it keeps as much as
+        // it has in use, which covers a steady state and leaves nothing once all is retired.
+        let is_hoarding = self.config.capacity_bytes.is_none()
+            && allocator.free_bytes > allocator.total_bytes - allocator.free_bytes;
+        let is_surplus = budget.growth_bytes < 0 || makes_room || is_hoarding;
+        Ok(if is_surplus { allocator.take_oldest_free() } else { None })
+    }
+
+    /// Deletes a closed file that holds no copy.
+    pub fn remove(&self, file: u32) -> io::Result<()> {
+        let mut readers = lock(&self.readers);
+        lock(&self.allocator).forget(file);
+        readers.retain(|(open, _)| *open != file);
+        drop(readers);
+        match self.disk.remove(&file_name(file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
+/// Splits a batch into the parts that are written together: each with its directory, and the places
+/// of its chunks in the batch.
+fn streams<'a>(chunks: &[&'a (Chunk, Bytes)]) -> Vec<(&'a str, Vec<usize>)> {
+    let mut directories: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
+    for (place, (chunk, _)) in chunks.iter().enumerate() {
+        directories.entry(directory_of(chunk)).or_default().push(place);
+    }
+    let is_small = |(_, members): &(&str, Vec<usize>)| {
+        members.iter().map(|&member| chunks[member].1.len()).sum::<usize>() < LARGE_BYTES
+    };
+    let (mut small, large): (Vec<_>, Vec<_>) = directories.into_iter().partition(is_small);
+    if small.len() > MAX_SMALL_STREAMS {
+        let directory = shared_directory(small[0].0, small[small.len() - 1].0);
+        small = vec![(directory, small.into_iter().flat_map(|(_, members)| members).collect())];
+    }
+    small.into_iter().chain(large).collect()
+}

@@ -1,0 +1,180 @@
+//! Moves the surviving copies out of segments that are largely dead, so that those can be recycled.
+//!
+//! It is the fallback for what separating runs cannot free: single copies that the log releases,
+//! and runs that share a segment. The victim is the segment with the largest dead share, the
+//! "greedy" policy of Rosenblum and Ousterhout's log-structured file system (1992).
+
+use std::collections::BTreeMap;
+use std::io;
+
+use chunkcast_wire::Space;
+
+use super::maintenance::Progress;
+use super::{Change, Store};
+use crate::index::Occupancy;
+use crate::record::SegmentId;
+use crate::segments::{Budget, FileState, Writer};
+use crate::{Failure, lock};
+
+/// One step moves the survivors among this many bytes.
+const STEP_BYTES: u64 = 4 << 20;
+/// A half-dead segment is compacted at any time, as that writes no more than it frees. It must also
+/// free this much, or a quarter of a segment if that is less.
+const MIN_GAIN_BYTES: u64 = 1 << 20;
+/// Space is short when less than this fraction of the capacity is spare. Every segment that would
+/// give back the second fraction of its file is then compacted.
+const SHORT_OF_SPACE: u64 = 8;
+const MIN_GAIN_WHEN_SHORT: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Compactor {
+    /// The segment that is being emptied, and how far that has come.
+    victim: Option<(SegmentId, u64)>,
+}
+
+/// Segments that could not be emptied, each with the count of copies that it had left. Such a copy
+/// is damaged, and the segment is tried again once it has been rebuilt or freed.
+pub(super) type Stuck = BTreeMap<SegmentId, u64>;
+
+struct Candidate {
+    occupancy: Occupancy,
+    size: u64,
+    /// The space that compacting it would make writable.
+    gain: u64,
+}
+
+impl Candidate {
+    fn new(occupancy: Occupancy, size: u64, state: FileState) -> Candidate {
+        // A short tail is what any segment of such chunks is left with, and moving them gains
+        // nothing. A long one remains of a segment that was open at a restart.
+        let tail = size.saturating_sub(occupancy.end);
+        let lost_tail = if state == FileState::Closed && tail > size / 2 { tail } else { 0 };
+        let gain = occupancy.end.saturating_sub(occupancy.live_bytes) + lost_tail;
+        Candidate { occupancy, size, gain }
+    }
+
+    fn is_half_dead(&self, budget: &Budget) -> bool {
+        let dead = self.occupancy.end.saturating_sub(self.occupancy.live_bytes);
+        dead >= self.occupancy.live_bytes.max(MIN_GAIN_BYTES.min(budget.segment_bytes / 4))
+    }
+
+    fn pays_when_short(&self) -> bool {
+        self.gain >= (self.size / MIN_GAIN_WHEN_SHORT).max(2 * crate::BLOCK)
+    }
+
+    fn dead_share(&self) -> f64 {
+        self.gain as f64 / (self.gain + self.occupancy.live_bytes + 1) as f64
+    }
+}
+
+impl Store {
+    /// The space for chunks, and how much of it can be written now or after maintenance.
+    pub(super) fn measure(&self) -> io::Result<Space> {
+        let budget = self.segments.budget()?;
+        let occupancies = self.index.occupancies();
+        let stuck = lock(&self.stuck);
+        let mut free = budget.spare_bytes();
+        for (file, (size, state)) in self.segments.survey() {
+            let bytes = match (state, occupancies.get(&file)) {
+                (FileState::Free | FileState::Busy, _) => 0,
+                (_, Some(&occupancy)) if !occupancy.is_dead => {
+                    let candidate = Candidate::new(occupancy, size, state);
+                    let can_compact = budget.available_bytes() > 0 && !is_stuck(&stuck, &occupancy);
+                    let gain =
+                        if can_compact && candidate.pays_when_short() { candidate.gain } else { 0 };
+                    match state {
+                        FileState::Open { room } if room >= size / 2 => gain + room,
+                        _ => gain,
+                    }
+                }
+                _ => size,
+            };
+            free = free.saturating_add_unsigned(bytes);
+        }
+        // Less than a segment may be in pieces that no frame fits, so it counts as nothing.
+        let free_bytes = (free.max(0) as u64).saturating_sub(budget.segment_bytes);
+        Ok(Space { capacity_bytes: budget.capacity_bytes, free_bytes, ..Space::default() })
+    }
+
+    pub(super) fn compact(&self, compactor: &mut Compactor) -> Progress {
+        let victim = match compactor.victim.take() {
+            Some(victim) => Some(victim),
+            None => self.choose_victim().map_err(|error| self.fail(error))?.map(|it| (it, 0)),
+        };
+        let Some((segment, from)) = victim else { return Ok(false) };
+        let occupancy = self.index.occupancy(segment.file);
+        let Some(occupancy) = occupancy.filter(|it| it.segment == segment && !it.is_dead) else {
+            return Ok(true);
+        };
+        if from >= occupancy.end {
+            tracing::warn!(segment.file, "a segment with damaged copies cannot be compacted yet");
+            lock(&self.stuck).insert(segment, occupancy.copies);
+            return Ok(true);
+        }
+        let next = self.move_survivors(segment, from, occupancy.end.min(from + STEP_BYTES))?;
+        compactor.victim = Some((segment, next));
+        Ok(true)
+    }
+
+    fn choose_victim(&self) -> io::Result<Option<SegmentId>> {
+        let budget = self.segments.budget()?;
+        if budget.available_bytes() <= 0 {
+            return Ok(None);
+        }
+        let is_short = budget.spare_bytes() < (budget.capacity_bytes / SHORT_OF_SPACE) as i64;
+        let occupancies = self.index.occupancies();
+        let mut stuck = lock(&self.stuck);
+        stuck.retain(|id, _| occupancies.get(&id.file).is_some_and(|it| it.segment == *id));
+        let candidates = self.segments.survey().into_iter().filter_map(|(file, (size, state))| {
+            let occupancy = *occupancies.get(&file)?;
+            let is_idle = matches!(state, FileState::Open { .. } | FileState::Closed);
+            (is_idle && !occupancy.is_dead && !is_stuck(&stuck, &occupancy))
+                .then(|| Candidate::new(occupancy, size, state))
+        });
+        let best = candidates
+            .filter(|it| it.is_half_dead(&budget) || is_short && it.pays_when_short())
+            .max_by(|a, b| a.dead_share().total_cmp(&b.dead_share()));
+        Ok(best.map(|it| it.occupancy.segment).filter(|it| self.segments.close(it.file)))
+    }
+
+    /// Moves the live records that start in `from..to`, and returns where to go on. What cannot be
+    /// read stays where it is, for the scrubber to find.
+    fn move_survivors(&self, segment: SegmentId, from: u64, to: u64) -> Result<u64, Failure> {
+        let unreadable = |error: io::Error| {
+            tracing::warn!(%error, segment.file, "could not read a segment in order to compact it");
+            Ok(to)
+        };
+        let scanned = match self.segments.scan(segment.file, from..to) {
+            Ok(scanned) => scanned,
+            Err(error) => return unreadable(error),
+        };
+        let (mut chunks, mut extents) = (Vec::new(), Vec::new());
+        for (chunk, extent) in scanned.records {
+            if self.slot(&chunk)?.is_some_and(|slot| slot.extent == extent) {
+                chunks.push(chunk);
+                extents.push(extent);
+            }
+        }
+        let payloads = match self.segments.read_all(segment.file, &extents) {
+            Ok(payloads) => payloads,
+            Err(error) => return unreadable(error),
+        };
+        let records = chunks.into_iter().zip(payloads).zip(extents);
+        let (survivors, sources): (Vec<_>, Vec<_>) =
+            records.filter(|((chunk, bytes), _)| chunk.matches(bytes)).unzip();
+
+        let appended = self.segments.append(&Vec::from_iter(&survivors), Writer::Compaction);
+        let failure = appended.error.map_or(Failure::Full, |error| self.fail_unless_full(error));
+        let all_written = appended.places.iter().all(Option::is_some);
+        let moves = survivors.into_iter().zip(sources).zip(appended.places);
+        let moves = moves.filter_map(|(((chunk, _), from), place)| {
+            place.map(|(to, pin)| Change::Moved { chunk, from, to, _pin: pin })
+        });
+        self.commit_all(moves.collect())?;
+        if all_written { Ok(scanned.next) } else { Err(failure) }
+    }
+}
+
+fn is_stuck(stuck: &Stuck, occupancy: &Occupancy) -> bool {
+    stuck.get(&occupancy.segment) == Some(&occupancy.copies)
+}

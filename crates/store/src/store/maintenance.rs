@@ -1,0 +1,137 @@
+//! Work that no job waits for: recycling segments, checkpoints, and removing retired runs.
+//!
+//! It proceeds in short steps, each of which does a little of everything that is due. A long
+//! compaction therefore never holds up the recycling that follows a retirement.
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::compaction::Compactor;
+use super::{Change, Store};
+use crate::segments::FileState;
+use crate::{Failure, journal, lock};
+
+/// Writes of chunks wait once the index is this many checkpoints behind.
+const MAX_CHECKPOINTS_BEHIND: usize = 4;
+
+/// Whether a step did anything, or why it could not.
+pub(super) type Progress = Result<bool, Failure>;
+
+impl Store {
+    fn is_behind(&self, checkpoints: usize) -> bool {
+        self.index.backlog() >= checkpoints * self.config.checkpoint_changes
+    }
+
+    pub(super) fn request_maintenance(&self) {
+        self.maintenance_requested.store(true, Relaxed);
+    }
+
+    pub(crate) fn needs_maintenance(&self) -> bool {
+        self.maintenance_requested.load(Relaxed) || self.is_behind(1)
+    }
+
+    pub(super) fn wait_for_checkpoints(&self) {
+        if self.is_behind(MAX_CHECKPOINTS_BEHIND) {
+            // A failure is remembered, and the write that follows meets it or a full disk too.
+            drop(self.checkpoint_if_due());
+        }
+    }
+
+    /// Does one step. Returns whether there may be more to do.
+    pub(crate) fn maintain(&self) -> bool {
+        let compactor = &mut *lock(&self.compactor);
+        self.maintenance_requested.store(false, Relaxed);
+        let mut progress = false;
+        for step in self.steps() {
+            // A failed disk has been reported, and a full one is tried again at the next request.
+            progress |= self.check_writable().and_then(|()| step(self, compactor)) == Ok(true);
+        }
+        progress
+    }
+
+    fn steps(&self) -> &[fn(&Store, &mut Compactor) -> Progress] {
+        // Until the log has seen this disk, nothing may be freed, and nothing may be journaled
+        // either: a higher mark could hide that the disk is an old copy.
+        if !self.history_confirmed.load(Relaxed) {
+            return &[|store, _| store.checkpoint_if_due()];
+        }
+        &[
+            |store, _| store.recycle_dead_segments(),
+            |store, _| store.sweep_retired_run(),
+            |store, _| store.checkpoint_if_due(),
+            |store, _| store.delete_surplus_file(),
+            Store::compact,
+        ]
+    }
+
+    pub(super) fn checkpoint_if_due(&self) -> Progress {
+        let _alone = lock(&self.checkpointing);
+        self.check_writable()?;
+        let rows_to_clear = self.index.rows_to_clear() as usize;
+        if !self.is_behind(1) && rows_to_clear < self.config.checkpoint_changes {
+            return Ok(false);
+        }
+        let checkpoint = self.index.freeze();
+        self.index.save(&checkpoint).map_err(|error| self.fail_unless_full(error))?;
+        self.segments.set_index_bytes(self.index.table_bytes());
+        tolerate(journal::trim(&*self.disk, checkpoint.head.next_page));
+        Ok(true)
+    }
+
+    /// Ends the segments that hold nothing, or nothing but a retired run, with one journal entry
+    /// each. Only when that is durable may their files be overwritten.
+    fn recycle_dead_segments(&self) -> Progress {
+        let occupancies = self.index.occupancies();
+        let (mut dead, mut unknown) = (Vec::new(), Vec::new());
+        for (file, (_, state)) in self.segments.survey() {
+            let looks_dead = occupancies.get(&file).is_none_or(|it| it.is_dead);
+            if matches!(state, FileState::Free | FileState::Busy) || !looks_dead {
+                continue;
+            }
+            // In this order, because a copy is in the index before its pin goes.
+            if self.segments.close(file) {
+                match self.index.occupancy(file) {
+                    Some(occupancy) if occupancy.is_dead => dead.push(occupancy.segment),
+                    Some(_) => {}
+                    None => unknown.push(file),
+                }
+            }
+        }
+        // After a failure the journal may name copies that the index has never seen.
+        self.check_writable()?;
+        self.commit_all(dead.iter().map(|segment| Change::Recycle(segment.next())).collect())?;
+        let progress = !dead.is_empty() || !unknown.is_empty();
+        let (with_holes, reusable): (Vec<_>, Vec<_>) =
+            dead.into_iter().partition(|segment| segment.is_of_first_format());
+        reusable.into_iter().for_each(|segment| self.segments.add_free(segment.next()));
+        unknown.extend(with_holes.into_iter().map(|segment| segment.file));
+        unknown.into_iter().for_each(|file| self.delete_file(file));
+        Ok(progress)
+    }
+
+    /// Frees some of the copies that a retired run has in segments that it shares with others.
+    fn sweep_retired_run(&self) -> Progress {
+        let Some((run, sweep)) = self.index.next_sweep() else { return Ok(false) };
+        let page = self.index.sweep_page(&run, &sweep).map_err(|error| self.fail(error))?;
+        self.commit_all(page.copies.into_iter().map(|(chunk, _)| Change::Free(chunk)).collect())?;
+        self.index.advance_sweep(run, &sweep, page.next_key);
+        Ok(true)
+    }
+
+    fn delete_surplus_file(&self) -> Progress {
+        let surplus = self.segments.take_surplus_file().map_err(|error| self.fail(error))?;
+        Ok(surplus.inspect(|&file| self.delete_file(file)).is_some())
+    }
+
+    fn delete_file(&self, file: u32) {
+        tolerate(self.segments.remove(file));
+        self.index.forget_file(file);
+    }
+}
+
+/// Space that is not given back is wasted, but harms no copy.
+fn tolerate(result: io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, "could not give disk space back");
+    }
+}

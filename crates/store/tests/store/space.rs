@@ -1,0 +1,164 @@
+//! Filling, retiring and refilling a store with little space.
+
+use std::collections::VecDeque;
+
+use chunkcast_disk::Disk;
+use chunkcast_store::audit;
+use chunkcast_wire::Space;
+
+use crate::*;
+
+const CAPACITY: u64 = 16 << 20;
+
+fn small_config(capacity: u64) -> StoreConfig {
+    StoreConfig { capacity_bytes: Some(capacity), segment_bytes: 256 << 10, ..config() }
+}
+
+fn small_store(disk: &SimDisk) -> Store {
+    let config = StoreConfig { checkpoint_changes: 2000, ..small_config(CAPACITY) };
+    Store::open(disk.shared(), config).unwrap().0
+}
+
+fn space(store: &Store) -> Space {
+    match one(store, Job::Measure) {
+        Ok(Done::Measured(space)) => space,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Writes batches of 64 chunks until one is refused, and returns those that were kept.
+fn fill(store: &Store, size: usize, name: impl Fn(usize) -> String) -> Vec<Frame> {
+    let mut kept = Vec::new();
+    for first in (0..).step_by(64) {
+        let frames = Vec::from_iter((first..first + 64).map(|n| Frame::named(&name(n), size)));
+        let outcomes = store.run(frames.iter().map(Frame::keep).collect());
+        let before = kept.len();
+        kept.extend(frames.into_iter().zip(outcomes).filter(|it| it.1.is_ok()).map(|it| it.0));
+        if kept.len() == before {
+            break;
+        }
+    }
+    kept
+}
+
+#[test]
+fn a_retired_runs_space_can_be_written_again_however_its_chunks_were_named() {
+    type Naming = fn(usize) -> String;
+    let namings: [(&str, Naming); 4] = [
+        ("interleaved", |n| format!("{}/{n}", ["old", "kept", "kept2"][n % 3])),
+        ("nested", |n| format!("{}/module{}/{n}", ["old", "kept"][n % 2], n % 3)),
+        ("a directory each", |n| format!("{}/{n}/data", ["old", "kept"][n % 2])),
+        ("hundreds at once", |n| format!("{}/{}/{n}", ["old", "kept"][n % 2], n % 300)),
+    ];
+    for (naming, name) in namings {
+        for size in [1000, 30_000] {
+            let store = small_store(&SimDisk::new(0));
+            let frames = fill(&store, size, name);
+            assert!(space(&store).is_full(), "{naming}");
+            assert!((frames.len() * size) as u64 > CAPACITY * 6 / 10, "{naming}: {}", frames.len());
+            one(&store, retire("old")).unwrap();
+            assert!(!space(&store).is_full());
+
+            let (old, kept): (Vec<_>, Vec<_>) =
+                frames.iter().partition(|frame| frame.chunk.id.as_str().starts_with("old/"));
+            let again = fill(&store, size, |n| format!("new/{n}")).len();
+            assert!(again * 10 >= old.len() * 9, "{naming}, {size}: {again} of {}", old.len());
+            old.iter().for_each(|frame| assert_eq!(frame.read(&store), Err(Failure::Missing)));
+            kept.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+        }
+    }
+}
+
+#[test]
+fn retiring_a_run_costs_a_few_writes_and_its_files_are_overwritten_in_place() {
+    let disk = SimDisk::new(0);
+    let store = small_store(&disk);
+    fill(&store, 1000, |n| format!("{}/{n}", ["old", "kept"][n % 2]));
+    let segments =
+        || Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with("seg")));
+    let (files, written) = (segments(), store.meter().bytes_written());
+    one(&store, retire("old")).unwrap();
+    assert!(store.meter().bytes_written() - written < CAPACITY / 50);
+
+    store.run((0..100).map(|n| Frame::new(n, 30_000).keep()).collect());
+    assert!(segments().iter().all(|name| files.contains(name)));
+}
+
+#[test]
+fn the_voters_space_comes_before_chunks() {
+    let (disk, config) = (SimDisk::new(0), small_config(CAPACITY));
+    let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
+    fill(&store, 30_000, |n| format!("old/{n}"));
+    one(&store, retire("old")).unwrap();
+    config.voter_space.set(CAPACITY / 4, CAPACITY / 4);
+    assert!(space(&store).capacity_bytes <= CAPACITY / 2);
+    assert!(audit(&disk).unwrap().bytes_on_disk <= CAPACITY / 2);
+}
+
+#[test]
+fn a_chunk_larger_than_every_free_file_is_stored_after_one_refusal_at_most() {
+    let store = small_store(&SimDisk::new(0));
+    fill(&store, 30_000, |n| format!("old/{n}"));
+    one(&store, retire("old")).unwrap();
+    let large = Frame::new(1, 4_000_000);
+    one(&store, large.keep()).or_else(|_| one(&store, large.keep())).unwrap();
+}
+
+#[test]
+fn a_late_copy_of_a_retired_run_is_accounted_for() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let late = Frame::named("old/late", 9000);
+    one(&store, Frame::named("old/0", 9000).keep()).unwrap();
+    one(&store, retire("old")).unwrap();
+    one(&store, late.keep()).unwrap();
+    (0..50).for_each(|n| drop(one(&store, Job::SaveIdentity(identity(n)))));
+    one(&store, late.free()).unwrap();
+    assert_eq!(audit(&disk).unwrap().bytes_on_disk, 0);
+}
+
+/// Runs come and go in a store that holds few of them, with single frees in between. Wherever the
+/// power fails, every copy that was kept is there, and no freed one is.
+#[test]
+fn a_power_cut_during_recycling_or_compaction_loses_nothing() {
+    for seed in 0..300 {
+        let disk = SimDisk::new(seed);
+        let config = StoreConfig { segment_bytes: 64 << 10, ..small_config(1 << 20) };
+        let mut runs: VecDeque<(String, Vec<Frame>)> = VecDeque::new();
+        let mut gone: Vec<Frame> = Vec::new();
+        let mut written = 0;
+        for life in 0..4 {
+            let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
+            one(&store, Job::SaveIdentity(identity(life))).unwrap();
+            assert!(audit(&disk).unwrap().copies.iter().all(|copy| copy.sound));
+            for frame in runs.iter().flat_map(|(_, frames)| frames) {
+                assert_eq!(frame.read(&store), Ok(false), "seed {seed}");
+            }
+            gone.iter().for_each(|frame| assert_eq!(frame.read(&store), Err(Failure::Missing)));
+
+            disk.lose_power_after(seed + u64::from(life) * 7);
+            while disk.is_powered() {
+                written += 1;
+                let run = format!("run{written}");
+                let name = |n: u64| format!("{run}/{}/{n}", n % (1 + seed % 12));
+                let frames = Vec::from_iter((0..24).map(|n| Frame::named(&name(n), 5000)));
+                let outcomes = store.run(frames.iter().map(Frame::keep).collect());
+                let mut kept = Vec::from_iter(
+                    frames
+                        .into_iter()
+                        .zip(outcomes)
+                        .filter_map(|(frame, outcome)| outcome.ok().and(Some(frame))),
+                );
+                for frame in kept.split_off(kept.len() / 3) {
+                    gone.extend(one(&store, frame.free()).ok().and(Some(frame)));
+                }
+                runs.push_back((run, kept));
+                if runs.len() > 5 {
+                    let (run, frames) = runs.pop_front().unwrap();
+                    gone.extend(one(&store, retire(&run)).map_or(Vec::new(), |_| frames));
+                }
+            }
+            disk.power_loss();
+        }
+    }
+}
