@@ -28,6 +28,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One way to become a holder, and one way to lose a copy](one-path-to-the-log.md)
 - [The placement rule, and what the model says of it](placement-rule.md)
 - [The holders tell the writer, by datagram](who-tells-the-writer.md)
+- [A retry must hear from its holders](retries.md)
 - [Batching claims without a timer](claim-batching.md)
 - [Offering the log more than it can commit](log-overload.md)
 - [Keeping 288 million records](placement-table.md)

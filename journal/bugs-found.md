@@ -394,3 +394,19 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   frees only whole blocks. A draining server never learnt that its copies had moved.
 - **Fix:** [segments-or-extents.md](segments-or-extents.md); the tests are in `crates/store/tests/store/space.rs`. A draining server claims
   its copies again and again, so the log releases those that have moved.
+## A retry was acknowledged with no living copy
+
+- **Showed:** by hand. Destroy a chunk's three holders, and put it again before they are fenced. The put exited 0 and the chunk was gone.
+- **Cause:** the log answered `Surplus` from its record, the fresh copies were freed, and the writer gave up on three silent holders as it would on one.
+  The checker excused every chunk whose three holders were destroyed, and no draw destroyed three.
+- **Fix:** see [retries](retries.md). Test: `a_retry_that_is_acknowledged_with_no_living_copy_is_caught`.
+
+## Rotten copies were still on the disk at the audit
+
+- **Showed:** `faults_of_disks_break_no_promise` failed once with two `surplus-freed` violations on the server that had the rot. With no readers, so that only
+  the final scrub finds the rot, a load of 80 chunks failed in the same way on 2 of 5 seeds.
+- **Cause:** it was a race and not a leak. The log told nobody when it replaced a damaged copy, so the server found out by repeating its claim once a second.
+  The audit began 400 ms after the last rebuild plus the time to read everything back, which on a small load is less.
+- **Fix:** the log now tells a server at once that its copy has been replaced. That word can be lost, so the audit also no longer guesses: it waits until each server
+  says that it has no copy in progress. A copy that a server had forgotten would still be reported.
+  Tests: `a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer` and `copies_that_are_found_rotten_just_before_the_audit_are_freed_by_then`.

@@ -74,8 +74,9 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
             ack.placement().is_some_and(|acked| later.generation > acked.generation)
                 && !later.holders.contains(&number)
         });
-        let released =
-            replaced && faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults));
+        let released = replaced
+            && (faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults))
+                || a_retry_may_have_replaced(holder, read, story, faults));
         !released
             && read.outer().to < story.retirement.asked
             && !faults.felt(ack.outer()).any(disconnects)
@@ -89,10 +90,24 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
 /// frees them afterwards, but only on the word of a majority.
 fn may_release(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
     let rolled_back = blow.fault.kind == FaultKind::Rollback && blow.aims_at(holder);
-    let afterwards = Span { from: blow.held().to, to: read.outer().to };
+    // A draining server frees each copy as soon as it has moved. An old disk must be running again.
+    let from = if rolled_back { blow.held().to } else { blow.fault.start_ns };
+    let afterwards = Span { from, to: read.outer().to };
     (rolled_back || blow.fault.drained.contains(&holder))
         && afterwards.from <= afterwards.to
         && !faults.cutting_off(holder).any(|cut| cut.held().contains(afterwards))
+}
+
+/// A retry replaces a holder that a fault keeps from answering it. That holder frees its copy
+/// afterwards, but only on the word of a majority.
+fn a_retry_may_have_replaced(holder: Host, read: &Timed, story: &Story, faults: &Faults) -> bool {
+    let puts = story.ops.iter().filter(|op| op.sent().is_some());
+    puts.filter(|put| put.outer().from <= read.outer().to).any(|put| {
+        let afterwards = Span { from: put.outer().from, to: read.outer().to };
+        put.placement().is_none_or(|it| !it.holders.iter().any(|&at| Host::Server(at) == holder))
+            && faults.felt(put.outer()).any(|blow| blow.disturbs(holder) || blow.disturbs(put.host))
+            && !faults.cutting_off(holder).any(|cut| cut.held().contains(afterwards))
+    })
 }
 
 /// A server that stays away has its copies rebuilt elsewhere, and frees them once it is back.

@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 
 use crate::excuse::Cause;
 use crate::outages::{Outages, Severity};
-use crate::story::{Span, Story};
-use crate::{Fault, FaultKind, History, Host, MILLISECOND, Nanos, Placement, ROLLBACK_NS, SECOND};
+use crate::story::{Span, Story, Timed};
+use crate::{
+    Fault, FaultKind, History, Host, MILLISECOND, Nanos, Outcome, Placement, ROLLBACK_NS, SECOND,
+};
 
 pub(crate) const REPLICAS: usize = 3;
 const VOTERS: usize = 5;
@@ -186,8 +188,34 @@ impl<'a> Faults<'a> {
     }
 
     /// Whether faults may have destroyed every copy, which is more than a chunk has to survive.
+    ///
+    /// A put that succeeds brings the bytes back. So what was destroyed before the last such put
+    /// began is no excuse, unless a holder that the put relied on was destroyed later.
     pub fn destroyed(&self, story: &Story) -> bool {
+        let acked = story.ops.iter().filter(|op| matches!(op.outcome, Outcome::Acked(_)));
+        let last_put = acked.max_by_key(|op| op.outer().from);
+        let began = last_put.map_or(0, |put| put.outer().from);
+        let generation = last_put.and_then(Timed::placement).map_or(0, |it| it.generation);
+        let struck_since = |&holder: &u16| {
+            self.blows.iter().any(|blow| {
+                blow.fault.kind.destroys()
+                    && blow.aims_at(Host::Server(holder))
+                    && began <= blow.held().from
+            })
+        };
+        let mut relied_on = story.placements.iter().filter(|it| it.generation >= generation);
         story.placements.iter().any(|placement| self.lost_together(placement, story))
+            && relied_on.any(|placement| placement.holders.iter().any(struck_since))
+    }
+
+    /// Whether `server` surely did not run, or was frozen, throughout `span`.
+    pub fn was_down(&self, server: u16, span: Span) -> bool {
+        self.blows.iter().any(|blow| {
+            // A simulated kill or power loss may come only at its end, after a time of disk errors.
+            matches!(blow.fault.kind, FaultKind::Wipe | FaultKind::Rollback | FaultKind::Pause)
+                && blow.aims_at(Host::Server(server))
+                && blow.held().contains(span)
+        })
     }
 
     /// Whether the last holder may have lost its copy before those of the others had been rebuilt.

@@ -9,6 +9,7 @@ use crate::{Call, Content, Findings, Nanos, Outcome, Placement, Rule};
 pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
     answers_fit_their_calls(story, found);
     placements_agree(story, found);
+    retries_have_live_holders(story, faults, found);
     contents_agree(story, faults, found);
     nothing_goes_back(story.id, &story.ops, found);
     if story.ops.iter().any(|op| op.error > 0) {
@@ -50,6 +51,20 @@ fn placements_agree(story: &Story, found: &mut Findings) {
     for pair in story.placements.windows(2) {
         if pair[0].generation == pair[1].generation && set(pair[0]) != set(pair[1]) {
             found.add(Rule::OnePlacement, story.id, || format!("{:?} and {:?}", pair[0], pair[1]));
+        }
+    }
+}
+
+/// A put that began when the chunk was known to be committed must have heard from every holder.
+fn retries_have_live_holders(story: &Story, faults: &Faults, found: &mut Findings) {
+    let witnesses = story.ops.iter().filter(|op| op.witnessed().is_some());
+    let Some(committed_by) = witnesses.map(|op| op.outer().to).min() else { return };
+    for op in story.ops.iter().filter(|op| committed_by < op.outer().from) {
+        let Outcome::Acked(placement) = &op.outcome else { continue };
+        if let Some(holder) = placement.holders.iter().find(|&&it| faults.was_down(it, op.outer()))
+        {
+            let detail = || format!("{}, while server:{holder} was down", op.op);
+            found.add(Rule::RetryHoldersLive, story.id, detail);
         }
     }
 }

@@ -17,6 +17,8 @@ pub enum Rule {
     SyncedWhenAcked,
     /// A placement names three distinct servers.
     ThreeHolders,
+    /// A retry of a committed chunk is not acknowledged with a holder that was down throughout.
+    RetryHoldersLive,
     /// An ID has one content for ever.
     OneContent,
     /// Nobody is given bytes that nobody wrote.

@@ -464,3 +464,18 @@ fn a_destroyed_copy_is_an_excuse_only_until_it_must_have_been_rebuilt() {
         assert_eq!(judge(kind, 60), [Rule::UnavailableHasCause]);
     }
 }
+
+#[test]
+fn a_put_that_succeeds_after_its_holders_were_destroyed_must_be_readable() {
+    let wipe = [fault(FaultKind::Wipe, &[5, 6, 7].map(Server))];
+    let lost_after = |retry: Op| {
+        let ops = [acked(), retry, op(Conductor, Call::Get, (30_000, 30_001), Unavailable)];
+        rules(&History { healed_ns: Some(30 * SECOND), ..history(&ops, &wipe) })
+    };
+    let (before, after) = ((9000, 9001), (12_000, 12_200));
+    let (old, new) = (Acked(at(1, [5, 6, 7])), Acked(at(4, [8, 9, 10])));
+    assert_eq!(lost_after(put(A, after, old.clone())), [Rule::Survives, Rule::RetryHoldersLive]);
+    assert_eq!(lost_after(put(A, after, new)), [Rule::Survives]);
+    assert_eq!(lost_after(put(A, after, Busy)), []);
+    assert_eq!(lost_after(put(A, before, old)), []);
+}

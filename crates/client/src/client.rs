@@ -252,6 +252,14 @@ impl Client {
         self.call(Instant::now(), Call::AskServer(server, Request::Scrub)).await.map(drop)
     }
 
+    /// What a server says about its own condition.
+    pub async fn vitals(&self, server: ServerId) -> Result<chunkcast_wire::Vitals, Error> {
+        match self.reply_to(Call::AskServer(server, Request::Vitals)).await? {
+            Reply::Vitals(vitals) => Ok(*vitals),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
     /// What the transport had done when the last call ended.
     pub fn counters(&self) -> SenderCounters {
         *lock(&self.inner.shared.counters)

@@ -113,6 +113,8 @@ pub struct Writers {
     pub retry_share: f64,
     /// Sent again with the same ID and other bytes.
     pub conflict_share: f64,
+    /// How long a writer waits, once a write has settled, before it sends that ID again.
+    pub resend_after_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -223,6 +225,7 @@ impl Default for Writers {
             rate_limit_mbit: 0.0,
             retry_share: 0.0,
             conflict_share: 0.0,
+            resend_after_ms: 0.0,
         }
     }
 }

@@ -2,7 +2,8 @@
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, ChunkId, Claims, Founding, Outcome, Registration, Retirement, Run, ServerId, Session,
+    Admission, Chunk, ChunkId, Claims, Founding, Outcome, Registration, Retirement, Run, ServerId,
+    Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +87,11 @@ pub enum Notice {
     SessionEnded {
         server: ServerId,
         session: Session,
+    },
+    /// Another copy has taken the place of this server's, which it can now claim and have released.
+    Replaced {
+        server: ServerId,
+        chunk: Chunk,
     },
     /// For the healer: a record changed, or was born needing work.
     Changed {

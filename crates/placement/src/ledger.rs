@@ -272,13 +272,15 @@ impl Ledger {
                     Outcome::Expired
                 }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
-                (None, ClaimKind::Holds) => match self.pending.add(&id, claim) {
-                    None => Outcome::Pending,
-                    Some(all) => {
-                        self.commit(id, claim, &all, records, notices);
-                        continue;
+                (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
+                    match self.pending.add(&id, claim) {
+                        None => Outcome::Pending,
+                        Some(all) => {
+                            self.commit(id, claim, &all, records, notices);
+                            continue;
+                        }
                     }
-                },
+                }
             };
             notices.push(tell(&claim, outcome));
         }
@@ -300,7 +302,7 @@ impl Ledger {
         let (digest, size) = third.content;
         let entry = Entry { digest, size, placement, damaged: 0 };
         // Pending claims die with their session, so all three holders are sound.
-        let won = Outcome::Holder { placement, whole: true };
+        let won = Outcome::Holder { placement, whole: true, existing: false };
         notices.extend(claims.iter().map(|claim| {
             tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
         }));
@@ -338,7 +340,11 @@ impl Ledger {
             {
                 account.lapses = account.lapses.wrapping_add(1);
             }
-        } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server)) {
+        } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server, kind))
+        {
+            if own.is_none() {
+                self.tell_replaced(&id, &old, place, notices);
+            }
             entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
             entry.placement.holders[place] = claimant;
             entry.damaged &= !(1 << place);
@@ -351,23 +357,49 @@ impl Ledger {
         }
         let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
         match kind {
-            ClaimKind::Holds if placement.names(claimant.server) => {
-                Outcome::Holder { placement, whole }
+            ClaimKind::Holds | ClaimKind::Replaces(_) if placement.names(claimant.server) => {
+                Outcome::Holder { placement, whole, existing: true }
             }
             _ if whole => Outcome::Surplus { placement },
             _ => Outcome::Pending,
         }
     }
 
-    /// The holder in the worst standing, if `claimant` is better. Of equals, one in its own rack.
-    fn place_to_take(&self, entry: &Entry, claimant: ServerId) -> Option<usize> {
+    /// Lets the holder at `place` know that its copy is no longer in the record. It frees the copy
+    /// only after it has claimed it again and the log has released that claim.
+    fn tell_replaced(
+        &mut self,
+        id: &ChunkId,
+        old: &Entry,
+        place: usize,
+        notices: &mut Vec<Notice>,
+    ) {
+        let Holder { server, incarnation } = old.placement.holders[place];
+        let member = self.map().members.get(&server);
+        let has_that_disk = member.is_some_and(|it| it.incarnations.contains(incarnation));
+        if !has_that_disk || !self.session(server).1 {
+            // After a lapse or with a new incarnation, it claims all its copies again anyway.
+            return;
+        }
+        if old.standings(self.map())[place] == Standing::Settled {
+            // A retry found it silent. It may well miss a notice, so the log must remember.
+            self.lapse(server, notices);
+        } else {
+            notices.push(Notice::Replaced { server, chunk: old.record(id.clone()).chunk });
+        }
+    }
+
+    /// The holder in the worst standing, if `claimant` is better or the claim names that holder as
+    /// a suspect. Of equals, one in the claimant's own rack.
+    fn place_to_take(&self, entry: &Entry, claimant: ServerId, kind: ClaimKind) -> Option<usize> {
         let members = &self.map().members;
         let rack = |server| members.get(&server).map(|member| member.location.rack);
         let draining = members.get(&claimant).is_some_and(|member| member.draining);
         let own = if draining { Standing::Draining } else { Standing::Settled };
         let (standings, servers) = (entry.standings(self.map()), entry.placement.servers());
+        let suspected = |server| matches!(kind, ClaimKind::Replaces(it) if it.contains(server));
         (0..servers.len())
-            .filter(|&place| standings[place] < own)
+            .filter(|&place| standings[place] < own || suspected(servers[place]))
             .min_by_key(|&place| (standings[place], rack(servers[place]) != rack(claimant)))
     }
 }

@@ -37,9 +37,17 @@ struct Server {
 /// To the log. Claims name a server, a session, a number and a content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Sent {
-    Claim { server: usize, session: Session, number: u64, content: u8, damaged: bool, mark: Mark },
+    Claim { server: usize, session: Session, number: u64, content: u8, says: Says, mark: Mark },
     Register { server: usize, nonce: u64, replaces: Session, incarnation: Incarnation, mark: Mark },
     Fence { server: usize, session: Session },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Says {
+    Holds,
+    Damaged,
+    /// It may take the place of server 0 or 1.
+    Replaces,
 }
 
 /// From the log: only what changes a server.
@@ -63,6 +71,8 @@ enum Mishap {
     Rollback,
     Rot,
     Fence,
+    /// A retry finds servers 0 and 1 silent, rightly or not, and later writes name them.
+    Suspect,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +91,7 @@ struct World {
     sent: std::collections::BTreeSet<Sent>,
     told: std::collections::BTreeSet<(usize, Told)>,
     mishaps: u8,
+    suspected: bool,
     rewrote_history: bool,
     misled: bool,
 }
@@ -97,8 +108,14 @@ fn location(server: usize) -> Location {
 impl Sent {
     fn command(self) -> Command {
         match self {
-            Sent::Claim { server, session, number, content, damaged, mark } => {
-                let kind = if damaged { ClaimKind::Damaged } else { ClaimKind::Holds };
+            Sent::Claim { server, session, number, content, says, mark } => {
+                let kind = match says {
+                    Says::Holds => ClaimKind::Holds,
+                    Says::Damaged => ClaimKind::Damaged,
+                    Says::Replaces => {
+                        ClaimKind::Replaces(Suspects([Some(ServerId(0)), Some(ServerId(1)), None]))
+                    }
+                };
                 let claims = vec![Claim { number, chunk: chunk(content), kind }];
                 Command::Claims(Claims {
                     server: location(server).server,
@@ -134,6 +151,7 @@ impl World {
             sent: Default::default(),
             told: Default::default(),
             mishaps: 0,
+            suspected: false,
             rewrote_history: false,
             misled: false,
         };
@@ -155,11 +173,16 @@ impl World {
     }
 
     fn claim(&mut self, server: usize) {
+        self.claim_as(server, Says::Holds);
+    }
+
+    fn claim_as(&mut self, server: usize, says: Says) {
         let me = &mut self.servers[server];
         if let (Some(session), Some(content)) = (me.session, me.disk.copy) {
             me.last_claim += 1;
-            let (number, damaged, mark) = (me.last_claim, me.disk.rotten, me.disk.mark);
-            self.sent.insert(Sent::Claim { server, session, number, content, damaged, mark });
+            let (number, mark) = (me.last_claim, me.disk.mark);
+            let says = if me.disk.rotten { Says::Damaged } else { says };
+            self.sent.insert(Sent::Claim { server, session, number, content, says, mark });
         }
     }
 
@@ -171,7 +194,7 @@ impl World {
             me.disk.mark.writes += 1;
         }
         me.has_written = true;
-        self.claim(server);
+        self.claim_as(server, if self.suspected { Says::Replaces } else { Says::Holds });
     }
 
     fn apply(&mut self, command: Command) {
@@ -201,8 +224,8 @@ impl World {
             Notice::SessionEnded { server, session } => Some((server, Told::Ended { session })),
             Notice::Outcome { server, session, number, outcome } => {
                 // Either lets a writer be acknowledged.
-                if let Outcome::Holder { placement, whole: true } | Outcome::Surplus { placement } =
-                    outcome
+                if let Outcome::Holder { placement, whole: true, .. }
+                | Outcome::Surplus { placement } = outcome
                 {
                     self.misled |= placement.holders.iter().any(|holder| {
                         let member = self.ledger.map().members[&holder.server];
@@ -212,7 +235,7 @@ impl World {
                 let released = !matches!(outcome, Outcome::Pending | Outcome::Holder { .. });
                 released.then_some((server, Told::Released { session, number }))
             }
-            Notice::Changed { .. } => None,
+            Notice::Changed { .. } | Notice::Replaced { .. } => None,
         }
     }
 
@@ -250,6 +273,7 @@ impl World {
             Mishap::Retry => me.has_written && me.session.is_some(),
             Mishap::Rival => !me.has_written && me.session.is_some(),
             Mishap::Expire => server == 0 && self.ledger.pending_chunks() > 0,
+            Mishap::Suspect => server == 0 && !self.suspected && self.entry().is_some(),
             Mishap::Rot => me.disk.copy.is_some() && !me.disk.rotten,
             Mishap::Restart | Mishap::Wipe | Mishap::Rollback | Mishap::Fence => me.has_written,
         }
@@ -260,6 +284,7 @@ impl World {
         let me = &mut self.servers[server];
         match mishap {
             Mishap::Retry => self.write(server, 0),
+            Mishap::Suspect => self.suspected = true,
             Mishap::Rival => self.write(server, 1),
             Mishap::Expire => self.apply(Command::Expire { through: 0 }),
             Mishap::Rot => {
@@ -396,6 +421,11 @@ fn two_servers_that_lose_or_leave_their_copies() {
 #[test]
 fn retries_among_releases() {
     verify(&[Mishap::Retry, Mishap::Expire, Mishap::Rot], 4, 1);
+}
+
+#[test]
+fn replacing_a_suspect_frees_no_copy_that_the_record_needs() {
+    verify(&[Mishap::Suspect, Mishap::Retry, Mishap::Wipe, Mishap::Rot], 2, 1);
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //!
 //! Draws stay within what a cluster must get over with no operator. Only two servers ever lose
 //! copies. One of them may lose its disk again and again, whatever else fails; both do so only in
-//! runs where no other voter restarts, as that one would then find too few to vouch for it.
+//! runs where no other voter restarts, as that one would then find too few to vouch for it. The one
+//! exception is a storyline in which three servers that do not vote lose their disks together.
 
 use chunkcast_lab::{
     Cluster, Disk, Fabric, FaultKind, FaultSpec, Host, Pick, Readers, Target, Targets, Workload,
@@ -59,6 +60,7 @@ pub fn draw(seed: u64) -> Workload {
     };
     workload.faults = dice.faults(&workload);
     Dice(SmallRng::seed_from_u64(mix(&[seed, 1]))).add_storylines(&mut workload);
+    Dice(SmallRng::seed_from_u64(mix(&[seed, 11]))).add_late_retries(&mut workload);
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload
 }
@@ -108,6 +110,28 @@ impl Dice {
             let fault = self.fault(kind, target, workload);
             workload.faults.push(FaultSpec { at_s: 0.5, for_s: Some(for_s), every_s, ..fault });
         }
+    }
+
+    /// Retries that come long after the first write, when its holders may be gone. In a small
+    /// cluster that is slow to fence, some then find all three destroyed and still in the record.
+    fn add_late_retries(&mut self, workload: &mut Workload) {
+        use FaultKind::*;
+        workload.writers.resend_after_ms = self.one_of(&[0.0, 0.0, 300.0, 1000.0]);
+        let Cluster { servers, repair_after_s, .. } = workload.cluster;
+        let loses_disks = workload.faults.iter().any(|fault| fault.kind.destroys());
+        if !(8..=9).contains(&servers) || repair_after_s < 4.0 || loses_disks {
+            return;
+        }
+        // Only about one chunk in fifty has those three holders, so there must be many retries.
+        workload.writers.retry_share = 1.0;
+        workload.writers.conflict_share = 0.0;
+        workload.writers.chunks_per_s *= 3.0;
+        workload.writers.resend_after_ms = workload.duration_s * 400.0;
+        let last_three = (servers - 3..servers).map(|number| Target::Host(Host::Server(number)));
+        let kind = self.one_of(&[Wipe, Wipe, Wipe, BitRot]);
+        let fault = self.fault(kind, Targets(last_three.collect()), workload);
+        let (at_s, for_s) = (workload.duration_s / 2.0, fault.for_s.map(|_| 3.0));
+        workload.faults.push(FaultSpec { at_s, for_s, every_s: 0.0, ..fault });
     }
 
     fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {

@@ -91,9 +91,18 @@ impl World {
             Err(format!("only {up} servers are up"))
         } else if pending_claims > 0 || !healing.surveyed || healing.short[1..] != [0, 0] {
             Err(format!("{pending_claims} claims are pending, and {healing:?}"))
+        } else if healing.short[0] == 0 && self.servers_keep_damaged_copies() {
+            Err("damaged copies are kept, although every chunk is whole".into())
         } else {
             Ok(())
         }
+    }
+
+    fn servers_keep_damaged_copies(&self) -> bool {
+        let processes = self.machines.iter().filter_map(|machine| self.process(machine.server?));
+        processes
+            .map(|process| &process.program)
+            .any(|program| matches!(program, Program::Server(it) if it.core.damaged_copies() > 0))
     }
 
     /// Chunks with no copy left cannot heal. The checker says whether faults excuse them.

@@ -187,3 +187,8 @@ fn bytes_served_before_commit_are_caught() {
         &[Rule::OnlyCommittedBytes, Rule::OneContent, Rule::StaysFound],
     );
 }
+
+#[test]
+fn a_retry_that_is_acknowledged_with_no_living_copy_is_caught() {
+    is_caught(Flaw::RetryTrustsSilentHolders, &[Rule::Survives]);
+}

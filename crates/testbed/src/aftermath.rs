@@ -79,6 +79,32 @@ pub fn await_healing(client: &Client) -> Result<()> {
     await_quiet(client, |status| unfinished(status, true))
 }
 
+/// Returns once each of `servers` has no copy left to claim or free. The log cannot tell that, as it
+/// does not see a released copy leave the disk. It gives up if the count stops falling, which it does
+/// for damaged copies of a chunk that is lost, and leaves the judgement to the audit.
+pub fn await_releases(client: &Client, servers: &[u16]) -> Result<()> {
+    let some_are_lost = status(client).is_some_and(|status| status.healing.short[0] > 0);
+    let patience = if some_are_lost { Duration::from_secs(3) } else { STANDSTILL_PATIENCE };
+    let (mut fewest, mut since) = (u64::MAX, Instant::now());
+    let mut busy = servers.to_vec();
+    while !busy.is_empty() && since.elapsed() < patience {
+        let mut left = 0;
+        for server in std::mem::take(&mut busy) {
+            let vitals = block_on(client.vitals(ServerId(server)))
+                .with_context(|| format!("server:{server} does not say how it is"))?;
+            if vitals.catching_up || vitals.copies_in_progress > 0 {
+                left += vitals.copies_in_progress + 1;
+                busy.push(server);
+            }
+        }
+        if left < fewest {
+            (fewest, since) = (left, Instant::now());
+        }
+        interrupt::sleep(POLL_EVERY)?;
+    }
+    Ok(())
+}
+
 fn await_quiet(
     client: &Client,
     unfinished: impl Fn(Option<&ClusterStatus>) -> Option<String>,

@@ -170,6 +170,7 @@ fn examine(
     let records = journal.survive(aftermath::records(admin))?;
 
     journal.phase("Auditing the disks");
+    journal.survive(aftermath::await_releases(admin, &cluster.servers()))?;
     journal.casualties(&cluster.slots());
     cluster.down()?;
     let servers = cluster.servers();

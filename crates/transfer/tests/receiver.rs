@@ -34,6 +34,7 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
         data_stamp: Stamp(0),
         round_trip_us: 2 * ONE_WAY.as_micros() as u32,
         oldest_open: 0,
+        suspects: None,
     }
 }
 

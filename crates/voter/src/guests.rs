@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkcast_placement::{Atlas, Notice};
 use chunkcast_wire::{
-    Founding, LeaderStatus, Message, NetOut, Outcome, Role, ServerId, Session, StreamId, Time,
-    timeouts,
+    Chunk, Founding, LeaderStatus, Message, NetOut, Outcome, Role, ServerId, Session, StreamId,
+    Time, timeouts,
 };
 
 const MAX_GUESTS: usize = 16_384;
@@ -31,6 +31,7 @@ pub(crate) struct Guests {
     servers: BTreeMap<ServerId, StreamId>,
     /// Gathered during one turn, to leave as one message for each server.
     outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
+    replaced: BTreeMap<ServerId, Vec<Chunk>>,
     /// The number of pings that each stream has sent during this turn.
     owed_pongs: BTreeMap<StreamId, usize>,
     status: LeaderStatus,
@@ -140,6 +141,11 @@ impl Guests {
             Notice::SessionEnded { server, session } => {
                 self.tell(server, Message::SessionEnded { session }, net);
             }
+            Notice::Replaced { server, chunk } => {
+                if self.servers.contains_key(&server) {
+                    self.replaced.entry(server).or_default().push(chunk);
+                }
+            }
             Notice::Changed { .. } => {}
         }
     }
@@ -204,6 +210,9 @@ impl Guests {
         }
         while let Some(&server) = self.outcomes.keys().next() {
             self.send_outcomes(server, net);
+        }
+        for (server, chunks) in std::mem::take(&mut self.replaced) {
+            self.tell(server, Message::Replaced(chunks), net);
         }
         let mut unasked = Vec::new();
         if std::mem::replace(&mut self.status, status) != status {

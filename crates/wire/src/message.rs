@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    Registration, Retirement, Seat, ServerId, Session,
+    Registration, Retirement, Seat, ServerId, Session, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -74,6 +74,9 @@ pub enum Message {
     Unexplained {
         copies: u64,
     },
+    /// To a server: other copies have taken the places of its copies of these chunks. This is only
+    /// a hint to claim them again, and it may be lost.
+    Replaced(Vec<Chunk>),
 }
 
 /// How a voter sees the log.
@@ -115,6 +118,8 @@ pub enum Request {
     Retirements { from: u64 },
     /// To a server, from an admin: delete the copies that the log cannot account for.
     Discard,
+    /// To a server: what it tells an operator about itself.
+    Vitals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +152,7 @@ pub enum Reply {
         first: u64,
         page: Vec<Retirement>,
     },
+    Vitals(Box<Vitals>),
     /// The cursor lies beyond the `newest` commit, so this log never gave it out.
     CursorInFuture {
         newest: u64,

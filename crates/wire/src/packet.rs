@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkId, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp, Status, Vitals,
+    Chunk, ChunkId, Digest, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp,
+    Status, Vitals,
 };
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
@@ -96,6 +97,9 @@ pub enum Control {
         token: u64,
         vitals: Box<Vitals>,
     },
+    /// From a writer to a holder: read your copy of this chunk and check it. The reply is an
+    /// `Answer` of `Verified`, `Nothing`, or `Expecting` if the result is not known yet.
+    Verify(Chunk),
 }
 
 /// What a server knows of an ID without asking anybody.
@@ -109,12 +113,15 @@ pub enum Holding {
     Undecided,
     /// It has no copy. This says nothing about other servers.
     Nothing,
+    /// It has just read a copy with this digest from its disk, and the copy is good.
+    Verified(Digest),
 }
 
 /// The log's decision on a write, as a server passes it to the writer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// Three sound holders have it. If the speaker is one of them, it has durably noted so.
+    /// This transfer's claim helped to commit the chunk, and the speaker has durably noted that it
+    /// is one of the three holders.
     Placed(Placement),
     /// These bytes are committed, but need more copies before a write is acknowledged.
     Short(Placement),
@@ -122,4 +129,8 @@ pub enum Verdict {
     Conflict,
     /// The ID's run is retired.
     Retired,
+    /// These bytes were committed already, and the log knows of nothing wrong with the holders. That
+    /// may be out of date, so the writer must hear from each. If the speaker is one of them, it has
+    /// verified its copy and durably noted so.
+    Found(Placement),
 }

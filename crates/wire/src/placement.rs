@@ -78,6 +78,31 @@ impl Placement {
     }
 }
 
+/// The holders in a committed record that did not confirm their copies to a writer that retried the
+/// chunk. The writer names them in its offers, and the servers that store the chunk name them in
+/// their claims, so that the log lets the fresh copies take their places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Suspects(pub [Option<ServerId>; REPLICAS]);
+
+impl Suspects {
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(Option::is_none)
+    }
+
+    pub fn contains(&self, server: ServerId) -> bool {
+        self.0.contains(&Some(server))
+    }
+
+    pub fn remove(&mut self, server: ServerId) {
+        self.0 = self.0.map(|suspect| suspect.filter(|&suspect| suspect != server));
+    }
+
+    /// Whether `placement` still relies on one of them.
+    pub fn any_in(&self, placement: &Placement) -> bool {
+        placement.servers().into_iter().any(|server| self.contains(server))
+    }
+}
+
 /// A committed chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -144,6 +169,8 @@ pub enum ClaimKind {
     Holds,
     /// "My copy is damaged." It is `Pending` until the chunk is whole without this copy.
     Damaged,
+    /// The same promise as `Holds`, for a copy that may also take the place of one of these holders.
+    Replaces(Suspects),
 }
 
 /// What the log made of one claim.
@@ -151,8 +178,9 @@ pub enum ClaimKind {
 pub enum Outcome {
     /// Counted, and the copy must stay. A `Holds` claim gets another outcome later.
     Pending,
-    /// The server is a holder. `whole` if all three holders are unfenced and undamaged.
-    Holder { placement: Placement, whole: bool },
+    /// The server is a holder. `whole` if all three holders are unfenced and undamaged. `existing`
+    /// if the chunk was committed before this claim came.
+    Holder { placement: Placement, whole: bool, existing: bool },
     /// Released: three other sound holders have these bytes.
     Surplus { placement: Placement },
     /// Released: the ID is committed with other bytes.

@@ -19,6 +19,8 @@ pub enum Flaw {
     NoRateControl,
     /// One log entry and one fsync for each claim, and no bound on those that wait.
     NoBatching,
+    /// A retry is acknowledged on the word of the log, although holders stay silent.
+    RetryTrustsSilentHolders,
 }
 
 #[cfg(not(feature = "plant"))]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Refusal, ServerId, Time, TransferId, Verdict};
+use crate::{Chunk, Refusal, ServerId, Suspects, Time, TransferId, Verdict};
 
 /// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub struct Offer {
     pub round_trip_us: u32,
     /// The writer's oldest open transfer is this many IDs back. All before it are released.
     pub oldest_open: u32,
+    /// Holders that the keepers' copies may replace. Only a retry names any.
+    pub suspects: Option<Suspects>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

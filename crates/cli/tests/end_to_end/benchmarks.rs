@@ -125,6 +125,13 @@ fn faults_of_disks_break_no_promise() {
     bench(&room_with(&faults.concat()), "--set duration_s=10");
 }
 
+/// With no readers, only the scrub after the load finds the rot, and the audit follows at once.
+#[test]
+fn copies_that_are_found_rotten_just_before_the_audit_are_freed_by_then() {
+    let room = room_with(&fault(1, "bit_rot", "server:5,server:6"));
+    bench(&room, "--set duration_s=1.5 --set readers.count=0 --set readers.reads_per_s=0");
+}
+
 #[test]
 fn a_power_cut_catches_a_claim_before_fsync_and_nothing_else() {
     let room = room_with(&fault(2, "power_loss", "all"));

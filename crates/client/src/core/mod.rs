@@ -88,8 +88,12 @@ enum Ending {
 
 impl Means<'_> {
     fn ask(&mut self, now: Time, server: ServerId, id: &ChunkId) {
+        self.send(now, server, Control::Ask(id.clone()));
+    }
+
+    fn send(&mut self, now: Time, server: ServerId, control: Control) {
         if let Some(location) = self.attachment.map().location(server) {
-            self.sender.send_control(now, location.addr, Control::Ask(id.clone()), self.net);
+            self.sender.send_control(now, location.addr, control, self.net);
         }
     }
 }

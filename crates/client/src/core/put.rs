@@ -1,21 +1,37 @@
 //! One write, from its start to its acknowledgement.
+//!
+//! A first attempt is safe once the log has committed it, because the three claims that did so are
+//! fresh. It then waits briefly for the holders to note the commit, so that each can serve the chunk
+//! even if it is cut off from every voter, and it does without one that is silent.
+//!
+//! A retry, which is a write that finds its ID committed, has no such evidence. The log takes up to
+//! `repair_after` to notice a dead server, and never notices a copy that rots unread. So a retry is
+//! acknowledged only when all three holders have verified their copies since the write began. It
+//! sends the chunk again to replace those that do not.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, Holding, Refusal, ServerId, Time, Verdict};
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{
+    Chunk, Control, Holder, Holding, Placement, Refusal, ServerId, Suspects, Time, Verdict,
+};
 
 use super::roll_call::RollCall;
 use super::{Answer, Ending, Means, Turn};
 use crate::Error;
 
-/// The log learns of a lost disk only when its server registers, and until then repeats its verdict.
+/// The least time between two transfers of one write's chunk that the write itself asks for.
 const START_OVER_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Put {
     pub chunk: Chunk,
     bytes: Bytes,
     state: State,
+    /// Whether some server has said that the chunk was committed before its claim.
+    is_retry: bool,
+    /// The holders that have verified their copies since this write began.
+    confirmed: Vec<Holder>,
     refusal: Option<Refusal>,
     may_start_at: Time,
 }
@@ -25,15 +41,23 @@ enum State {
     New,
     Sending,
     Placed(RollCall),
-    /// A holder named by the verdict has lost its disk since. A new attempt makes up for it.
-    StartOver,
+    /// These holders did not confirm their copies. A new transfer will make up for them.
+    StartOver(Suspects),
     Conflict,
     Retired,
 }
 
 impl Put {
     pub fn new(chunk: Chunk, bytes: Bytes) -> Put {
-        Put { chunk, bytes, state: State::New, refusal: None, may_start_at: Time::ZERO }
+        Put {
+            chunk,
+            bytes,
+            state: State::New,
+            is_retry: false,
+            confirmed: Vec::new(),
+            refusal: None,
+            may_start_at: Time::ZERO,
+        }
     }
 
     /// Whether only the sender's news, the deadline or a lost majority can move it on.
@@ -46,59 +70,104 @@ impl Put {
     }
 
     pub fn on_verdict(&mut self, now: Time, by: ServerId, verdict: Verdict) {
-        match (&self.state, verdict) {
-            (State::Sending, Verdict::Conflict) => self.state = State::Conflict,
-            (State::Sending, Verdict::Retired) => self.state = State::Retired,
-            (State::Sending, Verdict::Placed(placement)) => {
-                self.state = State::Placed(RollCall::new(now, placement));
+        let placement = match verdict {
+            Verdict::Placed(it) | Verdict::Found(it) | Verdict::Short(it) => it,
+            Verdict::Conflict | Verdict::Retired => {
+                if self.is_sending() {
+                    self.state =
+                        if verdict == Verdict::Retired { State::Retired } else { State::Conflict };
+                }
+                return;
             }
-            _ => {}
-        }
-        if let (State::Placed(call), Verdict::Placed(placement) | Verdict::Short(placement)) =
-            (&mut self.state, verdict)
-            && placement.names(by)
-        {
-            call.tick_off(by);
+        };
+        self.is_retry |=
+            !matches!(verdict, Verdict::Placed(_)) && !planted(Flaw::RetryTrustsSilentHolders);
+        self.confirm(by, placement);
+        let is_news = match &self.state {
+            State::Sending => true,
+            State::Placed(call) => placement.generation > call.placement().generation,
+            _ => false,
+        };
+        if is_news && !matches!(verdict, Verdict::Short(_)) {
+            self.state = State::Placed(RollCall::new(now, placement, &self.confirmed));
         }
     }
 
     pub fn on_answer(&mut self, server: ServerId, holding: &Holding) {
         let State::Placed(call) = &mut self.state else { return };
+        let placement = call.placement();
         match holding {
             Holding::Expecting => call.keep_waiting_for(server),
-            Holding::Nothing if call.placement().names(server) => self.state = State::StartOver,
-            _ => call.tick_off(server),
+            Holding::Verified(digest) if *digest == self.chunk.digest => {
+                self.confirm(server, placement);
+            }
+            Holding::Nothing if placement.names(server) => {
+                call.tick_off(server);
+                self.confirmed.retain(|holder| holder.server != server);
+                self.is_retry = true;
+            }
+            Holding::Noted(_) | Holding::Undecided if !self.is_retry => call.tick_off(server),
+            _ => {}
         }
+    }
+
+    /// Records that `server` has verified its copy, if `placement` names it.
+    fn confirm(&mut self, server: ServerId, placement: Placement) {
+        let Some(&holder) = placement.holders.iter().find(|it| it.server == server) else { return };
+        if !self.confirmed.contains(&holder) {
+            self.confirmed.push(holder);
+        }
+        if let State::Placed(call) = &mut self.state {
+            call.tick_off(server);
+        }
+    }
+
+    /// The holders that keep this write from being acknowledged, once the roll call is over.
+    fn suspects(&self, placement: Placement) -> Suspects {
+        let is_suspect = |holder| self.is_retry && !self.confirmed.contains(&holder);
+        Suspects(placement.holders.map(|holder| is_suspect(holder).then_some(holder.server)))
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
         let Turn { now, token, .. } = *turn;
-        match &mut self.state {
+        let mut wake_at = Time::NEVER;
+        if let State::Placed(call) = &mut self.state {
+            for server in call.take_due(now) {
+                match self.is_retry {
+                    true => means.send(now, server, Control::Verify(self.chunk.clone())),
+                    false => means.ask(now, server, &self.chunk.id),
+                }
+            }
+            if call.is_over(now) {
+                let placement = call.placement();
+                let suspects = self.suspects(placement);
+                if suspects.is_empty() {
+                    return Ending::Now(Ok(Answer::Placed(placement)));
+                }
+                self.state = State::StartOver(suspects);
+            } else if self.is_retry {
+                wake_at = call.ask_at();
+            } else {
+                // A first attempt is safe already, so no deadline fails it any more.
+                return Ending::NotBefore(call.ask_at());
+            }
+        }
+        let start_with = match self.state {
             State::Conflict => return Ending::Now(Err(Error::Conflict)),
             State::Retired => return Ending::Now(Err(Error::Retired)),
-            // The chunk is committed, so no deadline fails the write any more.
-            State::Placed(call) => {
-                for server in call.take_due(now) {
-                    means.ask(now, server, &self.chunk.id);
-                }
-                return match call.is_over(now) {
-                    true => Ending::Now(Ok(Answer::Placed(call.placement()))),
-                    false => Ending::NotBefore(call.ask_at()),
-                };
-            }
-            State::New if means.attachment.map().version == 0 => {}
-            State::StartOver if now < self.may_start_at => {}
-            State::New | State::StartOver => {
-                self.may_start_at = now + START_OVER_EVERY;
-                means.sender.finish(now, token, means.net);
-                means.sender.start(now, token, self.chunk.clone(), self.bytes.clone());
-                self.state = State::Sending;
-            }
-            State::Sending => {}
+            State::New if means.attachment.map().version > 0 => Some(Suspects::default()),
+            State::StartOver(suspects) if now >= self.may_start_at => Some(suspects),
+            _ => None,
+        };
+        if let Some(suspects) = start_with {
+            self.may_start_at = now + START_OVER_EVERY;
+            means.sender.finish(now, token, means.net);
+            means.sender.start_replacing(token, self.chunk.clone(), self.bytes.clone(), suspects);
+            self.state = State::Sending;
         }
         let error = match self.refusal {
             _ if turn.majority_lost => Error::NoMajority,
-            _ if now < turn.deadline => return Ending::NotBefore(Time::NEVER),
+            _ if now < turn.deadline => return Ending::NotBefore(wake_at),
             Some(Refusal::Busy) => Error::Busy,
             Some(Refusal::NoSpace) => Error::NoSpace,
             Some(Refusal::NoMajority) => Error::NoMajority,
@@ -111,22 +180,51 @@ impl Put {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{ChunkId, Holder, Placement};
+    use chunkcast_wire::{ChunkId, Record};
 
     use super::*;
 
+    fn placement(generation: u32, servers: [u16; 3]) -> Placement {
+        let holders = servers.map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        Placement { generation, holders }
+    }
+
+    fn sending() -> Put {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
+        Put { state: State::Sending, ..Put::new(chunk, Bytes::new()) }
+    }
+
+    /// The holders that the write would replace if it heard nothing more.
+    fn suspects(put: &Put) -> Vec<u16> {
+        let State::Placed(call) = &put.state else { panic!("the write has no placement") };
+        put.suspects(call.placement()).0.into_iter().flatten().map(|server| server.0).collect()
+    }
+
     #[test]
     fn a_write_is_never_acknowledged_with_a_holder_that_says_it_has_no_copy() {
-        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
-        let placed = Verdict::Placed(Placement { generation: 1, holders });
-        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
-        let mut put = Put::new(chunk, Bytes::new());
-        for _ in 0..3 {
-            put.state = State::Sending;
-            put.on_verdict(Time::ZERO, ServerId(0), placed);
-            put.on_verdict(Time::ZERO, ServerId(1), placed);
-            put.on_answer(ServerId(2), &Holding::Nothing);
-            assert!(matches!(put.state, State::StartOver));
-        }
+        let placed = Verdict::Placed(placement(1, [0, 1, 2]));
+        let mut put = sending();
+        put.on_verdict(Time::ZERO, ServerId(0), placed);
+        put.on_verdict(Time::ZERO, ServerId(1), placed);
+        assert!(suspects(&put).is_empty(), "a first attempt does without a silent holder");
+        put.on_answer(ServerId(2), &Holding::Nothing);
+        assert_eq!(suspects(&put), [2]);
+    }
+
+    #[test]
+    fn a_retry_counts_only_the_holders_that_have_verified_their_copies() {
+        let (old, new) = (placement(1, [0, 1, 2]), placement(3, [0, 5, 6]));
+        let mut put = sending();
+        put.on_verdict(Time::ZERO, ServerId(5), Verdict::Found(old));
+        assert_eq!(suspects(&put), [0, 1, 2]);
+        put.on_answer(ServerId(0), &Holding::Verified(put.chunk.digest));
+        let record = Record { chunk: put.chunk.clone(), placement: old };
+        put.on_answer(ServerId(1), &Holding::Noted(record));
+        assert_eq!(suspects(&put), [1, 2]);
+
+        put.state = State::Sending;
+        put.on_verdict(Time::ZERO, ServerId(5), Verdict::Short(placement(2, [0, 5, 2])));
+        put.on_verdict(Time::ZERO, ServerId(6), Verdict::Found(new));
+        assert!(suspects(&put).is_empty());
     }
 }

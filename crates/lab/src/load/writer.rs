@@ -105,11 +105,12 @@ impl Writer {
         }
         self.held -= 1;
         self.held_bytes -= u64::from(write.payload.size);
-        if let Some(payload) = write.sequel.filter(|_| now < self.load_end) {
+        let due = now + (self.plan.writers.resend_after_ms * MILLISECOND as f64) as Nanos;
+        if let Some(payload) = write.sequel.filter(|_| due < self.load_end) {
             let id = write.id.clone();
-            let sequel = Write { id, payload, due: now, backoff: FIRST_BACKOFF, sequel: None };
+            let sequel = Write { id, payload, due, backoff: FIRST_BACKOFF, sequel: None };
             self.hold(&sequel);
-            self.waiting.entry(now).or_default().push_back(sequel);
+            self.waiting.entry(due).or_default().push_back(sequel);
         }
     }
 

@@ -55,6 +55,7 @@ impl Workload {
             ("writers.skew", writers.skew, 0.0..=10.0),
             ("writers.on_ms", writers.on_ms, rate.clone()),
             ("writers.off_ms", writers.off_ms, rate.clone()),
+            ("writers.resend_after_ms", writers.resend_after_ms, rate.clone()),
             ("writers.rate_limit_mbit", writers.rate_limit_mbit, rate),
             ("writers.retry_share", writers.retry_share, share.clone()),
             ("writers.conflict_share", writers.conflict_share, 0.0..=1.0 - writers.retry_share),

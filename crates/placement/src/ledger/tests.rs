@@ -1,6 +1,6 @@
 //! The cases that `tests/model.rs` leaves out, or that deserve to be read as examples.
 
-use chunkcast_wire::{Digest, Location};
+use chunkcast_wire::{Digest, Location, Suspects};
 
 use chunkcast_wire::{ClusterId, DiskState, Mark, Retirable, SimulatedAdmin};
 
@@ -108,7 +108,7 @@ fn the_first_three_that_agree_are_the_placement() {
     }
     let told = log.claim(2, 1, Holds);
     let (placement, lost) = (log.placement(), Outcome::Conflict);
-    let won = Outcome::Holder { placement, whole: true };
+    let won = Outcome::Holder { placement, whole: true, existing: false };
     assert_eq!(told, [(5, lost), (0, won), (4, lost), (1, won), (2, won)]);
     assert_eq!(log.claim(3, 1, Holds), [(3, Outcome::Surplus { placement })]);
     assert_eq!(log.claim(3, 2, Holds), [(3, lost)]);
@@ -133,7 +133,10 @@ fn a_disk_is_the_same_only_if_it_has_all_that_it_claimed() {
     assert_eq!(log.register(1, 1, Mark { session: 1, writes: 9 }), (2, 1));
     assert_eq!(log.register(2, 0, Mark::default()), (2, 1));
     let told = log.claim(1, 1, Holds);
-    assert_eq!(told, [(1, Outcome::Holder { placement: log.placement(), whole: false })]);
+    assert_eq!(
+        told,
+        [(1, Outcome::Holder { placement: log.placement(), whole: false, existing: true })]
+    );
     assert_eq!(log.holders(), (2, [0, 1, 2]));
 }
 
@@ -203,4 +206,18 @@ fn purging_counts_each_record_once_though_runs_nest_and_removed_records_linger()
         (*log.records).clone_from(&all);
     }
     assert_eq!((log.ledger.counters.chunks, log.ledger.counters.bytes), (1, entry.size.into()));
+}
+
+#[test]
+fn each_fresh_copy_of_a_retry_replaces_one_suspect_and_no_other_holder() {
+    let mut log = Log::with_chunk();
+    let replaces = ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, Some(ServerId(2))]));
+    log.claim(3, 1, replaces);
+    assert_eq!(log.holders(), (2, [3, 1, 2]));
+    log.claim(3, 1, replaces);
+    assert_eq!(log.holders(), (2, [3, 1, 2]), "a repeated claim is still one copy");
+    assert_eq!(log.claim(4, 2, replaces), [(4, Outcome::Conflict)]);
+    log.claim(4, 1, replaces);
+    assert_eq!(log.holders(), (3, [3, 1, 4]));
+    assert_eq!(log.claim(5, 1, replaces), [(5, Outcome::Surplus { placement: log.placement() })]);
 }

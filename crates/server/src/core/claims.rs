@@ -86,7 +86,7 @@ impl OpenClaims {
             return Some(open.chunk);
         }
         let pause = match open.kind {
-            ClaimKind::Holds => timeouts::PENDING_CLAIM,
+            ClaimKind::Holds | ClaimKind::Replaces(_) => timeouts::PENDING_CLAIM,
             ClaimKind::Damaged => {
                 timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
             }

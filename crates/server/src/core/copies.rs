@@ -17,8 +17,8 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Run, Stage, Time,
-    Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Run, Stage, Suspects,
+    Time, Verdict,
 };
 
 use super::claims::OpenClaims;
@@ -27,11 +27,14 @@ use super::jobs::{Jobs, Purpose};
 /// Beyond this a damaged copy is forgotten once the log has flagged it, so that a ruined disk takes
 /// bounded memory. The log has it rebuilt all the same, and a later walk frees it.
 const MAX_DAMAGED_REMEMBERED: usize = 2048;
+/// Word of a replaced copy is ignored while this many copies are in progress, so that it never
+/// crowds out writes. A later walk over the disk frees that copy.
+const MAX_COPIES_TO_RELEASE: usize = 4096;
 
 /// Why a copy is wanted.
 pub enum Want {
     /// A writer sent these bytes, or with no ticket, the server fetched them to heal.
-    Keep { bytes: Bytes, ticket: Option<Ticket> },
+    Keep { bytes: Bytes, ticket: Option<Ticket>, suspects: Option<Suspects> },
     /// Verify the copy on the disk and claim it.
     Reclaim,
     /// Verify the copy on the disk, and tell the log only if it is bad.
@@ -61,6 +64,11 @@ struct Copy {
     /// Where the last check found it.
     disk: DiskNumber,
     tickets: Vec<Ticket>,
+    /// The holders that its claim offers to replace.
+    suspects: Option<Suspects>,
+    /// Whether a transfer brought the chunk again after the copy was claimed. Such a writer is told
+    /// `Found`, because the commit may be older than its write.
+    sent_again: bool,
     /// Came while a job was open. Each source of wants bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -108,6 +116,12 @@ impl Copies {
         self.table.len()
     }
 
+    /// How many are damaged copies that the log has counted.
+    pub fn damaged(&self) -> usize {
+        let is_damaged = |copy: &&Copy| matches!(copy.phase, Phase::Damaged { counted: true });
+        self.table.values().filter(is_damaged).count()
+    }
+
     /// Whether some writer waits for a verdict.
     pub fn writers_waiting(&self) -> bool {
         self.writers_waiting > 0
@@ -141,6 +155,7 @@ impl Copies {
         match (&copy.phase, want) {
             (&Phase::Claimed { counted }, Want::Keep { ticket: Some(ticket), .. }) => {
                 copy.tickets.push(ticket);
+                copy.sent_again = true;
                 self.writers_waiting += 1;
                 self.reports.push((ticket, if counted { Stage::Counted } else { Stage::Stored }));
             }
@@ -177,6 +192,18 @@ impl Copies {
         }
     }
 
+    /// The log has given this copy's place to another. Claiming it again gets it released.
+    pub fn on_replaced(&mut self, chunk: Chunk, jobs: &mut Jobs) {
+        if let Some(Copy { phase: Phase::Damaged { counted }, disk, .. }) =
+            self.table.get_mut(&chunk)
+        {
+            *counted = false;
+            self.claims.open(chunk, ClaimKind::Damaged, *disk);
+        } else if self.table.len() < MAX_COPIES_TO_RELEASE {
+            self.want(chunk, Want::Reclaim, jobs);
+        }
+    }
+
     fn check_again(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         self.check(chunk.clone(), want, jobs);
         if let Some(Copy { phase: Phase::Checking { job: job @ Check::Keep }, .. }) =
@@ -188,8 +215,9 @@ impl Copies {
 
     fn check(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let checking = |job| Phase::Checking { job };
+        let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
         let (phase, job, ticket) = match want {
-            Want::Keep { bytes, ticket } => {
+            Want::Keep { bytes, ticket, .. } => {
                 (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes }, ticket)
             }
             Want::Reclaim => (checking(Check::Reclaim), Job::Verify(chunk.clone()), None),
@@ -199,7 +227,17 @@ impl Copies {
         jobs.submit(job, Purpose::Copy(chunk.clone()));
         let tickets = Vec::from_iter(ticket);
         self.writers_waiting += tickets.len();
-        self.table.insert(chunk, Copy { phase, disk: 0, tickets, deferred: VecDeque::new() });
+        self.table.insert(
+            chunk,
+            Copy {
+                phase,
+                disk: 0,
+                tickets,
+                suspects,
+                sent_again: false,
+                deferred: VecDeque::new(),
+            },
+        );
     }
 
     pub fn on_done(
@@ -228,7 +266,8 @@ impl Copies {
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
-                self.claims.open(chunk.clone(), ClaimKind::Holds, disk);
+                let kind = copy.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces);
+                self.claims.open(chunk.clone(), kind, disk);
                 Some(Phase::Claimed { counted: false })
             }
             (&Phase::Checking { job: job @ (Check::Keep | Check::Replace) }, Err(failure)) => {
@@ -288,14 +327,20 @@ impl Copies {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Counted)));
                 return;
             }
-            Outcome::Holder { placement, whole } => {
-                let verdict = if whole { Verdict::Placed } else { Verdict::Short }(placement);
+            Outcome::Holder { placement, whole, existing } => {
+                let verdict = if !whole {
+                    Verdict::Short(placement)
+                } else if existing || copy.sent_again {
+                    Verdict::Found(placement)
+                } else {
+                    Verdict::Placed(placement)
+                };
                 let record = Record { chunk: chunk.clone(), placement };
                 jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
                 copy.phase = Phase::Noting { record, verdict };
                 return;
             }
-            Outcome::Surplus { placement } => Stage::Decided(Verdict::Placed(placement)),
+            Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
             Outcome::Retired => Stage::Decided(Verdict::Retired),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
@@ -384,7 +429,7 @@ mod tests {
 
     impl Bench {
         fn keep(&mut self) {
-            let want = Want::Keep { bytes: Bytes::new(), ticket: None };
+            let want = Want::Keep { bytes: Bytes::new(), ticket: None, suspects: None };
             self.copies.want(chunk(1), want, &mut self.jobs);
         }
 
@@ -418,7 +463,10 @@ mod tests {
         let (number, _) = bench.claim().unwrap();
         bench.copies.on_tick(Time::NEVER, &mut bench.jobs);
         assert_eq!(bench.jobs.drain_new().count(), 0);
-        bench.outcome(number, Outcome::Holder { placement: placement(), whole: true });
+        bench.outcome(
+            number,
+            Outcome::Holder { placement: placement(), whole: true, existing: false },
+        );
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Note(_)));
         assert_eq!(bench.copies.len(), 0);
     }
@@ -499,6 +547,21 @@ mod tests {
             bench.outcome(number, Outcome::Pending);
         }
         assert_eq!(bench.copies.len(), MAX_DAMAGED_REMEMBERED);
+    }
+
+    #[test]
+    fn a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer() {
+        let mut bench = Bench::default();
+        bench.copies.want(chunk(1), Want::Inspect, &mut bench.jobs);
+        bench.finish(Err(Failure::Damaged));
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Pending);
+        assert_eq!(bench.claim(), None);
+        bench.copies.on_replaced(chunk(1), &mut bench.jobs);
+        assert_eq!(bench.jobs.drain_new().count(), 0, "the hint alone frees nothing");
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Surplus { placement: placement() });
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
     }
 
     #[test]

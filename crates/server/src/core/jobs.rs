@@ -17,6 +17,11 @@ pub enum Purpose {
         id: ChunkId,
         otherwise: Holding,
     },
+    /// To answer a writer's `Verify`.
+    Verify {
+        to: Source,
+        chunk: Chunk,
+    },
     Patrol,
     Purge(Run),
     Retirement,

@@ -29,9 +29,9 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Bustle, Claims, ClusterMap, Control, Core, Data, DiskNumber, Founding, Holding,
-    Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier, SeatId, Session, Source,
-    StreamEvent, StreamId, Time, timeouts,
+    Assembler, Bustle, Chunk, Claims, ClusterMap, Control, Core, Data, DiskNumber, Founding,
+    Holding, Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier, SeatId,
+    Session, Source, StreamEvent, StreamId, Time, timeouts,
 };
 
 use self::copies::{Copies, Want};
@@ -131,6 +131,8 @@ pub struct ServerCore {
     open_answers: usize,
     /// When a copy that a reader found missing may next be looked up.
     locate_missing_at: Time,
+    /// The copies that are being read to answer a writer's `Verify`.
+    verifying: BTreeSet<(Chunk, Source)>,
     /// The route and the session by which the open claims were sent.
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
@@ -196,6 +198,7 @@ impl ServerCore {
             scrub_requests: Vec::new(),
             open_answers: 0,
             locate_missing_at: now,
+            verifying: BTreeSet::new(),
             claimed_by: (0, None),
             damage_seen: 0,
             disks,
@@ -206,13 +209,20 @@ impl ServerCore {
         }
     }
 
-    /// Whether the server has nothing left to store, claim, free or catch up on.
+    /// Whether the server has nothing left to store, claim, free or catch up on. It may
+    /// still have [damaged copies](Self::damaged_copies).
     pub fn is_settled(&self) -> bool {
-        self.copies.len() == 0
+        self.copies.len() == self.damaged_copies()
             && self.registrar.session().is_some()
             && self.rebuilder.is_idle()
             && self.retirements.is_idle()
             && self.registrar.lapses_to_make_good().is_none()
+    }
+
+    /// The damaged copies that the log knows of. Each stays until its chunk has been rebuilt, which
+    /// is for ever if no good copy is left.
+    pub fn damaged_copies(&self) -> usize {
+        self.copies.damaged()
     }
 
     fn in_touch(&self, now: Time) -> bool {
@@ -258,6 +268,9 @@ impl ServerCore {
                 self.retirements.on_page(first, page, &mut self.standings);
             }
             Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),
+            Message::Replaced(chunks) => {
+                chunks.into_iter().for_each(|chunk| self.copies.on_replaced(chunk, &mut self.jobs));
+            }
             Message::Rebuild(records) => self.rebuilder.advise(now, records),
             _ => {}
         }
@@ -318,6 +331,9 @@ impl ServerCore {
             }
             (Purpose::Answer { to, id, otherwise }, _) => {
                 self.answer(to, id, otherwise, net);
+            }
+            (Purpose::Verify { to, chunk }, result) => {
+                self.on_verified(to, chunk, result.is_ok(), net)
             }
             (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
             (Purpose::Patrol, _) => self.patrol.on_listed(None),
@@ -428,6 +444,7 @@ impl Core for ServerCore {
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Ask(id) => self.on_ask(now, from, id),
+            Control::Verify(chunk) => self.on_verify(now, from, chunk, net),
             Control::Answer { .. } => {}
             Control::Examine { token, .. } => {
                 let vitals = Box::new(self.vitals(now));
@@ -456,11 +473,15 @@ impl Core for ServerCore {
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
         let mut kept = 0;
-        while let Some(Keep { ticket, chunk, bytes }) = self.receiver.next_keep() {
+        while let Some(Keep { ticket, chunk, bytes, suspects }) = self.receiver.next_keep() {
             self.rebuilder.on_ingest(now);
             kept += 1;
             self.tally.on_keep(now, ticket, chunk.size);
-            self.copies.want(chunk, Want::Keep { bytes, ticket: Some(ticket) }, &mut self.jobs);
+            self.copies.want(
+                chunk,
+                Want::Keep { bytes, ticket: Some(ticket), suspects },
+                &mut self.jobs,
+            );
         }
         self.bustle.count(now, kept);
         while let Some(read) = self.reads.start_next(now) {

@@ -104,8 +104,11 @@ impl Patrol {
         };
         walk.listed_all = copies.is_empty();
         walk.after = copies.last().map(|copy| copy.chunk.clone());
-        // A copy with no note is being claimed already.
-        walk.page.extend(copies.into_iter().filter(|copy| copy.noted.is_some()).map(|it| it.chunk));
+        // A copy with no note has just been verified. After a lapse it is claimed again all the same,
+        // because the verdict that it is about to note may be from before the lapse.
+        let reclaiming = matches!(walk.errand, Errand::Reclaim { .. });
+        let wanted = copies.into_iter().filter(|copy| reclaiming || copy.noted.is_some());
+        walk.page.extend(wanted.map(|copy| copy.chunk));
     }
 
     /// The errand and number of the walk, if it has just ended.

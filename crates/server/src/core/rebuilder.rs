@@ -123,7 +123,11 @@ impl Rebuilder {
             match bytes {
                 Some(bytes) => {
                     self.storing.push(record.chunk.clone());
-                    copies.want(record.chunk, Want::Keep { bytes, ticket: None }, jobs);
+                    copies.want(
+                        record.chunk,
+                        Want::Keep { bytes, ticket: None, suspects: None },
+                        jobs,
+                    );
                 }
                 None => wake = now,
             }

@@ -18,6 +18,8 @@ const MAX_OPEN_ANSWERS: usize = 1024;
 /// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
 /// and that must not crowd out the writes.
 const MAX_COPIES_TO_INSPECT: usize = super::MAX_COPIES_IN_PROGRESS / 4;
+/// How many copies are read at once for writers that retry. Further writers are told to wait.
+const MAX_OPEN_VERIFICATIONS: usize = 64;
 const MAX_SCRUB_REQUESTS: usize = 16;
 
 /// A request to scrub, which is answered when a walk with at least this number ends.
@@ -39,7 +41,7 @@ impl ServerCore {
         match event {
             StreamEvent::Up { peer } => self.admins.extend((peer == Role::Admin).then_some(stream)),
             StreamEvent::Message(Message::Request { number, request }) => {
-                if let Some(reply) = self.on_request(stream, number, request) {
+                if let Some(reply) = self.on_request(now, stream, number, request) {
                     net.send(stream, Message::Reply { number, reply });
                 }
             }
@@ -60,13 +62,20 @@ impl ServerCore {
     }
 
     /// The reply, unless it comes later.
-    fn on_request(&mut self, stream: StreamId, number: u64, request: Request) -> Option<Reply> {
+    fn on_request(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        number: u64,
+        request: Request,
+    ) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
         match request {
             Request::Read(chunk) => {
                 (!self.reads.push(Read { stream, number, chunk })).then_some(busy)
             }
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
+            Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
             Request::Scrub | Request::Discard
                 if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>
             {
@@ -162,6 +171,36 @@ impl ServerCore {
 
     pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
         self.open_answers -= 1;
+        self.send_answer(to, id, holding, net);
+    }
+
+    /// A writer that retries a committed chunk wants proof of this copy before it drops its bytes.
+    /// The server answers at once even if it must wait for its disk, to show that it is alive.
+    pub(super) fn on_verify(&mut self, now: Time, from: Source, chunk: Chunk, net: &mut NetOut) {
+        if !from.key.may_write() {
+            return;
+        }
+        let verdict_is_coming = self.copies.in_progress(&chunk) && self.in_touch(now);
+        if !verdict_is_coming
+            && self.verifying.len() < MAX_OPEN_VERIFICATIONS
+            && self.verifying.insert((chunk.clone(), from))
+        {
+            self.jobs.submit(Job::Verify(chunk.clone()), Purpose::Verify { to: from, chunk });
+        } else {
+            self.send_answer(from, chunk.id, Holding::Expecting, net);
+        }
+    }
+
+    pub(super) fn on_verified(&mut self, to: Source, chunk: Chunk, good: bool, net: &mut NetOut) {
+        self.verifying.remove(&(chunk.clone(), to));
+        let holding = if good { Holding::Verified(chunk.digest) } else { Holding::Nothing };
+        self.send_answer(to, chunk.id.clone(), holding, net);
+        if !good && self.copies.len() < MAX_COPIES_TO_INSPECT {
+            self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+        }
+    }
+
+    fn send_answer(&self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
         let server = self.config.location.server;
         net.control(to.addr, to.key, Control::Answer { id, server, holding });
     }

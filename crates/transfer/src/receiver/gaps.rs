@@ -241,6 +241,7 @@ mod tests {
             data_stamp: Stamp(100),
             round_trip_us,
             oldest_open: 0,
+            suspects: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Time};
+use chunkcast_wire::{Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Suspects, Time};
 use rand::rngs::SmallRng;
 
 use super::Ticket;
@@ -37,6 +37,7 @@ pub enum State {
 
 pub struct Inbound {
     pub chunk: Chunk,
+    pub suspects: Option<Suspects>,
     pub state: State,
     pub serial: u32,
     pub keep: bool,
@@ -62,6 +63,7 @@ impl Inbound {
         let pieces = offer.chunk.size.div_ceil(offer.piece_bytes.into());
         Inbound {
             chunk: offer.chunk.clone(),
+            suspects: offer.suspects,
             state: State::Receiving { assembly, gaps: Gaps::new(pieces, offer.stamp) },
             serial: 0,
             keep: false,

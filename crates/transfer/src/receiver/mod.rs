@@ -14,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::{
     Addr, Assembler, Chunk, Control, DATA_OVERHEAD_BYTES, Data, Held, KeyId, MAX_CHUNK_BYTES, Nack,
-    NetOut, Offer, Progress, Refusal, Report, ServerId, Source, Stage, Stamp, Status, Time,
-    TransferId,
+    NetOut, Offer, Progress, Refusal, Report, ServerId, Source, Stage, Stamp, Status, Suspects,
+    Time, TransferId,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -57,6 +57,8 @@ pub struct Keep {
     pub ticket: Ticket,
     pub chunk: Chunk,
     pub bytes: Bytes,
+    /// The holders that this copy may replace.
+    pub suspects: Option<Suspects>,
 }
 
 type Key = (TransferId, Source);
@@ -407,7 +409,12 @@ impl Host {
             self.assembling_bytes -= chunk.size as usize;
             self.backlog.add(now, ticket, chunk.size as usize);
             self.tickets.insert(ticket, key);
-            self.keeps.push_back(Keep { ticket, chunk, bytes: assembly.finish() });
+            self.keeps.push_back(Keep {
+                ticket,
+                chunk,
+                bytes: assembly.finish(),
+                suspects: inbound.suspects,
+            });
         }
     }
 

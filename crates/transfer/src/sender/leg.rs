@@ -6,7 +6,7 @@ use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Addr, Burst, Chunk, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS,
-    ServerId, Stamp, Time, TransferId,
+    ServerId, Stamp, Suspects, Time, TransferId,
 };
 
 use super::Shared;
@@ -45,6 +45,7 @@ pub struct Leg {
     pub pieces: u32,
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
+    suspects: Option<Suspects>,
     repairs: Repairs,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
@@ -64,6 +65,7 @@ impl Leg {
         (id, to): (TransferId, Addr),
         (servers, keepers): (&[ServerId], &[ServerId]),
         chunk: &Chunk,
+        suspects: Suspects,
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> Leg {
@@ -90,6 +92,7 @@ impl Leg {
             sent: 0,
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
+            suspects: (!suspects.is_empty()).then_some(suspects),
             repairs: Repairs::default(),
             small,
             serial: 0,
@@ -374,6 +377,7 @@ impl Leg {
             data_stamp: self.data_stamp,
             round_trip_us: shared.timing.round_trip().as_micros() as u32,
             oldest_open: shared.ids_back_to_oldest(self.id),
+            suspects: self.suspects,
         };
         shared.outlet.control(now, self.to, Control::Offer(offer), net);
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::{
     Addr, Chunk, ChunkId, ClusterMap, Control, DATA_OVERHEAD_BYTES, NetOut, Refusal, Report,
-    ServerId, Source, Time, TransferId, Verdict,
+    ServerId, Source, Suspects, Time, TransferId, Verdict,
 };
 
 use self::route::Router;
@@ -128,11 +128,17 @@ impl Sender {
     /// Queues a write, which is retried and re-routed until [`Sender::finish`]. A `token` that is in
     /// use is ignored.
     pub fn start(&mut self, _now: Time, token: u64, chunk: Chunk, bytes: Bytes) {
+        self.start_replacing(token, chunk, bytes, Suspects::default());
+    }
+
+    /// Like [`Sender::start`], for a chunk that is committed. The write adds keepers until each of
+    /// the `suspects` has been replaced, or has stored the chunk itself.
+    pub fn start_replacing(&mut self, token: u64, chunk: Chunk, bytes: Bytes, suspects: Suspects) {
         assert_eq!(chunk.size as usize, bytes.len(), "a chunk describes its own bytes");
         let number = self.started;
         if *self.numbers.entry(token).or_insert(number) == number {
             self.started += 1;
-            self.writes.insert(number, Box::new(Write::new(number, token, chunk, bytes)));
+            self.writes.insert(number, Box::new(Write::new(number, token, chunk, bytes, suspects)));
             self.queue.insert(number);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::{
     Addr, Chunk, Control, NetOut, Placement, Progress, REPLICAS, Refusal, ServerId, Stage, Status,
-    Time, Verdict,
+    Suspects, Time, Verdict,
 };
 
 use super::leg::Leg;
@@ -39,6 +39,8 @@ pub struct Write {
     /// Its fate is known, and only holders' verdicts are still of interest.
     settled: bool,
     short: Option<Placement>,
+    /// Holders that do not count for this write, although the log may think them healthy.
+    suspects: Suspects,
     refusal: Option<Refusal>,
     told_busy: bool,
     strikes: u32,
@@ -49,7 +51,7 @@ pub struct Write {
 }
 
 impl Write {
-    pub fn new(number: u64, token: u64, chunk: Chunk, bytes: Bytes) -> Write {
+    pub fn new(number: u64, token: u64, chunk: Chunk, bytes: Bytes, suspects: Suspects) -> Write {
         Write {
             token,
             chunk,
@@ -60,6 +62,7 @@ impl Write {
             verdicts: Vec::new(),
             settled: false,
             short: None,
+            suspects,
             refusal: None,
             told_busy: false,
             strikes: 0,
@@ -136,6 +139,7 @@ impl Write {
 
     pub fn on_status(&mut self, now: Time, status: &Status, shared: &mut Shared) {
         let server = status.report.server;
+        let status = &self.discount_suspects(*status);
         let Some(leg) = self.legs.iter_mut().find(|leg| leg.id == status.transfer) else { return };
         let sent_all_at = leg.sent_all_at;
         if let Some(at) = leg.members.iter().position(|member| member.server == server) {
@@ -169,6 +173,19 @@ impl Write {
             let polled = self.legs.iter().any(Leg::was_quiet_and_polled);
             shared.class_mut(&self.chunk).on_settled(now - at, polled);
         }
+    }
+
+    /// A placement that relies on a suspect is short of a copy, whatever the log thinks of it.
+    fn discount_suspects(&mut self, mut status: Status) -> Status {
+        if let Progress::Reached(Stage::Decided(verdict)) = &mut status.progress
+            && let Verdict::Found(placement) | Verdict::Short(placement) = *verdict
+        {
+            self.suspects.remove(status.report.server);
+            if self.suspects.any_in(&placement) {
+                *verdict = Verdict::Short(placement);
+            }
+        }
+        status
     }
 
     /// Acts on all that has changed or timed out. Returns when to review again. If no legs are left,
@@ -303,10 +320,12 @@ impl Write {
     /// Makes up for the keepers that do not count. Returns false if nobody is left to ask.
     fn name_keepers(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
         // A committed chunk that is short of copies takes one new holder at a time.
-        let short = self.short;
+        let (short, suspects) = (self.short, self.suspects);
         let useful = |member: &Member| {
-            short
-                .is_none_or(|placement| member.verdict.is_none() && !placement.names(member.server))
+            short.is_none_or(|placement| {
+                member.verdict.is_none()
+                    && (!placement.names(member.server) || suspects.contains(member.server))
+            })
         };
         let counted = self.members().filter(|member| member.counts() && useful(member)).count();
         for _ in counted..if short.is_some() { 1 } else { REPLICAS } {
@@ -344,7 +363,8 @@ impl Write {
         // A silent member that answers probes may be deaf to the group, so it is fit for unicast.
         let mut taken: Vec<ServerId> =
             self.members().filter(|m| !m.silent).map(|m| m.server).collect();
-        taken.extend(self.short.iter().flat_map(Placement::servers));
+        let holders = self.short.iter().flat_map(Placement::servers);
+        taken.extend(holders.filter(|&server| !self.suspects.contains(server)));
         taken.retain(|&server| shared.peers.knows(server));
         let proven = self.strikes > 0;
         let found = shared.choose(now, engaged, net, |router, outlook| {
@@ -381,7 +401,15 @@ impl Write {
         net: &mut NetOut,
     ) {
         let id = shared.new_transfer(self.number);
-        self.legs.push(Leg::open(now, (id, to), servers_and_keepers, &self.chunk, shared, net));
+        self.legs.push(Leg::open(
+            now,
+            (id, to),
+            servers_and_keepers,
+            &self.chunk,
+            self.suspects,
+            shared,
+            net,
+        ));
     }
 
     fn close_legs(

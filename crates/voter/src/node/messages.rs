@@ -164,9 +164,11 @@ impl VoterCore {
             Request::Map if self.can_serve() => {
                 return asker.reply(Reply::Map(self.machine.ledger.map().whole()), net);
             }
-            Request::Map | Request::Read(_) | Request::Scrub | Request::Discard => {
-                Refusal::Unavailable
-            }
+            Request::Map
+            | Request::Read(_)
+            | Request::Scrub
+            | Request::Discard
+            | Request::Vitals => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);
     }

@@ -20,7 +20,7 @@ fn every_voter_gives_the_same_placement() {
     let mut cluster = Cluster::start(9, 1);
     let wait = cluster.write(0..1, &[5, 6, 7]);
     assert!(wait <= Duration::from_millis(12), "no timer delays an idle log: {wait:?}");
-    let (_, Outcome::Holder { placement, whole: true }) = cluster.guests[&5].outcomes[0] else {
+    let (_, Outcome::Holder { placement, whole: true, .. }) = cluster.guests[&5].outcomes[0] else {
         panic!()
     };
     for voter in 0..5 {
