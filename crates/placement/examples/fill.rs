@@ -1,42 +1,107 @@
 //! Measures the rule and its table alone, with no log and no network.
 //!
-//! `cargo run --release -p chunkcast-placement --example fill -- FOLDER MILLIONS [random]`
+//! `cargo run --release -p chunkcast-placement --example fill -- FOLDER MILLIONS [random|churn] [retire]`
 //!
 //! Each chunk is claimed by three of 600 servers. IDs come from 64 interleaved runs, or with
-//! `random` are in no order. A folder that has records gets more, which measures a restart too.
+//! `random` are in no order. With `churn`, a nested run whose name sorts anywhere begins every
+//! 10,000 chunks, and the one from 300 runs before is retired. With `retire`, the 64 runs are all
+//! retired at the end. A folder that has records gets more, which measures a restart too.
 
 use std::error::Error;
 use std::io;
-use std::ops::{Bound, ControlFlow};
+use std::ops::{Bound, ControlFlow, Range};
 use std::path::Path;
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use chunkcast_disk::{Disk, RealDisk};
-use chunkcast_placement::{Command, Condition, Ledger, RecordStore, scan_table};
+use chunkcast_placement::{Command, Condition, Ledger, RecordStore, Records, scan_table};
 use chunkcast_wire::*;
 
 const SERVERS: u16 = 600;
+const RUNS: u64 = 64;
 const CHUNKS_PER_ENTRY: u64 = 1000;
+const CHUNKS_PER_CHURNED_RUN: u64 = 10_000;
+const CHURNED_RUNS_KEPT: u64 = 300;
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Names {
+    Ordered,
+    Random,
+    Churn,
+}
+
+/// Applies entries and takes checkpoints as a voter does.
+struct Voter {
+    ledger: Ledger,
+    records: RecordStore,
+    writing: Option<JoinHandle<io::Result<()>>>,
+    /// The time spent on the voter's own thread, in all and for the slowest entry.
+    busy: Duration,
+    slowest: Duration,
+}
+
+impl Voter {
+    fn apply(&mut self, entry: &[u8]) -> io::Result<()> {
+        let start = Instant::now();
+        let mut notices = Vec::new();
+        self.ledger.begin_entry(self.ledger.index() + 1, 1);
+        for command in Command::read_batch(entry) {
+            self.ledger.apply(command.expect("just encoded"), &mut self.records, &mut notices)?;
+        }
+        self.busy += start.elapsed();
+        self.slowest = self.slowest.max(start.elapsed());
+        Ok(())
+    }
+
+    fn checkpoint(&mut self) -> io::Result<()> {
+        self.finish_checkpoint()?;
+        let checkpoint = self.records.begin_checkpoint(&self.ledger).expect("the last has ended");
+        self.writing = Some(thread::spawn(move || checkpoint.write(Vec::new())));
+        Ok(())
+    }
+
+    fn finish_checkpoint(&mut self) -> io::Result<()> {
+        self.writing.take().map(|thread| thread.join().expect("no panic")).transpose()?;
+        self.records.end_checkpoint();
+        Ok(())
+    }
+
+    fn megabytes(&self) -> u64 {
+        self.records.table().used_bytes() / 1_000_000
+    }
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, folder, millions, rest @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
+    let [_, folder, millions, options @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("give a folder, and how many million records to add to it".into());
     };
-    let (folder, total) = (Path::new(folder), millions.parse::<u64>()? * 1_000_000);
-    let (start, disk) = (Instant::now(), RealDisk::open(folder)?);
+    let has = |option: &str| options.iter().any(|given| given == option);
+    let names = match () {
+        _ if has("random") => Names::Random,
+        _ if has("churn") => Names::Churn,
+        _ => Names::Ordered,
+    };
+    let start = Instant::now();
+    let disk = RealDisk::open(Path::new(folder))?;
     let mut records = RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?);
-    let mut ledger = records.saved_ledger()?.map_or_else(|| found(&mut records), Ok)?;
+    let ledger = records.saved_ledger()?.map_or_else(|| found(&mut records), Ok)?;
     println!("opened {} records in {:.2?}", ledger.counters().chunks, start.elapsed());
-    fill(&mut ledger, &mut records, total, rest == ["random"])?;
-    println!("{} bytes a record on disk", bytes_in(folder)? / ledger.counters().chunks);
-    let (start, mut settled) = (Instant::now(), 0);
-    scan_table(&**records.table(), Bound::Unbounded, |_, entry| {
-        settled += u64::from(entry.condition(ledger.map()) == Condition::Settled);
+    let (busy, slowest) = Default::default();
+    let mut voter = Voter { ledger, records, writing: None, busy, slowest };
+    fill(&mut voter, millions.parse::<u64>()? * 1_000_000, names)?;
+
+    let start = Instant::now();
+    let mut settled = 0;
+    scan_table(&**voter.records.table(), Bound::Unbounded, |_, entry| {
+        settled += u64::from(entry.condition(voter.ledger.map()) == Condition::Settled);
         ControlFlow::Continue(())
     })?;
     println!("surveyed {settled} records in {:.2?}", start.elapsed());
+    if has("retire") {
+        retire_all(&mut voter)?;
+    }
     Ok(())
 }
 
@@ -53,46 +118,86 @@ fn found(records: &mut RecordStore) -> io::Result<Ledger> {
     Ok(ledger)
 }
 
-fn fill(
-    ledger: &mut Ledger,
-    records: &mut RecordStore,
-    total: u64,
-    random: bool,
-) -> io::Result<()> {
-    let (first, first_index) = (ledger.counters().chunks, ledger.index());
-    let mut writing: Option<JoinHandle<_>> = None;
-    let (mut lap, mut notices) = (Instant::now(), Vec::new());
-    for index in 1..=total / CHUNKS_PER_ENTRY {
-        let done = index * CHUNKS_PER_ENTRY;
-        ledger.begin_entry(first_index + index, 1);
-        for command in
-            Command::read_batch(&entry(first + done - CHUNKS_PER_ENTRY..first + done, random))
-        {
-            ledger.apply(command.expect("just encoded"), records, &mut notices)?;
-        }
-        notices.clear();
-        if records.unsaved() >= 1 << 15 || done == total {
-            writing.take().map(|thread| thread.join().expect("no panic")).transpose()?;
-            records.end_checkpoint();
-            let checkpoint = records.begin_checkpoint(ledger).expect("the last has ended");
-            writing = Some(thread::spawn(move || checkpoint.write(Vec::new())));
+fn fill(voter: &mut Voter, total: u64, names: Names) -> io::Result<()> {
+    let first = voter.ledger.counters().commits;
+    let mut lap = Instant::now();
+    for done in (1..=total / CHUNKS_PER_ENTRY).map(|entries| entries * CHUNKS_PER_ENTRY) {
+        voter.apply(&entry(first + done - CHUNKS_PER_ENTRY..first + done, names))?;
+        if voter.records.unsaved() >= 1 << 15 || done == total {
+            voter.checkpoint()?;
         }
         if done.is_multiple_of(total / 5) {
-            let rate = (total / 5) as f64
-                / std::mem::replace(&mut lap, Instant::now()).elapsed().as_secs_f64();
-            println!("{} records, {rate:.0} decisions a second", first + done);
+            let rate = |took: Duration| (total / 5) as f64 / took.as_secs_f64();
+            println!(
+                "{} records in {} MB: {:.0} decisions a second, {:.0} for applying alone; the slowest entry took {:.1?}",
+                voter.ledger.counters().chunks,
+                voter.megabytes(),
+                rate(std::mem::replace(&mut lap, Instant::now()).elapsed()),
+                rate(std::mem::take(&mut voter.busy)),
+                std::mem::take(&mut voter.slowest),
+            );
         }
     }
-    writing.map_or(Ok(()), |thread| thread.join().expect("no panic"))
+    voter.finish_checkpoint()
+}
+
+fn retire_all(voter: &mut Voter) -> io::Result<()> {
+    let mut entry = Vec::new();
+    (0..RUNS).for_each(|run| retirement(&detector_run(run)).append_to(&mut entry));
+    let start = Instant::now();
+    voter.apply(&entry)?;
+    println!("applied the retirement of {RUNS} runs in {:.1?}", start.elapsed());
+    let list = |voter: &Voter| {
+        let start = Instant::now();
+        let (page, _) = voter.records.list("", None, MAX_PAGE_RECORDS as usize)?;
+        println!("listed {} records in {:.1?}", page.len(), start.elapsed());
+        io::Result::Ok(())
+    };
+    list(voter)?;
+    voter.checkpoint()?;
+    voter.finish_checkpoint()?;
+    println!("saved it after {:.1?}", start.elapsed());
+    list(voter)?;
+    let mut before = u64::MAX;
+    while voter.megabytes() != before {
+        before = voter.megabytes();
+        thread::sleep(Duration::from_secs(2));
+    }
+    println!("{before} MB are left after {:.0?}", start.elapsed());
+    Ok(())
+}
+
+fn retirement(run: &str) -> Command {
+    let run = Retirable::Run(Run::new(run).expect("short"));
+    Command::Retire(SimulatedAdmin.retire(ClusterId(1), run))
+}
+
+fn scramble(number: u64) -> u64 {
+    number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 14
+}
+
+fn detector_run(number: u64) -> String {
+    format!("shift7-det{number:02}")
+}
+
+fn churned_run(number: u64) -> String {
+    format!("beam{}/{:x}", number % 3, scramble(number))
 }
 
 /// One claim a command, which is the worst case.
-fn entry(numbers: std::ops::Range<u64>, random: bool) -> Vec<u8> {
+fn entry(numbers: Range<u64>, names: Names) -> Vec<u8> {
     let mut batch = Vec::new();
     for number in numbers {
-        let name = if random { number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 14 } else { number };
-        let id =
-            ChunkId::new(&format!("shift7-det{:02}/{:08}", name % 64, name / 64)).expect("short");
+        let place = if names == Names::Random { scramble(number) } else { number };
+        let mut id = format!("{}/{:08}", detector_run(place % RUNS), place / RUNS);
+        if names == Names::Churn {
+            let (run, index) = (number / CHUNKS_PER_CHURNED_RUN, number % CHUNKS_PER_CHURNED_RUN);
+            id = format!("{}/{index:08}", churned_run(run));
+            if let Some(old) = run.checked_sub(CHURNED_RUNS_KEPT).filter(|_| index == 0) {
+                retirement(&churned_run(old)).append_to(&mut batch);
+            }
+        }
+        let id = ChunkId::new(&id).expect("short");
         let chunk = Chunk { id, digest: Digest::of(&number.to_le_bytes()), size: 4_000_000 };
         for copy in 0..REPLICAS as u16 {
             let server = ServerId((u16::from(chunk.digest.0[0]) + copy * 200) % SERVERS);
@@ -103,11 +208,4 @@ fn entry(numbers: std::ops::Range<u64>, random: bool) -> Vec<u8> {
         }
     }
     batch
-}
-
-fn bytes_in(path: &Path) -> io::Result<u64> {
-    if !path.is_dir() {
-        return Ok(path.metadata()?.len());
-    }
-    path.read_dir()?.map(|entry| bytes_in(&entry?.path())).sum()
 }

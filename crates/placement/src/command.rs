@@ -29,7 +29,7 @@ pub enum Command {
     },
     /// As logs had it before retirements were signed. It does nothing after `Found`.
     RetireUnsigned(Run),
-    /// Remove some more of the records of retired runs.
+    /// Does nothing. Old logs have it from when the records of retired runs were removed in steps.
     Purge,
     /// Give the log this identity, unless it has one.
     Found(Founding),

@@ -9,7 +9,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{SignatureHash, signature_hash};
+use crate::{SignatureHash, Totals, signature_hash};
 
 /// A record without its ID. Encoded, it takes about 47 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,9 +87,15 @@ impl Entry {
 /// Where the rule keeps its entries.
 pub trait Records {
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
-    fn put(&mut self, id: ChunkId, entry: Entry);
-    /// For an ID that the rule will never ask about again, so it may linger.
-    fn remove(&mut self, id: ChunkId);
+    /// Adds the entry of an ID that has none.
+    fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()>;
+    /// Replaces an entry by one of the same size.
+    fn update(&mut self, id: ChunkId, entry: Entry);
+    /// How much retiring this would remove. It takes no longer for a large run.
+    fn totals(&self, target: &Retirable) -> io::Result<Totals>;
+    /// Removes the entries of what is about to be retired, and returns their totals. Listings lose
+    /// them at once. Lookups may still find them for a while, so ask [`Self::is_retired`] first.
+    fn remove(&mut self, target: &Retirable) -> io::Result<Totals>;
     /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
     fn list(
         &self,
@@ -149,12 +155,27 @@ impl Records for MemoryRecords {
         Ok(BTreeMap::get(self, id).copied())
     }
 
-    fn put(&mut self, id: ChunkId, entry: Entry) {
-        self.insert(id, entry);
+    fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        assert!(self.entries.insert(id, entry).is_none(), "an ID is committed once");
+        Ok(())
     }
 
-    fn remove(&mut self, id: ChunkId) {
-        BTreeMap::remove(self, &id);
+    fn update(&mut self, id: ChunkId, entry: Entry) {
+        assert!(self.entries.insert(id, entry).is_some(), "only a committed ID is updated");
+    }
+
+    fn totals(&self, target: &Retirable) -> io::Result<Totals> {
+        let mut totals = Totals::default();
+        for (_, entry) in self.iter().filter(|(id, _)| target.covers(id.as_str())) {
+            totals += Totals::of_chunk(entry.size);
+        }
+        Ok(totals)
+    }
+
+    fn remove(&mut self, target: &Retirable) -> io::Result<Totals> {
+        let removed = self.totals(target)?;
+        self.retain(|id, _| !target.covers(id.as_str()));
+        Ok(removed)
     }
 
     fn list(

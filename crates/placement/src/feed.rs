@@ -5,8 +5,10 @@
 
 use std::io;
 
-use chunkcast_disk::{Changes, View};
+use chunkcast_disk::{View, prefix_range};
 use chunkcast_wire::ChunkId;
+
+use crate::TableEdit;
 
 const PAGE_COMMITS: u64 = 1024;
 /// 8.4 million commits: 14 minutes at 10,000 a second, in about 150 MB.
@@ -36,9 +38,10 @@ impl Stretch {
         (!rest.is_empty()).then(|| rest.iter().take(PAGE_COMMITS as usize).cloned().collect())
     }
 
-    /// The pages that add this stretch to `table`, which has all earlier commits.
-    pub fn pages(&self, table: &dyn View) -> io::Result<Changes> {
-        let (mut pages, mut number, mut rest) = (Changes::new(), self.first, &self.ids[..]);
+    /// What adds this stretch to `table`, which has all earlier commits.
+    pub fn edit(&self, table: &dyn View) -> io::Result<TableEdit> {
+        let mut edit = TableEdit::default();
+        let (mut number, mut rest) = (self.first, &self.ids[..]);
         while !rest.is_empty() {
             let begun = number % PAGE_COMMITS;
             let (ids, later) = rest.split_at(rest.len().min((PAGE_COMMITS - begun) as usize));
@@ -47,10 +50,19 @@ impl Stretch {
             let old = old.unwrap_or_default();
             let old = old.split_inclusive(|&byte| byte == b'\n').take(begun as usize).flatten();
             let new = ids.iter().flat_map(|id| id.as_str().as_bytes().iter().chain(b"\n"));
-            pages.push((key(number), Some(old.chain(new).copied().collect())));
+            edit.changes.push((key(number), Some(old.chain(new).copied().collect())));
+            // A page of the last lap is cleared as well as overwritten. That frees its space now,
+            // rather than whenever a compaction next reaches the table's oldest files.
+            if begun == 0 && number >= PAGES * PAGE_COMMITS {
+                let page = prefix_range(&key(number));
+                match edit.cleared.last_mut().filter(|last| last.end == page.start) {
+                    Some(last) => last.end = page.end,
+                    None => edit.cleared.push(page),
+                }
+            }
             (number, rest) = (number + ids.len() as u64, later);
         }
-        Ok(pages)
+        Ok(edit)
     }
 }
 
@@ -82,7 +94,8 @@ mod tests {
         for numbers in [0..1000, 1000..1030, 1000..1030, lap..lap + 2] {
             let mut stretch = Stretch::default();
             numbers.for_each(|number| stretch.push(number, id(number)));
-            table.commit(stretch.pages(&*table).unwrap()).unwrap();
+            let edit = stretch.edit(&*table).unwrap();
+            table.clear_and_commit(&edit.cleared, edit.changes).unwrap();
             if stretch.first == 1000 {
                 assert_eq!(read_saved(&*table, 999).unwrap(), Vec::from_iter((999..1024).map(id)));
             }

@@ -3,19 +3,19 @@
 mod custody;
 mod retiring;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, Registration, Run, Seat, ServerId, Session,
+    Outcome, Placement, Registration, Seat, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
 use self::custody::Custody;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
-use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, format3};
+use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals, format3};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
@@ -39,8 +39,6 @@ pub struct Ledger {
     atlas: Atlas,
     accounts: BTreeMap<ServerId, Account>,
     pending: Pending,
-    /// Retired runs that still have records, each with the last ID that was removed.
-    to_purge: VecDeque<(Run, Option<ChunkId>)>,
     counters: Counters,
     last_placing_index: u64,
     upheavals: u64,
@@ -58,7 +56,6 @@ impl Ledger {
             atlas: Atlas::found(seed),
             accounts: Default::default(),
             pending: Pending::default(),
-            to_purge: VecDeque::new(),
             counters: Counters::default(),
             last_placing_index: 0,
             upheavals: 0,
@@ -75,7 +72,6 @@ impl Ledger {
             atlas: Atlas::upgrade(old.atlas),
             accounts: old.accounts,
             pending: old.pending,
-            to_purge: old.to_purge,
             counters: old.counters,
             last_placing_index: old.last_placing_index,
             upheavals: old.upheavals,
@@ -175,7 +171,7 @@ impl Ledger {
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
             Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
-            Command::Purge => self.purge(records)?,
+            Command::Purge => {}
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {
                     self.set_member(Member { draining, ..member });
@@ -189,9 +185,10 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn count_chunk(&mut self, size: u32) {
-        self.counters.chunks += 1;
-        self.counters.bytes += u64::from(size);
+    /// For records that did not come through the rule.
+    pub(crate) fn set_totals(&mut self, totals: Totals) {
+        self.counters.chunks = totals.chunks;
+        self.counters.bytes = totals.bytes;
     }
 
     fn set_member(&mut self, member: Member) {
@@ -276,7 +273,7 @@ impl Ledger {
                     match self.pending.add(&id, claim) {
                         None => Outcome::Pending,
                         Some(all) => {
-                            self.commit(id, claim, &all, records, notices);
+                            self.commit(id, claim, &all, records, notices)?;
                             continue;
                         }
                     }
@@ -295,7 +292,7 @@ impl Ledger {
         claims: &[PendingClaim],
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
-    ) {
+    ) -> io::Result<()> {
         let mut winners = claims.iter().filter(|claim| claim.content == third.content);
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
         let placement = Placement { generation: 1, holders };
@@ -312,11 +309,13 @@ impl Ledger {
             notices.push(Notice::Changed { id: id.clone(), condition });
         }
         records.announce(self.counters.commits, id.clone());
-        records.put(id, entry);
+        records.insert(id, entry)?;
         self.counters.commits += 1;
-        self.count_chunk(size);
+        self.counters.chunks += 1;
+        self.counters.bytes += u64::from(size);
         self.counters.batches += u64::from(self.last_placing_index != self.index);
         self.last_placing_index = self.index;
+        Ok(())
     }
 
     /// Settles a claim on committed bytes. Retries, healing and returning servers all come here.
@@ -353,7 +352,7 @@ impl Ledger {
         if entry != old {
             let condition = entry.condition(self.map());
             notices.push(Notice::Changed { id: id.clone(), condition });
-            records.put(id, entry);
+            records.update(id, entry);
         }
         let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
         match kind {

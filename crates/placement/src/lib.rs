@@ -19,6 +19,7 @@ mod ledger;
 mod pending;
 mod retirements;
 mod store;
+mod totals;
 mod vacancies;
 
 pub use atlas::Atlas;
@@ -27,5 +28,6 @@ pub use entry::{Condition, Entry, MemoryRecords, Records, Standing};
 pub use feed::oldest_in_feed;
 pub use ledger::{Counters, Ledger};
 pub use pending::MAX_PENDING_CHUNKS;
-pub use retirements::{RetirementRows, SignatureHash, signature_hash};
+pub use retirements::{SignatureHash, signature_hash};
 pub use store::{Checkpoint, RecordStore, TableEdit, scan_table};
+pub use totals::Totals;

@@ -28,7 +28,7 @@ pub fn signature_hash(retirement: &Retirement) -> SignatureHash {
 
 /// Reads retirements from a table, and holds those that no checkpoint has written yet.
 #[derive(Default)]
-pub struct RetirementRows {
+pub(crate) struct RetirementRows {
     unsaved: Rows,
     saving: Arc<Rows>,
     cache: RefCell<HashMap<Box<str>, Option<SignatureHash>>>,
@@ -70,16 +70,6 @@ impl RetirementRows {
         }
         cache.insert(name.into(), hash);
         Ok(hash)
-    }
-
-    /// Whether the ID is retired, by itself or with any run that it belongs to.
-    pub fn covers(&self, table: &dyn View, id: &str) -> io::Result<bool> {
-        for name in Retirable::names_covering(id) {
-            if self.signature_of(table, name)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The caller knows that the log has a retirement of this number.
@@ -144,9 +134,9 @@ mod tests {
         ledger.apply(Command::Found(Founding::first(1)), &mut records, &mut Vec::new()).unwrap();
         let map = ledger.map().clone();
         for number in 0..RUNS {
-            for command in [Command::Retire(retirement(number)), Command::Purge] {
-                ledger.apply(command, &mut records, &mut Vec::new()).unwrap();
-            }
+            ledger
+                .apply(Command::Retire(retirement(number)), &mut records, &mut Vec::new())
+                .unwrap();
             if number % 5000 == 4999 {
                 records.begin_checkpoint(&ledger).unwrap().write(Vec::new()).unwrap();
                 records.end_checkpoint();

@@ -1,42 +1,47 @@
-//! Records on disk: an ordered table, under an overlay of what changed since the last checkpoint.
+//! Records on disk: an ordered table, under two layers of what changed since the last checkpoint.
 //!
-//! A record's key is its ID. The ledger's key is one zero byte, which sorts before every ID. So the
-//! table alone is a whole snapshot, and one atomic write moves it from one log index to the next.
+//! A record's key is its ID. The ledger's key is one zero byte, which sorts before every ID, and the
+//! keys of all other rows start with that byte. So the table alone is a whole snapshot, and one
+//! atomic write moves it from one log index to the next.
+//!
+//! A run's records are one range of keys. Retiring it clears that range in the next checkpoint,
+//! which costs the table an edit of its list of files, however many records there are.
 
-use std::collections::{BTreeMap, HashSet};
+mod layer;
+
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use chunkcast_disk::{Changes, KeyRange, Table, View};
-use chunkcast_wire::{Chunk, ChunkId, Record, Retirement, codec};
+use chunkcast_disk::{Changes, KeyRange, Table, View, prefix_range};
+use chunkcast_wire::{Chunk, ChunkId, Record, Retirable, Retirement, codec};
 
-use crate::feed::{self, Stretch};
+use self::layer::Layer;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
+use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Entry, Ledger, Records, SignatureHash, format3};
+use crate::{Entry, Ledger, Records, SignatureHash, feed, format3};
 
 const LEDGER_KEY: &[u8] = &[0];
+/// No ID sorts before this.
+const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the ledger and of every entry in its table.
 const FORMAT_VERSION: u8 = 4;
 
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
 
-type Layer = BTreeMap<ChunkId, Entry>;
-
 pub struct RecordStore {
     table: Arc<dyn Table>,
     /// Changed since the last checkpoint began.
     fresh: Layer,
-    removed: Vec<ChunkId>,
-    news: Stretch,
-    /// On its way into the table.
+    /// On its way into the table, which may or may not show it yet.
     saving: Option<Arc<Layer>>,
-    /// Of the IDs in `fresh` and in `saving`, so that a new ID is looked for in neither.
-    fingerprints: [HashSet<u64>; 2],
-    saving_news: Arc<Stretch>,
+    /// The layer that was saved last. Freeing a large one takes long, so the next checkpoint takes
+    /// it along to its own thread.
+    saved: Option<Arc<Layer>>,
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
     retirements: RetirementRows,
@@ -46,13 +51,13 @@ pub struct RecordStore {
 pub struct Checkpoint {
     table: Arc<dyn Table>,
     ledger: Ledger,
-    records: Arc<Layer>,
-    removed: Vec<ChunkId>,
-    news: Arc<Stretch>,
+    layer: Arc<Layer>,
     retirements: RetirementChanges,
+    _previous_layer: Option<Arc<Layer>>,
 }
 
 /// What a checkpoint does to its table: it clears these ranges, and then makes these changes.
+#[derive(Default)]
 pub struct TableEdit {
     pub cleared: Vec<KeyRange>,
     pub changes: Changes,
@@ -60,25 +65,44 @@ pub struct TableEdit {
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
-        let (fresh, removed, news, saving, saving_news, fingerprints, vacancies) =
-            Default::default();
-        let retirements = RetirementRows::default();
         RecordStore {
             table,
-            fresh,
-            removed,
-            news,
-            saving,
-            saving_news,
-            fingerprints,
-            vacancies,
-            retirements,
+            fresh: Layer::default(),
+            saving: None,
+            saved: None,
+            vacancies: Vacancies::default(),
+            retirements: RetirementRows::default(),
         }
     }
 
-    /// The ledger of the last checkpoint, if there was one.
+    /// The ledger of the last checkpoint, if there was one. A table of format 3 is first upgraded,
+    /// which reads all its records once.
     pub fn saved_ledger(&self) -> io::Result<Option<Ledger>> {
-        self.table.get(LEDGER_KEY)?.as_deref().map(decode_ledger).transpose()
+        let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
+        match row.split_first() {
+            Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map(Some).map_err(damaged),
+            Some((&format3::VERSION, old)) => {
+                self.upgrade(codec::decode(old).map_err(damaged)?).map(Some)
+            }
+            _ => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "the placement table was written by another version of chunkcast; run that version",
+            )),
+        }
+    }
+
+    /// Format 3 had no totals, and removed the records of retired runs a few at a time. The new
+    /// ledger is written last, so a crash only makes this start over.
+    fn upgrade(&self, old: format3::Ledger) -> io::Result<Ledger> {
+        let retired = old.to_purge.iter().map(|(run, _)| prefix_range(run.prefix().as_bytes()));
+        self.table.clear_and_commit(&Vec::from_iter(retired), Changes::new())?;
+        self.recount_and_save(Ledger::upgrade(old))
+    }
+
+    fn recount_and_save(&self, mut ledger: Ledger) -> io::Result<Ledger> {
+        ledger.set_totals(totals::recount(&*self.table)?);
+        self.table.commit(vec![ledger_row(&ledger)])?;
+        Ok(ledger)
     }
 
     /// Holds the last checkpoint.
@@ -86,17 +110,15 @@ impl RecordStore {
         &self.table
     }
 
-    /// How many records no checkpoint has taken yet.
+    /// How many rows no checkpoint has taken yet.
     pub fn unsaved(&self) -> usize {
-        self.fresh.len() + self.removed.len()
+        self.fresh.len()
     }
 
     /// The entry, if it changed so lately that the table may lack it.
     pub fn recent(&self, id: &ChunkId) -> Option<Entry> {
         let print = fingerprint(id);
-        let layers = self.layers().zip(&self.fingerprints);
-        let mut likely = layers.filter(|(_, prints)| prints.contains(&print));
-        likely.find_map(|(layer, _)| layer.get(id)).copied()
+        self.layers().find_map(|layer| layer.get(id, print))
     }
 
     /// For readers. The rule uses [`Records::get`], which is quicker for IDs that are new.
@@ -109,19 +131,18 @@ impl RecordStore {
     }
 
     /// Adds records that no log decided to the founding checkpoint.
-    pub fn inherit(mut self, records: impl Iterator<Item = Record>) -> io::Result<()> {
+    pub fn inherit(self, records: impl Iterator<Item = Record>) -> io::Result<()> {
         let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
-        let mut ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
+        let ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
         let mut rows = records.map(|Record { chunk: Chunk { id, digest, size }, placement }| {
-            ledger.count_chunk(size);
-            row(&id, &Entry { digest, size, placement, damaged: 0 })
+            record_row(&id, &Entry { digest, size, placement, damaged: 0 })
         });
         while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
             && !some.is_empty()
         {
             self.table.commit(some)?;
         }
-        self.begin_checkpoint(&ledger).map_or(Ok(()), |checkpoint| checkpoint.write(Vec::new()))
+        self.recount_and_save(ledger).map(drop)
     }
 
     /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
@@ -129,30 +150,25 @@ impl RecordStore {
         if self.saving.is_some() {
             return None;
         }
-        self.fingerprints.swap(0, 1);
-        self.fingerprints[0].clear();
-        let records = self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone();
-        self.saving_news = Arc::new(std::mem::take(&mut self.news));
-        let (removed, news) = (std::mem::take(&mut self.removed), self.saving_news.clone());
         Some(Checkpoint {
             table: self.table.clone(),
             ledger: ledger.clone(),
-            records,
-            removed,
-            news,
+            layer: self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone(),
             retirements: self.retirements.begin_checkpoint(),
+            _previous_layer: self.saved.take(),
         })
     }
 
     pub fn end_checkpoint(&mut self) {
-        if let Some(saved) = self.saving.take() {
-            self.vacancies.on_saved(&saved);
+        if let Some(layer) = self.saving.take() {
+            self.vacancies.on_saved(&layer.records);
+            self.saved = Some(layer);
         }
     }
 
     /// Some of the IDs from the commit numbered `from` on, which must be in the feed.
     pub fn feed(&self, from: u64) -> io::Result<Vec<ChunkId>> {
-        let recent = self.news.read(from).or_else(|| self.saving_news.read(from));
+        let recent = self.layers().find_map(|layer| layer.feed.read(from));
         recent.map_or_else(|| feed::read_saved(&*self.table, from), Ok)
     }
 
@@ -164,6 +180,57 @@ impl RecordStore {
     /// Newest first.
     fn layers(&self) -> impl Iterator<Item = &Layer> {
         std::iter::once(&self.fresh).chain(self.saving.as_deref())
+    }
+
+    /// The totals of a run that is not retired.
+    fn run_totals(&self, run: &str) -> io::Result<Totals> {
+        let recent = self.layers().find_map(|layer| layer.totals.get(run).copied());
+        recent.map_or_else(|| totals::read_saved(&*self.table, run), Ok)
+    }
+
+    /// Changes the totals of every run that `id` lies in.
+    fn change_totals(&mut self, id: &str, change: impl Fn(&mut Totals)) -> io::Result<()> {
+        for run in totals::runs_of(id) {
+            if let Some(totals) = self.fresh.totals.get_mut(run) {
+                change(totals);
+            } else {
+                let mut totals = self.run_totals(run)?;
+                change(&mut totals);
+                self.fresh.totals.insert(run.into(), totals);
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends records from `from` on that sort before `until`, until there are `limit`.
+    fn list_range(
+        &self,
+        from: &str,
+        until: Option<&[u8]>,
+        limit: usize,
+        listed: &mut Vec<Record>,
+    ) -> io::Result<()> {
+        // Each source's first `wanted` include all that it adds to the first `wanted` of all.
+        let wanted = limit - listed.len();
+        if wanted == 0 {
+            return Ok(());
+        }
+        let mut found = BTreeMap::new();
+        for layer in self.layers() {
+            let later = layer.records.range::<str, _>((Bound::Included(from), Bound::Unbounded));
+            let within = |id: &ChunkId| until.is_none_or(|until| id.as_str().as_bytes() < until);
+            for (id, entry) in later.take(wanted).take_while(|(id, _)| within(id)) {
+                found.entry(id.clone()).or_insert(*entry);
+            }
+        }
+        let mut taken = 0;
+        scan_records(&*self.table, from.as_bytes(), until, |id, entry| {
+            found.entry(ChunkId::new(id).map_err(damaged)?).or_insert(entry);
+            taken += 1;
+            Ok(if taken < wanted { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        listed.extend(found.into_iter().take(wanted).map(|(id, entry)| entry.record(id)));
+        Ok(())
     }
 }
 
@@ -188,18 +255,37 @@ impl Records for RecordStore {
         Ok(saved)
     }
 
-    fn put(&mut self, id: ChunkId, entry: Entry) {
-        self.fingerprints[0].insert(fingerprint(&id));
-        self.fresh.insert(id, entry);
+    fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        self.change_totals(id.as_str(), |totals| *totals += Totals::of_chunk(entry.size))?;
+        self.fresh.put(id, entry);
+        Ok(())
     }
 
-    fn remove(&mut self, id: ChunkId) {
-        self.fresh.remove(&id);
-        self.removed.push(id);
+    fn update(&mut self, id: ChunkId, entry: Entry) {
+        self.fresh.put(id, entry);
+    }
+
+    fn totals(&self, target: &Retirable) -> io::Result<Totals> {
+        Ok(match target {
+            _ if self.is_retired(target.name())? => Totals::default(),
+            Retirable::Run(run) => self.run_totals(run.prefix())?,
+            Retirable::Chunk(id) => {
+                self.find(id)?.map_or_else(Totals::default, |it| Totals::of_chunk(it.size))
+            }
+        })
+    }
+
+    fn remove(&mut self, target: &Retirable) -> io::Result<Totals> {
+        let removed = self.totals(target)?;
+        if removed.chunks > 0 {
+            self.change_totals(target.name(), |totals| *totals -= removed)?;
+            self.fresh.removed.insert(target.name().into());
+        }
+        Ok(removed)
     }
 
     fn announce(&mut self, number: u64, id: ChunkId) {
-        self.news.push(number, id);
+        self.fresh.feed.push(number, id);
     }
 
     fn list(
@@ -208,34 +294,25 @@ impl Records for RecordStore {
         after: Option<&ChunkId>,
         limit: usize,
     ) -> io::Result<(Vec<Record>, bool)> {
-        let start = match (after.filter(|after| after.as_str() >= prefix), ChunkId::new(prefix)) {
-            (Some(after), _) => Bound::Excluded(after.clone()),
-            (None, Ok(first)) => Bound::Included(first),
-            (None, Err(_)) if prefix.is_empty() => Bound::Unbounded,
-            (None, Err(_)) => return Ok((Vec::new(), false)),
-        };
-        // Each source's first `limit + 1` include all that it adds to the first `limit + 1` of all.
-        let mut found = Layer::new();
-        for layer in self.layers() {
-            let range = layer.range((start.as_ref(), Bound::Unbounded));
-            for (id, entry) in range.take(limit + 1) {
-                found.entry(id.clone()).or_insert(*entry);
+        let next = after.map_or(FIRST_RECORD_KEY.into(), |after| format!("{after}\0"));
+        let mut from = next.max(prefix.into());
+        let until = (!prefix.is_empty()).then(|| prefix_range(prefix.as_bytes()).end);
+        // What was removed stays in the table until a checkpoint has cleared it. The listing goes
+        // around it, and so never reads a retired record.
+        let mut removed = Vec::from_iter(self.layers().flat_map(Layer::removed_ranges));
+        removed.retain(|ids| until.as_ref().is_none_or(|until| ids.start.as_bytes() < &until[..]));
+        removed.sort_by(|a, b| a.start.cmp(&b.start));
+        let mut listed = Vec::new();
+        for ids in removed {
+            if from < ids.start {
+                self.list_range(&from, Some(ids.start.as_bytes()), limit + 1, &mut listed)?;
             }
+            from = from.max(ids.end);
         }
-        found.retain(|id, _| id.as_str().starts_with(prefix));
-        let mut taken = 0;
-        scan_table(&*self.table, start.as_ref(), |id, entry| {
-            taken += 1;
-            match ChunkId::new(id) {
-                Ok(id) if taken <= limit + 1 && id.as_str().starts_with(prefix) => {
-                    found.entry(id).or_insert(entry);
-                    ControlFlow::Continue(())
-                }
-                _ => ControlFlow::Break(()),
-            }
-        })?;
-        let more = found.len() > limit;
-        Ok((found.into_iter().take(limit).map(|(id, entry)| entry.record(id)).collect(), more))
+        self.list_range(&from, until.as_deref(), limit + 1, &mut listed)?;
+        let more = listed.len() > limit;
+        listed.truncate(limit);
+        Ok((listed, more))
     }
 }
 
@@ -250,22 +327,18 @@ impl Checkpoint {
         self.commit(self.edit(extra)?)
     }
 
+    /// The first half of [`Self::write`], for a caller that wants to see what is written.
+    pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
+        let mut edit = self.layer.edit(&*self.table)?;
+        edit.changes.push(ledger_row(&self.ledger));
+        edit.changes.extend(extra);
+        edit.changes.extend(self.retirements.to_changes());
+        Ok(edit)
+    }
+
     /// The second half of [`Self::write`].
     pub fn commit(&self, edit: TableEdit) -> io::Result<()> {
         self.table.clear_and_commit(&edit.cleared, edit.changes)
-    }
-
-    /// The first half of [`Self::write`], for a caller that wants to see what is written.
-    pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
-        let mut ledger = vec![FORMAT_VERSION];
-        codec::encode_into(&self.ledger, &mut ledger);
-        let mut changes = vec![(LEDGER_KEY.to_vec(), Some(ledger))];
-        changes.extend(extra);
-        changes.extend(self.retirements.to_changes());
-        changes.extend(self.news.pages(&*self.table)?);
-        changes.extend(self.removed.iter().map(|id| (id.as_str().as_bytes().to_vec(), None)));
-        changes.extend(self.records.iter().map(|(id, entry)| row(id, entry)));
-        Ok(TableEdit { cleared: Vec::new(), changes })
     }
 }
 
@@ -276,25 +349,37 @@ pub fn scan_table(
     mut visit: impl FnMut(&str, Entry) -> ControlFlow<()>,
 ) -> io::Result<()> {
     let from = match start {
-        Bound::Unbounded => vec![1],
-        Bound::Included(id) => id.as_str().as_bytes().to_vec(),
-        Bound::Excluded(id) => [id.as_str().as_bytes(), &[0]].concat(),
+        Bound::Unbounded => FIRST_RECORD_KEY.into(),
+        Bound::Included(id) => id.to_string(),
+        Bound::Excluded(id) => format!("{id}\0"),
     };
-    let mut failure = None;
-    table.scan(&from, &mut |key, value| match std::str::from_utf8(key)
-        .map_err(damaged)
-        .and_then(|id| Ok((id, decode_entry(value)?)))
-    {
-        Ok((id, entry)) => visit(id, entry),
-        Err(error) => {
-            failure = Some(error);
-            ControlFlow::Break(())
-        }
-    })?;
-    failure.map_or(Ok(()), Err)
+    scan_records(table, from.as_bytes(), None, |id, entry| Ok(visit(id, entry)))
 }
 
-fn row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
+fn scan_records(
+    table: &dyn View,
+    from: &[u8],
+    until: Option<&[u8]>,
+    mut visit: impl FnMut(&str, Entry) -> io::Result<ControlFlow<()>>,
+) -> io::Result<()> {
+    let mut outcome = Ok(());
+    table.scan_range(from, until, &mut |key, value| {
+        let id = std::str::from_utf8(key).map_err(damaged);
+        id.and_then(|id| visit(id, decode_entry(value)?)).unwrap_or_else(|error| {
+            outcome = Err(error);
+            ControlFlow::Break(())
+        })
+    })?;
+    outcome
+}
+
+fn ledger_row(ledger: &Ledger) -> (Vec<u8>, Option<Vec<u8>>) {
+    let mut value = vec![FORMAT_VERSION];
+    codec::encode_into(ledger, &mut value);
+    (LEDGER_KEY.to_vec(), Some(value))
+}
+
+fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = Vec::with_capacity(64);
     codec::encode_into(entry, &mut value);
     (id.as_str().as_bytes().to_vec(), Some(value))
@@ -304,18 +389,7 @@ fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
     codec::decode(bytes).map_err(damaged)
 }
 
-fn decode_ledger(bytes: &[u8]) -> io::Result<Ledger> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map_err(damaged),
-        Some((&format3::VERSION, old)) => codec::decode(old).map(Ledger::upgrade).map_err(damaged),
-        _ => Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            "the placement table was written by another version of chunkcast; run that version",
-        )),
-    }
-}
-
-fn damaged(error: impl std::fmt::Display) -> io::Error {
+pub(crate) fn damaged(error: impl std::fmt::Display) -> io::Error {
     let text = format!(
         "the placement table is damaged ({error}); remove this server's voter folder, and the \
          cluster will replace the seat"

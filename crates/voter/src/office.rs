@@ -59,8 +59,7 @@ impl Office {
         }
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
-        let purge = ledger.has_records_to_purge().then_some(Command::Purge);
-        let commands = self.fences(now, ledger).chain(expiry).chain(purge);
+        let commands = self.fences(now, ledger).chain(expiry);
         commands.for_each(|command| command.append_to(&mut batch));
         if !batch.is_empty() {
             let _ = replica.propose(batch_entry(&batch));

@@ -107,7 +107,7 @@ impl Queries {
                 }
                 Request::Retire(retirement)
                     if machine.records.is_retired(retirement.target.name())?
-                        || ledger.has_chunks_of(&machine.records, &retirement.target)? =>
+                        || machine.records.totals(&retirement.target)?.chunks > 0 =>
                 {
                     Command::Retire(retirement)
                 }
@@ -179,7 +179,7 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
         Request::List { .. } if !ledger.knows_every_chunk() => Reply::Refused(Refusal::Unavailable),
         Request::List { prefix, after, limit } => {
             let limit = limit.min(MAX_PAGE_RECORDS) as usize;
-            let (records, more) = ledger.list(records, &prefix, after, limit)?;
+            let (records, more) = records.list(&prefix, after.as_ref(), limit)?;
             *cost += records.len();
             Reply::Listed { records, more }
         }

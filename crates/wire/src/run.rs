@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadChunk, ChunkId, MAX_ID_BYTES};
+use crate::{BadChunk, ChunkId};
 
 /// The run `a/b` is every ID that starts with `a/b/`. So `run1` does not include `run10/0`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,13 +28,6 @@ impl Run {
     /// Sorts before every other ID of the run.
     pub fn first_id(&self) -> ChunkId {
         ChunkId::new(&self.0).expect("checked when it was made")
-    }
-
-    /// An ID of the run that sorts after practically all others.
-    pub fn far_id(&self) -> ChunkId {
-        let room = (MAX_ID_BYTES - self.0.len()) / char::MAX.len_utf8();
-        let id: String = self.0.chars().chain(std::iter::repeat_n(char::MAX, room)).collect();
-        ChunkId::new(&id).expect("it fits, and adds no control character")
     }
 }
 

@@ -188,24 +188,12 @@ fn retiring_a_run_releases_its_pending_claims_and_every_later_one() {
 }
 
 #[test]
-fn purging_counts_each_record_once_though_runs_nest_and_removed_records_linger() {
+fn retiring_sets_off_no_survey_of_the_other_records() {
     let mut log = Log::with_chunk();
-    let entry = *log.records.values().next().unwrap();
-    let ids = (0..5000).flat_map(|n| [format!("a/b/{n}"), format!("a/{n}")]);
-    log.records.extend(ids.map(|id| (id.parse().unwrap(), entry)));
-    log.ledger.counters.chunks += 10_000;
-    log.ledger.counters.bytes += 10_000 * u64::from(entry.size);
-    let all = log.records.clone();
-
-    retire(&mut log, "a/b/");
-    retire(&mut log, "a/");
-    let (page, more) = log.ledger.list(&log.records, "", None, 10).unwrap();
-    assert_eq!((page.len(), page[0].chunk.id.as_str(), more), (1, "run/1", false));
-    while log.ledger.has_records_to_purge() {
-        log.apply(Command::Purge);
-        (*log.records).clone_from(&all);
-    }
-    assert_eq!((log.ledger.counters.chunks, log.ledger.counters.bytes), (1, entry.size.into()));
+    log.apply(Command::Fence { server: ServerId(0), session: 1 });
+    let upheavals = log.ledger.upheavals();
+    retire(&mut log, "run/");
+    assert_eq!((log.ledger.upheavals(), log.ledger.counters.chunks), (upheavals, 0));
 }
 
 #[test]

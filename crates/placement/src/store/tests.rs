@@ -36,10 +36,10 @@ fn a_checkpoint_holds_one_moment_and_survives_a_power_cut() {
     let disk = SimDisk::new(1);
     let mut store = open(&disk);
     disk.shared().sync_names().unwrap();
-    store.put(id("a"), entry(1));
+    store.update(id("a"), entry(1));
     let checkpoint = store.begin_checkpoint(&ledger(5)).unwrap();
-    store.put(id("a"), entry(2));
-    store.put(id("b"), entry(1));
+    store.update(id("a"), entry(2));
+    store.update(id("b"), entry(1));
     assert!(store.begin_checkpoint(&ledger(6)).is_none());
     checkpoint.write(Vec::new()).unwrap();
     store.end_checkpoint();
@@ -54,11 +54,11 @@ fn a_checkpoint_holds_one_moment_and_survives_a_power_cut() {
 #[test]
 fn listing_merges_the_table_and_both_layers() {
     let mut store = open(&SimDisk::new(1));
-    let mut expected = Layer::new();
+    let mut expected = BTreeMap::new();
     for layer in 1..=3 {
         for number in (0..30).filter(|number| number % (layer + 1) == 0) {
             for run in ["a", "b", "c"] {
-                store.put(id(&format!("{run}/{number}")), entry(layer));
+                store.update(id(&format!("{run}/{number}")), entry(layer));
                 expected.insert(id(&format!("{run}/{number}")), entry(layer));
             }
         }
@@ -86,7 +86,7 @@ fn listing_merges_the_table_and_both_layers() {
 #[test]
 fn remembered_gaps_never_hide_a_record() {
     let mut rng = SmallRng::seed_from_u64(1);
-    let (mut store, mut expected) = (open(&SimDisk::new(1)), Layer::new());
+    let (mut store, mut expected) = (open(&SimDisk::new(1)), BTreeMap::new());
     let (mut checkpoint, mut spared) = (None, 0);
     for step in 0..200_000u32 {
         // Runs that mostly advance, with stragglers, repeats and new runs between old ones.
@@ -96,7 +96,7 @@ fn remembered_gaps_never_hide_a_record() {
         let id = id(&format!("{run}/{:06}", step.saturating_sub(lag) / 4));
         spared += u32::from(store.vacancies.covers(&id));
         assert_eq!(store.get(&id).unwrap(), expected.insert(id.clone(), entry(step)));
-        store.put(id, entry(step));
+        store.update(id, entry(step));
         match step % 300 {
             0 => checkpoint = store.begin_checkpoint(&ledger(1)),
             100 => checkpoint.take().unwrap().write(Vec::new()).unwrap(),
@@ -111,6 +111,6 @@ fn remembered_gaps_never_hide_a_record() {
 fn fuzz_table_values() {
     bolero::check!().for_each(|bytes| {
         let _ = decode_entry(bytes);
-        let _ = decode_ledger(&[&[FORMAT_VERSION], bytes].concat());
+        let _ = (codec::decode::<Ledger>(bytes), codec::decode::<format3::Ledger>(bytes));
     });
 }

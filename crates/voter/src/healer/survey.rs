@@ -8,7 +8,7 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use chunkcast_disk::Table;
-use chunkcast_placement::{Condition, RetirementRows, scan_table};
+use chunkcast_placement::{Condition, scan_table};
 use chunkcast_wire::{ChunkId, ClusterMap};
 
 use crate::Out;
@@ -55,13 +55,6 @@ impl Slice {
             }
             ControlFlow::Continue(())
         })?;
-        // The records of a retired run may linger in the table for a while.
-        let retirements = RetirementRows::default();
-        for (id, condition) in std::mem::take(&mut findings.unsettled) {
-            if !retirements.covers(&*self.table, id.as_str())? {
-                findings.unsettled.push((id, condition));
-            }
-        }
         Ok(findings)
     }
 }

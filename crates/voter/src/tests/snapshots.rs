@@ -24,6 +24,10 @@ fn rows(cluster: &Cluster, voter: u16) -> Vec<(Vec<u8>, Vec<u8>)> {
 fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
     let mut cluster = Cluster::start(6, 1);
     cluster.write(0..120_000, &[1, 2, 3]);
+    for (id, server) in ["old/0", "zz/0"].into_iter().flat_map(|id| [1, 2, 3].map(|at| (id, at))) {
+        let chunk = Chunk { id: id.parse().unwrap(), ..chunk(0) };
+        cluster.guest(server).claim(chunk, ClaimKind::Holds);
+    }
     cluster.run(SECOND * 3);
     // The load below fills this much log in under three seconds, and the snapshot takes over ten.
     cluster.max_retain_bytes = 700_000;
@@ -44,6 +48,12 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
             cluster
                 .guest(server)
                 .claim(Chunk { id: Clone::clone(&id), ..chunk(0) }, ClaimKind::Holds);
+        }
+        // These runs are retired when the copy has passed one, and has yet to reach the other.
+        for run in ["old", "zz"].into_iter().filter(|_| number == 9000) {
+            let target = Retirable::Run(Run::new(run).unwrap());
+            let request = Request::Retire(SimulatedAdmin.retire(ClusterId(1), target));
+            assert_eq!(cluster.ask(1, request), Reply::Done);
         }
         let seats = &cluster.voters[&1].core.ledger().map().seats;
         seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())

@@ -60,6 +60,20 @@ fn healing_outlasts_an_overflow_a_full_server_and_a_new_leader() {
 }
 
 #[test]
+fn retiring_a_run_that_cannot_be_healed_ends_its_healing() {
+    let mut cluster = Cluster::start(9, 8);
+    cluster.write(0..500, &[6, 7, 8]);
+    (0..6).for_each(|server| cluster.guest(server).follows_advice = false);
+    (6..9).for_each(|server| drop(cluster.kill(server)));
+    cluster.until_status("the count", |s| s.healing.surveyed && s.healing.short == [500, 0, 0]);
+    let run = Retirable::Run(Run::new("run").unwrap());
+    let retire = Request::Retire(SimulatedAdmin.retire(ClusterId(1), run));
+    assert_eq!(cluster.ask(0, retire), Reply::Done);
+    assert_eq!(cluster.status().chunks, 0);
+    assert!(cluster.until_status("the end of healing", healed) < SECOND * 8);
+}
+
+#[test]
 fn a_damaged_copy_is_released_only_when_the_chunk_is_whole_again() {
     let mut cluster = Cluster::start(6, 3);
     cluster.write(0..1, &[3, 4, 5]);

@@ -1,11 +1,13 @@
 //! Retiring over real record stores, in which removed records linger for different times.
 
+use std::ops::ControlFlow;
+
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_wire::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::{Checkpoint, Command, Ledger, RecordStore};
+use crate::{Checkpoint, Command, Ledger, MemoryRecords, RecordStore, Records};
 
 /// Some nest, and some are only spelt alike.
 const RUNS: [&str; 7] = ["a", "a/b", "a/b/c", "a/bb", "a0", "a.", "b"];
@@ -69,38 +71,49 @@ fn claim_all(server: u16, first_number: u64, ids: &[ChunkId]) -> Command {
     Command::Claims(Claims { server, session: 1, disk: 0, mark: Mark::default(), claims })
 }
 
+/// Two voters that save and restart at different times are held against records in memory.
 fn run(seed: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
-    let (mut voters, mut log) =
-        ([Voter::new(), Voter::new()], Vec::from_iter((0..3).map(register)));
-    let (mut committed, mut retired) = (Vec::new(), Vec::new());
+    let mut voters = [Voter::new(), Voter::new()];
+    let mut log = Vec::from_iter((0..3).map(register));
+    let (mut model, mut model_records) = (Voter::new().ledger, MemoryRecords::default());
+    let mut committed = Vec::new();
+    let targets = RUNS.map(|run| Retirable::Run(Run::new(run).unwrap()));
     for step in 0..60 {
-        let run = Run::new(RUNS[rng.random_range(0..RUNS.len())]).unwrap();
-        if step < 14 {
-            let ids =
-                Vec::from_iter((0..1500).map(|n| format!("{run}/{n}.{step}").parse().unwrap()));
-            log.extend((0..3).map(|server| claim_all(server, step * 1500, &ids)));
-            committed.extend(ids);
-        } else if step < 40 && rng.random_ratio(1, 6) {
-            let target = Retirable::Run(run);
-            retired.push(target.clone());
-            log.push(Command::Retire(SimulatedAdmin.retire(ClusterId(1), target)));
-        } else {
-            log.push(Command::Purge);
+        let target = &targets[rng.random_range(0..RUNS.len())];
+        let loose = |step: u64| ChunkId::new(&format!("a{step}")).unwrap();
+        let retire = |target| Command::Retire(SimulatedAdmin.retire(ClusterId(1), target));
+        match rng.random_range(0..8) {
+            0 if step > 10 => log.push(retire(target.clone())),
+            1 => log.push(retire(Retirable::Chunk(loose(rng.random_range(0..=step))))),
+            _ => {
+                let ids = (0..300).map(|n| format!("{}{n}.{step}", target.name()).parse().unwrap());
+                let ids = Vec::from_iter(ids.chain([loose(step)]));
+                log.extend((0..3).map(|server| claim_all(server, step * 1000, &ids)));
+                let is_open = |id: &ChunkId| !model_records.is_retired(id.as_str()).unwrap();
+                committed.extend(ids.into_iter().filter(is_open));
+            }
+        }
+        for command in &log[model.index() as usize..] {
+            model.begin_entry(model.index() + 1, 1);
+            model.apply(command.clone(), &mut model_records, &mut Vec::new()).unwrap();
         }
         for voter in &mut voters {
             voter.fidget(rng);
             voter.catch_up(&log);
+            assert!(voter.ledger == model, "seed {seed}, step {step}");
+            for target in &targets {
+                let totals = voter.records.totals(target).unwrap();
+                assert_eq!(totals, model_records.totals(target).unwrap(), "seed {seed}");
+            }
+            let prefix = ["", "a", target.name()][rng.random_range(0..3)];
+            let after = committed.get(rng.random_range(0..=committed.len() * 2));
+            let limit = rng.random_range(0..2000);
+            let page = voter.records.list(prefix, after, limit).unwrap();
+            assert!(page == model_records.list(prefix, after, limit).unwrap(), "seed {seed}");
         }
-        assert!(voters[0].ledger == voters[1].ledger, "seed {seed}, step {step}");
     }
-    let is_left = |id: &&ChunkId| !retired.iter().any(|run| run.covers(id.as_str()));
-    let mut left = Vec::from_iter(committed.iter().filter(is_left));
-    left.sort();
-    for Voter { ledger, records, .. } in &voters {
-        let (listed, _) = ledger.list(records, "", None, committed.len()).unwrap();
-        assert!(listed.iter().map(|it| &it.chunk.id).eq(left.iter().copied()), "seed {seed}");
-        assert_eq!(ledger.counters().chunks, left.len() as u64, "seed {seed}");
+    for Voter { records, .. } in &voters {
         let mut fed = Vec::new();
         while fed.len() < committed.len() {
             let page = records.feed(fed.len() as u64).unwrap();
@@ -112,6 +125,33 @@ fn run(seed: u64) {
 }
 
 #[test]
-fn voters_that_save_and_restart_at_different_times_purge_and_feed_alike() {
-    (0..8).for_each(run);
+fn voters_that_save_and_restart_at_different_times_count_list_and_feed_alike() {
+    (0..12).for_each(run);
+}
+
+#[test]
+fn retiring_writes_no_more_for_a_large_run_and_leaves_none_of_its_rows() {
+    let mut voter = Voter::new();
+    let mut log = Vec::from_iter((0..3).map(register));
+    let mut save = |log: &[Command]| {
+        voter.catch_up(log);
+        let checkpoint = voter.records.begin_checkpoint(&voter.ledger).unwrap();
+        let edit = checkpoint.edit(Vec::new()).unwrap();
+        let size = edit.cleared.len() + edit.changes.len();
+        checkpoint.commit(edit).unwrap();
+        voter.records.end_checkpoint();
+        size
+    };
+    let ids = Vec::from_iter((0..9000).map(|n| format!("beam/7/{}/{n}", n % 90).parse().unwrap()));
+    log.extend((0..3).map(|server| claim_all(server, 0, &ids)));
+    save(&log);
+    let run = Retirable::Run(Run::new("beam/7").unwrap());
+    log.push(Command::Retire(SimulatedAdmin.retire(ClusterId(1), run)));
+    assert!(save(&log) < 10);
+    assert_eq!(voter.ledger.counters().chunks, 0);
+    let mut visit = |key: &[u8], _: &[u8]| {
+        assert!(key[0] == 0 && !key.starts_with(b"\0totals"), "{key:?}");
+        ControlFlow::Continue(())
+    };
+    voter.records.table().scan(&[], &mut visit).unwrap();
 }

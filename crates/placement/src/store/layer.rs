@@ -1,0 +1,79 @@
+//! What changed between two checkpoints.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::io;
+use std::ops::Range;
+
+use chunkcast_disk::{View, prefix_range};
+use chunkcast_wire::{ChunkId, Retirable};
+
+use super::{TableEdit, record_row};
+use crate::Entry;
+use crate::feed::Stretch;
+use crate::fingerprint::fingerprint;
+use crate::totals::{self, Totals};
+
+#[derive(Default)]
+pub(super) struct Layer {
+    pub records: BTreeMap<ChunkId, Entry>,
+    /// Of the IDs in `records`, so that a new ID is not looked for there.
+    fingerprints: HashSet<u64>,
+    /// The new totals of the runs that changed, by prefix.
+    pub totals: HashMap<Box<str>, Totals>,
+    /// The [names](Retirable::name) of what was removed. That hides records in this layer too, so
+    /// removing a run does not touch them.
+    pub removed: BTreeSet<String>,
+    pub feed: Stretch,
+}
+
+impl Layer {
+    pub fn get(&self, id: &ChunkId, print: u64) -> Option<Entry> {
+        self.fingerprints.contains(&print).then(|| self.records.get(id).copied()).flatten()
+    }
+
+    pub fn put(&mut self, id: ChunkId, entry: Entry) {
+        self.fingerprints.insert(fingerprint(&id));
+        self.records.insert(id, entry);
+    }
+
+    /// The rows that a checkpoint will write, which bounds the layer's memory too.
+    pub fn len(&self) -> usize {
+        self.records.len() + self.totals.len() + self.removed.len()
+    }
+
+    /// The ranges of IDs that were removed.
+    pub fn removed_ranges(&self) -> impl Iterator<Item = Range<String>> {
+        self.removed.iter().map(|name| match run_name(name) {
+            // The digit 0 is the character after the slash.
+            Some(run) => name.clone()..format!("{run}0"),
+            None => name.clone()..format!("{name}\0"),
+        })
+    }
+
+    /// What takes `table` from the last checkpoint to the end of this layer.
+    pub fn edit(&self, table: &dyn View) -> io::Result<TableEdit> {
+        let mut edit = self.feed.edit(table)?;
+        for name in &self.removed {
+            if run_name(name).is_some() {
+                edit.cleared.extend([name.as_bytes(), &totals::key(name)].map(prefix_range));
+            } else {
+                edit.changes.push((name.clone().into_bytes(), None));
+            }
+        }
+        let is_kept = |id: &str| {
+            self.removed.is_empty()
+                || !Retirable::names_covering(id).any(|name| self.removed.contains(name))
+        };
+        // Sorted, so that the same log always gives the same snapshot pages.
+        let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| is_kept(run)));
+        edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));
+        let records = self.records.iter().filter(|(id, _)| is_kept(id.as_str()));
+        edit.changes.extend(records.map(|(id, entry)| record_row(id, entry)));
+        Ok(edit)
+    }
+}
+
+/// The name without its closing slash, if it is a run's.
+fn run_name(name: &str) -> Option<&str> {
+    name.strip_suffix('/').filter(|run| !run.is_empty())
+}
