@@ -2,6 +2,7 @@
 
 mod faults;
 mod outcome;
+mod seeds;
 mod setup;
 mod workloads;
 mod world;

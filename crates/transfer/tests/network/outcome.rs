@@ -109,6 +109,7 @@ impl Outcome {
 
     fn print(&self) {
         let [p50, p99, most] = [0.5, 0.99, 1.0].map(|quantile| self.wait(quantile));
+        print!("seed {}: ", crate::seeds::current());
         print!("{:.1} MB/s, wait {p50:.1?}/{p99:.1?}/{most:.1?}, ", self.goodput_mb_s());
         print!(
             "sent {:.3}, disk {:.3}, ",

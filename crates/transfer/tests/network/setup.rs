@@ -55,7 +55,7 @@ impl Setup {
     /// Gigabit links, and no writes but those that a test starts itself.
     pub fn idle(servers: usize) -> Setup {
         Setup {
-            seed: 1,
+            seed: crate::seeds::current(),
             servers,
             racks: 6,
             groups: true,

@@ -7,6 +7,7 @@ use chunkcast_transfer::Transport::{Fanout, Multicast, Wide};
 use chunkcast_wire::plant::{Flaw, plant};
 
 use crate::outcome::Outcome;
+use crate::seeds::for_each_seed;
 use crate::setup::{Setup, ms};
 use crate::world::World;
 
@@ -15,35 +16,41 @@ const STALLS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(5)];
 
 #[test]
 fn first_light_repairs_little_at_one_percent_loss() {
-    for (stall, mtu) in [(STALLS[0], 9000), (STALLS[1], 9000), (STALLS[0], 1500)] {
-        let fabric = FabricConfig { mtu, ..Setup::first_light().fabric };
-        let outcome = Setup { stall, fabric, ..Setup::first_light() }.run(ms(8000));
-        assert!(outcome.writer_bytes_per_byte() <= 1.15);
-        assert!(outcome.disk_bytes_per_byte() <= 3.3);
-        assert!(outcome.wait(1.0) < ms(300));
-    }
+    for_each_seed(|| {
+        for (stall, mtu) in [(STALLS[0], 9000), (STALLS[1], 9000), (STALLS[0], 1500)] {
+            let fabric = FabricConfig { mtu, ..Setup::first_light().fabric };
+            let outcome = Setup { stall, fabric, ..Setup::first_light() }.run(ms(8000));
+            assert!(outcome.writer_bytes_per_byte() <= 1.15);
+            assert!(outcome.disk_bytes_per_byte() <= 3.3);
+            assert!(outcome.wait(1.0) < ms(300));
+        }
+    });
 }
 
 #[test]
 fn random_loss_does_not_cut_the_rate() {
-    for (stall, rate_limit_mbit) in [(STALLS[0], 200), (STALLS[0], 500), (STALLS[1], 500)] {
-        let [clean, lossy] = [0.0, 0.01].map(|loss| {
-            let fabric = FabricConfig { loss, ..Setup::writer_bound().fabric };
-            Setup { fabric, stall, rate_limit_mbit, ..Setup::writer_bound() }.run(ms(8000))
-        });
-        assert!(lossy.goodput_mb_s() >= 0.9 * clean.goodput_mb_s());
-    }
+    for_each_seed(|| {
+        for (stall, rate_limit_mbit) in [(STALLS[0], 200), (STALLS[0], 500), (STALLS[1], 500)] {
+            let [clean, lossy] = [0.0, 0.01].map(|loss| {
+                let fabric = FabricConfig { loss, ..Setup::writer_bound().fabric };
+                Setup { fabric, stall, rate_limit_mbit, ..Setup::writer_bound() }.run(ms(8000))
+            });
+            assert!(lossy.goodput_mb_s() >= 0.9 * clean.goodput_mb_s());
+        }
+    });
 }
 
 #[test]
 fn flat_out_sends_each_byte_once() {
-    for stall in STALLS {
-        let [wide, default] =
-            [Wide, Multicast].map(|t| Setup { stall, ..Setup::flat_out() }.by(t).run(ms(1000)));
-        assert!(wide.writer_bytes_per_byte() <= 1.05 && wide.disk_bytes_per_byte() <= 3.3);
-        assert!(wide.goodput_mb_s() >= 0.75 * 2500.0);
-        assert!(default.goodput_mb_s() >= 0.98 * wide.goodput_mb_s());
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            let [wide, default] =
+                [Wide, Multicast].map(|t| Setup { stall, ..Setup::flat_out() }.by(t).run(ms(1000)));
+            assert!(wide.writer_bytes_per_byte() <= 1.05 && wide.disk_bytes_per_byte() <= 3.3);
+            assert!(wide.goodput_mb_s() >= 0.75 * 2500.0);
+            assert!(default.goodput_mb_s() >= 0.98 * wide.goodput_mb_s());
+        }
+    });
 }
 
 fn assert_no_collapse(outcome: &Outcome) {
@@ -54,85 +61,99 @@ fn assert_no_collapse(outcome: &Outcome) {
 
 #[test]
 fn collapse_runs_near_its_ceilings() {
-    for stall in STALLS {
-        let outcomes = [Wide, Multicast, Fanout]
-            .map(|t| Setup { stall, ..Setup::collapse() }.by(t).run(ms(12_000)));
-        let [wide, default, fanout] = outcomes.each_ref().map(Outcome::goodput_mb_s);
-        assert!(wide >= 80.0 && fanout >= 150.0 && default >= 0.95 * fanout);
-        outcomes.iter().for_each(assert_no_collapse);
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            let outcomes = [Wide, Multicast, Fanout]
+                .map(|t| Setup { stall, ..Setup::collapse() }.by(t).run(ms(12_000)));
+            let [wide, default, fanout] = outcomes.each_ref().map(Outcome::goodput_mb_s);
+            assert!(wide >= 80.0 && fanout >= 150.0 && default >= 0.95 * fanout);
+            outcomes.iter().for_each(assert_no_collapse);
+        }
+    });
 }
 
 #[test]
 fn collapse_needs_rate_control() {
-    plant(Some(Flaw::NoRateControl));
-    let mut world = World::new(Setup::collapse().by(Wide));
-    world.run(ms(3000));
-    let tally = world.fabric.counters().total;
-    assert!(tally.repair_bytes > tally.writer_bytes / 4);
+    for_each_seed(|| {
+        plant(Some(Flaw::NoRateControl));
+        let mut world = World::new(Setup::collapse().by(Wide));
+        world.run(ms(3000));
+        let tally = world.fabric.counters().total;
+        assert!(tally.repair_bytes > tally.writer_bytes / 4);
+    });
 }
 
 #[test]
 fn offering_four_times_the_capacity_keeps_the_goodput() {
-    let peak = Setup::collapse().run(ms(8000));
-    let mut world =
-        World::new(Setup { chunks_per_s: 1600.0, warmup: ms(2000), ..Setup::collapse() });
-    world.run(ms(5000));
-    // 4,000 MB take 25 s at 160 MB/s, 5 of them under load, and a transfer's timers 3 s more.
-    let overloaded = world.finish_within(ms(23_000));
-    assert!(overloaded.goodput_mb_s() >= 0.9 * peak.goodput_mb_s());
-    assert_no_collapse(&overloaded);
+    for_each_seed(|| {
+        let peak = Setup::collapse().run(ms(8000));
+        let mut world =
+            World::new(Setup { chunks_per_s: 1600.0, warmup: ms(2000), ..Setup::collapse() });
+        world.run(ms(5000));
+        // 4,000 MB take 25 s at 160 MB/s, 5 of them under load, and a transfer's timers 3 s more.
+        let overloaded = world.finish_within(ms(23_000));
+        assert!(overloaded.goodput_mb_s() >= 0.9 * peak.goodput_mb_s());
+        assert_no_collapse(&overloaded);
+    });
 }
 
 #[test]
 fn a_full_uplink_that_no_receiver_sees_causes_no_collapse() {
-    // Six racks of 25 MB/s each carry 25 MB/s six wide, and 50 MB/s in three copies.
-    let fabric = FabricConfig { uplink_mbit: 200, ..Setup::collapse().fabric };
-    let setup = Setup { fabric, in_flight: 2, sizes: vec![250_000], ..Setup::collapse() };
-    let outcomes =
-        [Wide, Multicast, Fanout].map(|transport| setup.clone().by(transport).run(ms(16_000)));
-    let [wide, default, fanout] = outcomes.each_ref().map(Outcome::goodput_mb_s);
-    assert!(wide >= 0.8 * 25.0 && fanout >= 0.75 * 50.0 && default >= 0.95 * fanout);
-    outcomes.iter().for_each(assert_no_collapse);
+    for_each_seed(|| {
+        // Six racks of 25 MB/s each carry 25 MB/s six wide, and 50 MB/s in three copies.
+        let fabric = FabricConfig { uplink_mbit: 200, ..Setup::collapse().fabric };
+        let setup = Setup { fabric, in_flight: 2, sizes: vec![250_000], ..Setup::collapse() };
+        let outcomes =
+            [Wide, Multicast, Fanout].map(|transport| setup.clone().by(transport).run(ms(16_000)));
+        let [wide, default, fanout] = outcomes.each_ref().map(Outcome::goodput_mb_s);
+        assert!(wide >= 0.8 * 25.0 && fanout >= 0.75 * 50.0 && default >= 0.95 * fanout);
+        outcomes.iter().for_each(assert_no_collapse);
+    });
 }
 
 #[test]
 fn one_slow_receiver_throttles_nobody() {
-    for (stall, transport) in
-        STALLS.into_iter().flat_map(|stall| [(stall, Multicast), (stall, Wide)])
-    {
-        let [calm, tenth, half] = [1.0, 0.1, 0.5].map(|factor| {
-            let mut world = World::new(Setup { stall, ..Setup::slow_receiver() }.by(transport));
-            world.run(ms(1000));
-            world.apply(Fault::SlowLink { targets: world.places([2]), factor }, None);
-            world.run(ms(7000));
-            world.finish().goodput_mb_s()
-        });
-        assert!(calm >= 105.0 && tenth >= 0.9 * calm && half >= 0.9 * calm);
-    }
+    for_each_seed(|| {
+        for (stall, transport) in
+            STALLS.into_iter().flat_map(|stall| [(stall, Multicast), (stall, Wide)])
+        {
+            let [calm, tenth, half] = [1.0, 0.1, 0.5].map(|factor| {
+                let mut world = World::new(Setup { stall, ..Setup::slow_receiver() }.by(transport));
+                world.run(ms(1000));
+                world.apply(Fault::SlowLink { targets: world.places([2]), factor }, None);
+                world.run(ms(7000));
+                world.finish().goodput_mb_s()
+            });
+            assert!(calm >= 105.0 && tenth >= 0.9 * calm && half >= 0.9 * calm);
+        }
+    });
 }
 
 #[test]
 fn a_slow_port_does_not_confine_writers_to_one_port() {
-    for stall in STALLS {
-        let mut world = World::new(Setup { stall, writers: 4, ..Setup::slow_receiver() });
-        world.run(ms(1000));
-        world.apply(Fault::SlowLink { targets: world.places([2]), factor: 0.1 }, None);
-        world.run(ms(7000));
-        // Halves that share a port carry 125 MB/s at most, and five ports 208.
-        let goodput = world.finish().goodput_mb_s();
-        assert!(goodput >= 150.0, "{goodput}");
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            let mut world = World::new(Setup { stall, writers: 4, ..Setup::slow_receiver() });
+            world.run(ms(1000));
+            world.apply(Fault::SlowLink { targets: world.places([2]), factor: 0.1 }, None);
+            world.run(ms(7000));
+            // Halves that share a port carry 125 MB/s at most, and five ports 208.
+            let goodput = world.finish().goodput_mb_s();
+            assert!(goodput >= 150.0, "{goodput}");
+        }
+    });
 }
 
 #[test]
 fn multicast_nearly_triples_what_a_writer_link_carries() {
-    for stall in STALLS {
-        let [multicast, fanout] = [Multicast, Fanout]
-            .map(|t| Setup { stall, ..Setup::writer_bound() }.by(t).run(ms(8000)));
-        assert!(multicast.goodput_mb_s() >= 2.4 * fanout.goodput_mb_s());
-        assert!(fanout.goodput_mb_s() >= 0.85 * 83.0);
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            let [multicast, fanout] = [Multicast, Fanout]
+                .map(|t| Setup { stall, ..Setup::writer_bound() }.by(t).run(ms(8000)));
+            assert!(multicast.goodput_mb_s() >= 2.4 * fanout.goodput_mb_s());
+            assert!(fanout.goodput_mb_s() >= 0.85 * 83.0);
+        }
+    });
 }
 
 /// Runs the warm-up, then `bursts` outages of 2 ms, alternately at all servers and at `some`.
@@ -157,65 +178,84 @@ fn assert_no_implosion(outcome: &Outcome) {
 
 #[test]
 fn a_burst_at_204_receivers_draws_few_nacks() {
-    for stall in STALLS {
-        assert_no_implosion(&with_bursts(Setup { stall, ..Setup::nack_burst() }, 6, ms(500), 204));
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            assert_no_implosion(&with_bursts(
+                Setup { stall, ..Setup::nack_burst() },
+                6,
+                ms(500),
+                204,
+            ));
+        }
+    });
 }
 
 #[test]
 fn a_burst_needs_nack_suppression() {
-    plant(Some(Flaw::NoNackSuppression));
-    let outcome = with_bursts(Setup::nack_burst(), 2, ms(500), 204);
-    assert!(outcome.nacks_per_lossy_transfer() > 4.0);
+    for_each_seed(|| {
+        plant(Some(Flaw::NoNackSuppression));
+        let outcome = with_bursts(Setup::nack_burst(), 2, ms(500), 204);
+        assert!(outcome.nacks_per_lossy_transfer() > 4.0);
+    });
 }
 
 #[test]
 fn larkspur_is_quick_calm_or_not() {
-    let calm = Setup::larkspur().run(ms(1800));
-    let bursts = with_bursts(Setup::larkspur(), 6, ms(250), 40);
-    let mut world = World::new(Setup::larkspur());
-    world.run(ms(600));
-    [3, 50].into_iter().for_each(|server| world.servers[server].dead = true);
-    world.run(ms(400));
-    world.freeze(77, ms(600));
-    world.run(ms(400));
-    world.apply(Fault::SlowLink { targets: world.places([100]), factor: 0.1 }, None);
-    world.run(ms(400));
-    let failures = world.finish();
-    assert!(calm.wait(0.99) <= ms(50) && calm.narrowed_share <= 0.1);
-    assert!(calm.writer_bytes_per_byte() <= 1.05 && calm.disk_bytes_per_byte() <= 3.3);
-    assert_no_implosion(&bursts);
-    assert!(bursts.wait(0.99) <= calm.wait(0.99) * 3 / 2);
-    assert!(failures.wait(0.99) <= calm.wait(0.99) * 3 / 2);
+    for_each_seed(|| {
+        let calm = Setup::larkspur().run(ms(1800));
+        let bursts = with_bursts(Setup::larkspur(), 6, ms(250), 40);
+        let mut world = World::new(Setup::larkspur());
+        world.run(ms(600));
+        [3, 50].into_iter().for_each(|server| world.servers[server].dead = true);
+        world.run(ms(400));
+        world.freeze(77, ms(600));
+        world.run(ms(400));
+        world.apply(Fault::SlowLink { targets: world.places([100]), factor: 0.1 }, None);
+        world.run(ms(400));
+        let failures = world.finish();
+        assert!(calm.wait(0.99) <= ms(50) && calm.narrowed_share <= 0.1);
+        assert!(calm.writer_bytes_per_byte() <= 1.05 && calm.disk_bytes_per_byte() <= 3.3);
+        assert_no_implosion(&bursts);
+        assert!(bursts.wait(0.99) <= calm.wait(0.99) * 3 / 2);
+        assert!(failures.wait(0.99) <= calm.wait(0.99) * 3 / 2);
+    });
 }
 
 #[test]
 fn larkspur_flat_out_carries_twice_what_fanout_does() {
-    let setup = Setup { chunks_per_s: 0.0, in_flight: 8, ..Setup::larkspur() };
-    let [multicast, fanout] = [Multicast, Fanout].map(|t| setup.clone().by(t).run(ms(700)));
-    assert!(multicast.goodput_mb_s() >= 2.0 * fanout.goodput_mb_s());
+    for_each_seed(|| {
+        let setup = Setup { chunks_per_s: 0.0, in_flight: 8, ..Setup::larkspur() };
+        let [multicast, fanout] = [Multicast, Fanout].map(|t| setup.clone().by(t).run(ms(700)));
+        assert!(multicast.goodput_mb_s() >= 2.0 * fanout.goodput_mb_s());
+    });
 }
 
 #[test]
 fn small_chunks_take_few_control_packets() {
-    for stall in STALLS {
-        let outcome = Setup { stall, ..Setup::log_overload() }.run(ms(2000));
-        assert!(outcome.controls_per_write() <= 9.0);
-        assert!(outcome.disk_bytes_per_byte() <= 3.3 && outcome.wait(1.0) < ms(200));
-    }
+    for_each_seed(|| {
+        for stall in STALLS {
+            let outcome = Setup { stall, ..Setup::log_overload() }.run(ms(2000));
+            assert!(outcome.controls_per_write() <= 9.0);
+            assert!(outcome.disk_bytes_per_byte() <= 3.3 && outcome.wait(1.0) < ms(200));
+        }
+    });
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let [first, second] = [(); 2].map(|()| Setup::first_light().run(ms(1000)));
-    assert_eq!((first.tally, first.wait(0.5)), (second.tally, second.wait(0.5)));
+    for_each_seed(|| {
+        let [first, second] = [(); 2].map(|()| Setup::first_light().run(ms(1000)));
+        assert_eq!((first.tally, first.wait(0.5)), (second.tally, second.wait(0.5)));
+    });
 }
 
 #[test]
 fn link_rates_need_not_be_configured() {
-    let [neither, both] = [false, true].map(|known| {
-        Setup { bounded: known, links_known: known, ..Setup::writer_bound() }.run(ms(8000))
+    for_each_seed(|| {
+        let [neither, both] = [false, true].map(|known| {
+            Setup { bounded: known, links_known: known, ..Setup::writer_bound() }.run(ms(8000))
+        });
+        assert!(both.goodput_mb_s() >= 0.85 * 250.0 && neither.goodput_mb_s() >= 0.75 * 250.0);
+        assert!(neither.repair_share() < 0.05);
     });
-    assert!(both.goodput_mb_s() >= 0.85 * 250.0 && neither.goodput_mb_s() >= 0.75 * 250.0);
-    assert!(neither.repair_share() < 0.05);
 }
