@@ -102,6 +102,7 @@ impl Leg {
             owed: None,
             blocked_since: None,
         };
+        shared.peers.on_chosen(keepers);
         leg.leave_out_slow(now, shared);
         let asked = leg.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
         leg.offer(now, asked.collect(), chunk, shared, net);

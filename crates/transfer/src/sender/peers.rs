@@ -18,6 +18,12 @@ const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
+/// A keeper that had to be replaced for being late is a last choice for this long.
+const LATE_MEMORY: Duration = Duration::from_secs(1);
+/// The counts of copies are halved whenever their mean passes this, so that old choices fade.
+const MOST_MEAN_COPIES: f64 = 32.0;
+/// A lower mean is taken to be this, as a few copies say nothing about balance.
+const LEAST_MEAN_COPIES: f64 = 4.0;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Health {
@@ -37,6 +43,9 @@ pub struct Peer {
     rests_until: Time,
     rest: Duration,
     refused_at: Option<Time>,
+    late_at: Option<Time>,
+    /// How many copies we have lately asked it to keep.
+    copies: f64,
     heard_at: Option<Time>,
     /// When it last ended a silence. Answers to older questions measure that, not the network.
     back_at: Option<Time>,
@@ -61,6 +70,8 @@ impl Peer {
             rests_until: Time::ZERO,
             rest: FIRST_REST,
             refused_at: None,
+            late_at: None,
+            copies: 0.0,
             heard_at: None,
             back_at: None,
             round_trip: Duration::ZERO,
@@ -97,6 +108,14 @@ impl Peer {
 
     pub fn refused_lately(&self, now: Time) -> bool {
         self.refused_at.is_some_and(|at| now - at < LONGEST_REST)
+    }
+
+    pub fn was_late_lately(&self, now: Time) -> bool {
+        self.late_at.is_some_and(|at| now - at < LATE_MEMORY)
+    }
+
+    pub fn on_late(&mut self, now: Time) {
+        self.late_at = Some(now);
     }
 
     pub fn is_only_busy(&self) -> bool {
@@ -163,6 +182,10 @@ pub struct Peers {
     pub load: f64,
     /// The same for their [`Peer::crowd`].
     pub crowd: f64,
+    /// How many servers take writes.
+    writable: usize,
+    /// The sum of every [`Peer::copies`].
+    copies: f64,
 }
 
 impl Peers {
@@ -175,6 +198,28 @@ impl Peers {
             (peer.addr, peer.rack) = (member.location.addr, member.location.rack);
             peer.takes_writes = member.takes_writes();
         }
+        self.writable = self.peers.iter().filter(|peer| peer.takes_writes).count();
+    }
+
+    /// Counts a copy for each of a new transfer's keepers.
+    pub fn on_chosen(&mut self, keepers: &[ServerId]) {
+        for &server in keepers {
+            self[server].copies += 1.0;
+            self.copies += 1.0;
+        }
+        if self.mean_copies() > MOST_MEAN_COPIES {
+            self.peers.iter_mut().for_each(|peer| peer.copies /= 2.0);
+            self.copies /= 2.0;
+        }
+    }
+
+    /// The copies that we have lately given to `server`, as a multiple of the mean over all servers.
+    pub fn relative_load(&self, server: ServerId) -> f64 {
+        self[server].copies / self.mean_copies().max(LEAST_MEAN_COPIES)
+    }
+
+    fn mean_copies(&self) -> f64 {
+        self.copies / self.writable.max(1) as f64
     }
 
     pub fn knows(&self, server: ServerId) -> bool {

@@ -1,4 +1,10 @@
 //! Which servers a chunk goes to, and which of them keep it.
+//!
+//! A writer takes the cheapest of a few random candidates, going by their last reports. On its own
+//! that rule herds: all writers see the same reports, and all prefer the same servers, however small
+//! their lead (Mitzenmacher, "How Useful Is Old Information?", 2000). So each writer also bounds the
+//! part of its own copies that any one server gets, which bounds that server's part of all copies
+//! (Mirrokni, Thorup and Zadimoghaddam, "Consistent Hashing with Bounded Loads", 2018).
 
 use std::time::Duration;
 
@@ -16,6 +22,16 @@ const SERVER_CHOICES: usize = 12;
 const FLAW_COST: f64 = 2.0;
 /// What a half must gain in idler ports to be worth a second copy on our own link.
 const STAND_IN_COST: f64 = 0.25;
+/// A server starts to cost more at the first of these multiples of the mean load, and has the whole
+/// [`IMBALANCE_COST`] at the second.
+const LOAD_BOUNDS: (f64, f64) = (1.4, 1.9);
+/// This outweighs a busy port or a slower disk, but not a shared rack or a link that crawls.
+const IMBALANCE_COST: f64 = 2.0;
+/// When keepers are chosen, costs are in doublings of the disk's delay. A full port counts as this many.
+const PORT_WEIGHT: f64 = 4.0;
+/// What it costs to have been late. A server whose claims are stuck reports nothing amiss, and would
+/// otherwise be chosen until it had used up the writer's allowance of hedges.
+const LATE_COST: f64 = 4.0;
 const CROWD_SECONDS: f64 = 0.5;
 /// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
 const NARROWING_LOADS: (f64, f64) = (0.5, 0.6);
@@ -145,8 +161,10 @@ impl Outlook<'_> {
             let peer = &self.peers[server];
             let disk = if peer.is_fresh(self.now) { peer.disk } else { Duration::ZERO };
             let cost = (disk.as_secs_f64() + 0.005).log2() + 1.5 * self.rng.random::<f64>();
-            let port = if ports_count { 4.0 * self.port_cost(server) } else { 0.0 };
-            costs.push((server, cost + port + if slow.contains(&server) { 200.0 } else { 0.0 }));
+            let load = if ports_count { self.port_cost(server) } else { self.imbalance(server) };
+            let late = if peer.was_late_lately(self.now) { LATE_COST } else { 0.0 };
+            let crawling = if slow.contains(&server) { 200.0 } else { 0.0 };
+            costs.push((server, cost + PORT_WEIGHT * load + late + crawling));
         }
         let mut picks = Vec::with_capacity(count);
         while picks.len() < count {
@@ -170,7 +188,13 @@ impl Outlook<'_> {
         // What we know of a crowd fades as its transfers end.
         let (usual, age) = (self.peers.crowd, peer.report_age(self.now).as_secs_f64());
         let crowd = usual + (peer.crowd() - usual) / (1.0 + age / CROWD_SECONDS);
-        ours / 2.0 + crowd
+        ours / 2.0 + crowd + self.imbalance(server)
+    }
+
+    /// What it costs that the server has had more than its part of our copies.
+    fn imbalance(&self, server: ServerId) -> f64 {
+        let (low, high) = LOAD_BOUNDS;
+        IMBALANCE_COST * ((self.peers.relative_load(server) - low) / (high - low)).clamp(0.0, 1.0)
     }
 
     fn idlest(&mut self, groups: &[&Group], narrow: bool) -> Option<Route> {

@@ -52,6 +52,7 @@ pub struct Shared {
     /// When the probes sent so far would have been sent at their steady rate.
     probes_paid_at: Time,
     next_sweep: Time,
+    next_self_check: Time,
     swept: usize,
     rng: SmallRng,
 }
@@ -78,6 +79,7 @@ impl Shared {
             last_transfer: rng.random::<u64>() >> 2,
             probes_paid_at: Time::ZERO,
             next_sweep: Time::ZERO,
+            next_self_check: Time::ZERO,
             swept: 0,
             rng,
         }
@@ -124,14 +126,19 @@ impl Shared {
         chosen
     }
 
-    /// Probes the next part of the map, to learn who is in reach. The server last heard is always
-    /// asked, as its answer shows soonest that we ourselves are not cut off.
+    /// Probes the next part of the map, to learn who is in reach. The server last heard is asked
+    /// even while the sweep pauses: until somebody answers, we cannot tell whether the members of a
+    /// transfer are silent or we ourselves are cut off.
     pub fn sweep(&mut self, now: Time, net: &mut NetOut) {
+        if let Some(server) = self.peers.last_heard.filter(|_| now >= self.next_self_check) {
+            self.next_self_check = now + self.timing.patience();
+            self.probe(now, server, net);
+        }
         if now < self.next_sweep {
             return;
         }
         let part = self.router.servers.iter().skip(self.swept).take(SWEEP_PROBES).copied();
-        for server in part.chain(self.peers.last_heard).collect::<Vec<_>>() {
+        for server in part.collect::<Vec<_>>() {
             self.probe(now, server, net);
         }
         self.swept += SWEEP_PROBES;

@@ -278,6 +278,7 @@ impl Write {
             let deadline =
                 member.step_since + if class.may_hedge() { allowed } else { 8 * allowed };
             if deadline <= now {
+                shared.peers[member.server].on_late(now);
                 self.legs[leg].members[at].late = true;
                 shared.class_mut(&self.chunk).on_hedge();
             } else {

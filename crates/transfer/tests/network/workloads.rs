@@ -242,6 +242,24 @@ fn small_chunks_take_few_control_packets() {
 }
 
 #[test]
+fn no_server_takes_over_twice_the_mean_load() {
+    for_each_seed(|| {
+        for transport in [Multicast, Fanout] {
+            // Every disk keeps up with ease, but one in twelve answers sooner than the others.
+            let setup = Setup { writers: 8, chunks_per_s: 600.0, ..Setup::idle(48) };
+            let mut world = World::new(Setup { sizes: vec![100_000], ..setup }.by(transport));
+            for (n, server) in world.servers.iter_mut().enumerate() {
+                server.disk_speed = if n % 12 == n / 12 { 1.0 } else { 0.01 };
+            }
+            world.run(ms(5000));
+            let kept = || world.servers.iter().map(|server| server.kept as f64);
+            let (most, mean) = (kept().fold(0.0, f64::max), kept().sum::<f64>() / 48.0);
+            assert!(most <= 2.0 * mean, "{most} copies against a mean of {mean}");
+        }
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for_each_seed(|| {
         let [first, second] = [(); 2].map(|()| Setup::first_light().run(ms(1000)));
