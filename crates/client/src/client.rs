@@ -40,6 +40,9 @@ pub struct Options {
     /// A bound on all that this client sends in datagrams, repairs included, in bits a second.
     pub rate_limit_bits: Option<u64>,
     pub transport: Transport,
+    /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
+    /// chunks stand in for large ones in a test.
+    pub share_transfers: bool,
     /// Where the client sits in a relay's network, such as `writer:0`.
     pub place: Option<String>,
 }
@@ -52,6 +55,7 @@ impl Default for Options {
             memory_bytes: 256 << 20,
             rate_limit_bits: None,
             transport: Transport::default(),
+            share_transfers: true,
             place: None,
         }
     }
@@ -117,9 +121,9 @@ impl Client {
         let place = options.place;
         let config = EndpointConfig { listen: None, datagrams: true, place, rack: None };
         let driver = Driver::new(Endpoint::bind(cluster, &credential, config)?);
-        let Options { transport, rate_limit_bits, .. } = options;
+        let Options { transport, rate_limit_bits, share_transfers, .. } = options;
         let (mtu, seed) = (cluster.mtu.into(), rand::random());
-        let sender = SenderConfig { transport, mtu, rate_limit_bits, seed };
+        let sender = SenderConfig { transport, mtu, rate_limit_bits, share_transfers, seed };
         let config = ClientConfig { sender, may_write: credential.role().may_write() };
         let core = ClientCore::new(config, cluster.seed_map(), chunkcast_net::now());
 

@@ -115,6 +115,8 @@ pub struct Writers {
     pub conflict_share: f64,
     /// How long a writer waits, once a write has settled, before it sends that ID again.
     pub resend_after_ms: f64,
+    /// With false, small chunks never share a transfer, and so stand in for large ones, which cannot.
+    pub share_transfers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -226,6 +228,7 @@ impl Default for Writers {
             retry_share: 0.0,
             conflict_share: 0.0,
             resend_after_ms: 0.0,
+            share_transfers: true,
         }
     }
 }

@@ -62,6 +62,7 @@ impl World {
             transport: self.transport,
             mtu: self.workload.fabric.mtu.into(),
             rate_limit_bits: self.workload.writer_bound_bits(),
+            share_transfers: self.workload.writers.share_transfers,
             seed: self.rng.random(),
         };
         let (config, clock) =

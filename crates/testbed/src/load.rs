@@ -66,7 +66,12 @@ impl Runner {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut runner = Runner {
             cluster: cluster.clone(),
-            options: Options { place, rate_limit_bits, ..options },
+            options: Options {
+                place,
+                rate_limit_bits,
+                share_transfers: workload.writers.share_transfers,
+                ..options
+            },
             load: Load::new(workload, host),
             drain_end: workload.drain_end_ns(),
             workers: (cores / workload.clients().count()).clamp(1, WORKERS_MAX),

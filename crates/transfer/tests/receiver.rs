@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, Transport};
+use chunkcast_transfer::{
+    Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Transport, WriteOptions,
+};
 use chunkcast_wire::*;
 
 const ONE_WAY: Duration = Duration::from_micros(50);
@@ -23,7 +25,7 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
     Offer {
         transfer: TransferId(1),
         serial: 1,
-        chunk: Chunk::of(ChunkId::new("run/1").unwrap(), &PIECE.repeat(pieces)).unwrap(),
+        chunks: vec![Chunk::of(ChunkId::new("run/1").unwrap(), &PIECE.repeat(pieces)).unwrap()],
         piece_bytes: PIECE.len() as u16,
         duties: (0..keepers)
             .map(|n| Duty { server: ServerId(n), keep: true, answer: true })
@@ -56,10 +58,8 @@ fn nacks_of_200(seed: u64, pieces: usize) -> usize {
         (0..200).map(|n| receiver(n, seed << 8 | u64::from(n))).collect();
     let mut first_due = Time::NEVER;
     for receiver in &mut receivers {
-        receiver.on_control(Time::ZERO, writer, Control::Offer(offer.clone()), &mut net);
-        [0, 9]
-            .into_iter()
-            .for_each(|index| receiver.on_data(Time::ZERO, writer, piece(index), &mut net));
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer.clone()));
+        [0, 9].into_iter().for_each(|index| receiver.on_data(Time::ZERO, writer, piece(index)));
         first_due = first_due.min(receiver.poll(Time::ZERO, &mut net));
     }
     // The first NACK goes to the writer, and its echo comes back.
@@ -67,7 +67,7 @@ fn nacks_of_200(seed: u64, pieces: usize) -> usize {
     for receiver in &mut receivers {
         receiver.poll(echoed, &mut net);
         let echo = Control::Repairing { transfer: offer.transfer, pieces: PieceSet::of(1..9) };
-        receiver.on_control(echoed, writer, echo, &mut net);
+        receiver.on_control(echoed, writer, echo);
         receiver.poll(echoed + Duration::from_secs(1), &mut net);
     }
     net.transmits.iter().filter(|sent| matches!(sent.body, Body::Control(Control::Nack(_)))).count()
@@ -85,31 +85,102 @@ fn two_hundred_receivers_that_lose_the_same_packets_send_few_nacks() {
 #[test]
 fn data_may_overtake_its_offer_and_replays_change_nothing() {
     let (writer, mut receiver, mut net) = (source(1, true), receiver(0, 1), NetOut::default());
-    receiver.on_data(Time::ZERO, writer, piece(0), &mut net);
+    receiver.on_data(Time::ZERO, writer, piece(0));
     for _ in 0..3 {
-        receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)), &mut net);
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)));
+        receiver.poll(Time::ZERO, &mut net);
     }
     assert_eq!(receiver.next_keep().unwrap().bytes, PIECE[..]);
-    receiver.on_control(Time::ZERO, writer, Control::Release(TransferId(1)), &mut net);
-    receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)), &mut net);
-    receiver.on_data(Time::ZERO, writer, piece(0), &mut net);
+    receiver.on_control(Time::ZERO, writer, Control::Release(TransferId(1)));
+    receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 1)));
+    receiver.on_data(Time::ZERO, writer, piece(0));
     assert!(receiver.next_keep().is_none());
-    assert_eq!((net.transmits.len(), receiver.poll(Time::ZERO, &mut net)), (1, Time::NEVER));
+    assert_eq!((receiver.poll(Time::ZERO, &mut net), net.transmits.len()), (Time::NEVER, 1));
 }
 
 #[test]
 fn readers_cannot_offer_and_writers_cannot_touch_each_others_transfers() {
     let (mut receiver, mut net) = (receiver(0, 1), NetOut::default());
-    receiver.on_control(Time::ZERO, source(1, false), Control::Offer(offer(1, 0)), &mut net);
-    let Body::Control(Control::Status(status)) = net.transmits[0].body else { panic!("no status") };
-    assert_eq!(status.progress, Progress::Reached(Stage::Failed(Refusal::Denied)));
+    receiver.on_control(Time::ZERO, source(1, false), Control::Offer(offer(1, 0)));
+    receiver.poll(Time::ZERO, &mut net);
+    let Body::Control(Control::Status(status)) = &net.transmits[0].body else {
+        panic!("no status")
+    };
+    assert_eq!(status.transfers[0].progress, Progress::Failed(Refusal::Denied));
 
-    receiver.on_control(Time::ZERO, source(1, true), Control::Offer(offer(1, 1)), &mut net);
-    receiver.on_data(Time::ZERO, source(2, true), piece(0), &mut net);
-    receiver.on_control(Time::ZERO, source(2, true), Control::Release(TransferId(1)), &mut net);
+    receiver.on_control(Time::ZERO, source(1, true), Control::Offer(offer(1, 1)));
+    receiver.on_data(Time::ZERO, source(2, true), piece(0));
+    receiver.on_control(Time::ZERO, source(2, true), Control::Release(TransferId(1)));
     assert!(receiver.next_keep().is_none());
-    receiver.on_data(Time::ZERO, source(1, true), piece(0), &mut net);
+    receiver.on_data(Time::ZERO, source(1, true), piece(0));
     assert!(receiver.next_keep().is_some());
+}
+
+/// Offers a chunk of `pieces` and sends none of it. Returns whether the receiver took the offer.
+fn reserve(receiver: &mut Receiver, writer: Source, transfer: u64, pieces: usize) -> bool {
+    let offer = Offer { transfer: TransferId(transfer), oldest_open: u32::MAX, ..offer(1, pieces) };
+    let mut net = NetOut::default();
+    receiver.on_control(Time::ZERO, writer, Control::Offer(offer));
+    receiver.poll(Time::ZERO, &mut net);
+    let to_writer = net.transmits.iter().filter(|transmit| transmit.to == writer.addr);
+    let mut statuses = to_writer.flat_map(|transmit| match &transmit.body {
+        Body::Control(Control::Status(status)) => &status.transfers[..],
+        _ => &[],
+    });
+    let status = statuses.find(|status| status.transfer == TransferId(transfer)).unwrap();
+    !matches!(status.progress, Progress::Failed(_))
+}
+
+#[test]
+fn offers_with_no_data_cannot_crowd_out_another_writer() {
+    let honest = source(1, true);
+    let other_key = |port| Source { key: KeyId::new(2, true), ..source(port, true) };
+    // Each is the attacker's address for its nth offer, and the pieces that it offers.
+    let attacks: [(&dyn Fn(u16) -> Source, usize); 4] = [
+        (&|_| source(2, true), 340),
+        (&|n| source(2 + n, true), 340),
+        (&|_| source(2, true), 10),
+        (&|n| other_key(2 + n), 10),
+    ];
+    for (attacker, pieces) in attacks {
+        let mut receiver = receiver(0, 1);
+        for round in 0..3 {
+            for n in 200 * round..200 * (round + 1) {
+                reserve(&mut receiver, attacker(n), n.into(), pieces);
+            }
+            assert!(reserve(&mut receiver, honest, round.into(), 50), "{pieces} pieces");
+            assert!(receiver.held_bytes() <= 1 << 20);
+        }
+    }
+}
+
+#[test]
+fn empty_transfers_cannot_crowd_out_another_writer() {
+    let mut receiver = receiver(0, 1);
+    let taken = (0..40_000).filter(|&n| reserve(&mut receiver, source(2, true), n, 0)).count();
+    assert!(taken < 40_000, "the table of transfers is full");
+    assert!(reserve(&mut receiver, source(1, true), 0, 50));
+}
+
+#[test]
+fn a_chunk_that_waited_until_its_deadline_was_near_is_not_sent() {
+    let at = |n| Location { server: ServerId(n), rack: n, addr: source(n, true).addr };
+    let mut sender = Sender::new(SenderConfig {
+        transport: Transport::Fanout,
+        mtu: 1500,
+        rate_limit_bits: None,
+        share_transfers: false,
+        seed: 1,
+    });
+    sender.set_map(&ClusterMap::seed(source(9, true).addr, &[at(0), at(1), at(2)], &[]));
+    let millis = |count| Time::ZERO + Duration::from_millis(count);
+    for (token, deadline) in [(1, millis(1001)), (2, millis(5000))] {
+        let options = WriteOptions { deadline, suspects: Suspects::default() };
+        sender.start_with(millis(0), token, offer(0, 0).chunks.remove(0), Bytes::new(), options);
+    }
+    sender.poll(millis(1000), &mut NetOut::default());
+    assert_eq!(sender.next_event(), Some(SenderEvent::Shed { token: 1 }));
+    assert_eq!((sender.next_event(), sender.counters().chunks), (None, 1));
 }
 
 /// Random bytes seldom decode to a packet of an open transfer, so this damages real ones instead.
@@ -122,13 +193,14 @@ fn fuzz_both_ends_with_damaged_packets() {
             transport: Transport::Multicast,
             mtu: 1500,
             rate_limit_bits: Some(1 << 30),
+            share_transfers: true,
             seed: 1,
         };
         let (mut sender, mut net, mut now) = (Sender::new(config), NetOut::default(), Time::ZERO);
         let mut receivers = [0, 1, 2].map(|n| receiver(n, 1));
         let (writer, bytes) = (source(7, true), Bytes::from_static(&[0; 20_000]));
         sender.set_map(&map);
-        sender.start(now, 1, Chunk { size: 20_000, ..offer(0, 0).chunk }, bytes);
+        sender.start(now, 1, Chunk { size: 20_000, ..offer(0, 0).chunks.remove(0) }, bytes);
         for &(wait, place, value) in damage {
             now += Duration::from_micros(u64::from(wait).pow(2));
             sender.poll(now, &mut net);
@@ -138,7 +210,7 @@ fn fuzz_both_ends_with_damaged_packets() {
                     (Body::Burst(burst), Some(receiver)) => {
                         let kept =
                             burst.pieces().filter(|data| data.index % 4 != u32::from(value % 8));
-                        kept.for_each(|data| receiver.on_data(now, writer, data, &mut net));
+                        kept.for_each(|data| receiver.on_data(now, writer, data));
                     }
                     (Body::Control(control), receiver) => {
                         let mut bytes = codec::encode(&control);
@@ -148,7 +220,7 @@ fn fuzz_both_ends_with_damaged_packets() {
                             .for_each(|byte| *byte = value);
                         match (codec::decode(&bytes), receiver) {
                             (Ok(control), Some(receiver)) => {
-                                receiver.on_control(now, writer, control, &mut net)
+                                receiver.on_control(now, writer, control)
                             }
                             (Ok(control), None) => {
                                 sender.on_control(now, writer, control, &mut net)

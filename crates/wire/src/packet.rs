@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, ChunkId, Digest, Nack, Offer, PieceSet, Placement, Record, Report, ServerId, Stamp,
+    Chunk, ChunkId, Digest, Nack, Offer, PieceSet, Placement, Poll, Record, ServerId, Stamp,
     Status, Vitals,
 };
 
@@ -85,9 +85,7 @@ pub enum Control {
     },
     /// To the members: the writer is done with this transfer.
     Release(TransferId),
-    /// To a server that a writer avoids or does not know: how are you?
-    Probe(Stamp),
-    Probed(Report),
+    Poll(Poll),
     /// From an operator's tool, to a server or a group. Padding makes it a test of the path's MTU.
     Examine {
         token: u64,

@@ -21,6 +21,8 @@ pub enum Flaw {
     NoBatching,
     /// A retry is acknowledged on the word of the log, although holders stay silent.
     RetryTrustsSilentHolders,
+    /// A writer opens every write at once, each in a transfer of its own that polls for itself.
+    NoWriteWindow,
 }
 
 #[cfg(not(feature = "plant"))]

@@ -132,3 +132,22 @@ pub const IDLE_HOLDER_STREAM: Duration = ms(30_000);
 pub const FALLBACK_LOOKUP: Duration = ms(700);
 
 // From a writer to the servers.
+
+/// A writer keeps as many transfers open as were decided in this time, so this is how long a write
+/// takes in a saturated cluster. It is several times what a small write takes in a calm one, which
+/// lets the window grow, and short enough that the backlog stays out of the servers' sockets.
+pub const WRITE_WINDOW_DELAY: Duration = ms(50);
+
+/// The longest that a small chunk waits for others to share its transfer.
+pub const BATCH_DELAY_MAX: Duration = ms(50);
+
+/// How long a write is expected to take once it has left the queue. A write that has waited until it
+/// has less time left than that is refused as busy, and not sent.
+pub const WRITE_DURATION: TimeoutBounds =
+    TimeoutBounds { min: ms(10), initial: ms(100), max: ms(5000) };
+
+/// A writer asks about each open transfer at least this often.
+pub const TRANSFER_KEEPALIVE: Duration = ms(500);
+
+/// A server drops a transfer whose writer has been silent for this long, which is six keep-alives.
+pub const TRANSFER_EXPIRY: Duration = ms(3000);

@@ -4,6 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chunk, Refusal, ServerId, Suspects, Time, TransferId, Verdict};
 
+/// The most chunks that share one transfer. Each has a bit in a [`ChunkSet`].
+pub const MAX_BATCH_CHUNKS: usize = 32;
+/// What a control packet may carry so that, with its headers, it fits an MTU of 1,500 bytes.
+pub const MAX_CONTROL_BYTES: usize = 1500 - crate::DATA_OVERHEAD_BYTES;
+/// The most transfers that one [`Poll`] asks about.
+pub const MAX_POLLED_TRANSFERS: usize = 128;
+
 /// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp(pub u32);
@@ -26,7 +33,9 @@ pub struct Offer {
     pub transfer: TransferId,
     /// Counts this transfer's offers from 1. Only a higher one has any effect.
     pub serial: u32,
-    pub chunk: Chunk,
+    /// The transfer carries these chunks' bytes one after another, with nothing between them. There
+    /// is at least one, and at most [`MAX_BATCH_CHUNKS`].
+    pub chunks: Vec<Chunk>,
     pub piece_bytes: u16,
     /// A server that hears the offer but is not listed has no part in the transfer.
     pub duties: Vec<Duty>,
@@ -45,6 +54,13 @@ pub struct Offer {
     pub suspects: Option<Suspects>,
 }
 
+impl Offer {
+    /// The number of bytes that the transfer carries.
+    pub fn size(&self) -> u64 {
+        self.chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duty {
     pub server: ServerId,
@@ -54,37 +70,75 @@ pub struct Duty {
     pub answer: bool,
 }
 
-/// A member's word to the writer about one transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Asks one server for a [`Status`]. One poll covers every transfer that the writer waits for there.
+/// With no transfers it only asks for the server's condition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Poll {
+    pub stamp: Stamp,
+    pub transfers: Vec<TransferId>,
+}
+
+/// All that a server has to tell one writer at this moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
+    pub report: Report,
+    pub transfers: Vec<TransferStatus>,
+}
+
+/// A member's word about one transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferStatus {
     pub transfer: TransferId,
     /// The newest offer heard.
     pub serial: u32,
     pub progress: Progress,
-    pub report: Report,
+    /// The log's verdicts so far. Chunks that travel together nearly always share one.
+    pub verdicts: Vec<(Verdict, ChunkSet)>,
 }
 
+/// Bit `n` stands for the chunk at index `n` of [`Offer::chunks`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSet(u32);
+
+impl ChunkSet {
+    pub fn insert(&mut self, index: usize) {
+        assert!(index < MAX_BATCH_CHUNKS, "a batch has no more chunks than the set has bits");
+        self.0 |= 1 << index;
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..MAX_BATCH_CHUNKS).filter(move |index| self.0 >> index & 1 == 1)
+    }
+}
+
+/// How far a member has come with a transfer. From `Writing` on, this is the stage of the chunk that
+/// is furthest behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
+    /// The answer to a poll for a transfer whose offer was lost, or was forgotten in a restart.
+    Unknown,
     /// It has `have` pieces, and grants those below `limit`. A spare gets no further than this.
     Receiving {
         have: u32,
         limit: u32,
     },
-    /// It has every piece, and has handed the chunk to its disk.
+    /// It has every piece, and has handed the chunks to its disk.
     Writing,
-    Reached(Stage),
+    Stored,
+    Counted,
+    Decided,
+    /// It refuses the offer, or could not keep one of the chunks.
+    Failed(Refusal),
 }
 
 /// How far a keeper has come with a chunk that it has in full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// Verified and fsynced; the claim is sent.
     Stored,
     /// The log has the claim.
     Counted,
     Decided(Verdict),
-    /// Also the answer to an offer that is refused.
     Failed(Refusal),
 }
 
@@ -92,7 +146,7 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub server: ServerId,
-    /// The stamp of the offer or probe that this answers at once, if any.
+    /// The stamp of the offer or poll that this answers at once, if any.
     pub echo: Option<Stamp>,
     /// The stamp of the last data that came from this writer.
     pub arrived: Option<Stamp>,

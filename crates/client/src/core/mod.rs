@@ -67,6 +67,7 @@ enum Task {
 struct Turn {
     now: Time,
     token: u64,
+    started_at: Time,
     deadline: Time,
     majority_lost: bool,
 }
@@ -158,11 +159,14 @@ impl ClientCore {
 
     fn take_news(&mut self, now: Time) {
         while let Some(event) = self.sender.next_event() {
-            let (SenderEvent::Decided { token, .. } | SenderEvent::Refused { token, .. }) = event;
+            let (SenderEvent::Decided { token, .. }
+            | SenderEvent::Refused { token, .. }
+            | SenderEvent::Shed { token }) = event;
             let Some(Task::Put(put)) = self.stir(token) else { continue };
             match event {
                 SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
+                SenderEvent::Shed { .. } => put.on_shed(),
             }
         }
         while let Some(Fetched { token, record, bytes }) = self.fetcher.next_fetched() {
@@ -176,7 +180,13 @@ impl ClientCore {
         let Some(open) = self.calls.get_mut(&token) else { return };
         let majority_lost =
             self.attachment.majority_lost(now) && now - open.started_at >= timeouts::NEW_CALL_GRACE;
-        let turn = &Turn { now, token, deadline: open.deadline, majority_lost };
+        let turn = &Turn {
+            now,
+            token,
+            started_at: open.started_at,
+            deadline: open.deadline,
+            majority_lost,
+        };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
         let (attachment, sweeps) = (&self.attachment, &mut self.sweeps);
         let means = &mut Means { attachment, sender, fetcher, sweeps, net };

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use chunkcast_transfer::WriteOptions;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, Control, Holder, Holding, Placement, Refusal, ServerId, Suspects, Time, Verdict,
@@ -43,6 +44,8 @@ enum State {
     Placed(RollCall),
     /// These holders did not confirm their copies. A new transfer will make up for them.
     StartOver(Suspects),
+    /// The sender has dropped it, since it had waited too long to meet its deadline.
+    Shed,
     Conflict,
     Retired,
 }
@@ -67,6 +70,10 @@ impl Put {
 
     pub fn on_refused(&mut self, refusal: Refusal) {
         self.refusal = Some(refusal);
+    }
+
+    pub fn on_shed(&mut self) {
+        self.state = State::Shed;
     }
 
     pub fn on_verdict(&mut self, now: Time, by: ServerId, verdict: Verdict) {
@@ -132,7 +139,7 @@ impl Put {
         let Turn { now, token, .. } = *turn;
         let mut wake_at = Time::NEVER;
         if let State::Placed(call) = &mut self.state {
-            for server in call.take_due(now) {
+            for server in call.take_due(now, |server| means.sender.awaits(token, server)) {
                 match self.is_retry {
                     true => means.send(now, server, Control::Verify(self.chunk.clone())),
                     false => means.ask(now, server, &self.chunk.id),
@@ -162,16 +169,20 @@ impl Put {
         if let Some(suspects) = start_with {
             self.may_start_at = now + START_OVER_EVERY;
             means.sender.finish(now, token, means.net);
-            means.sender.start_replacing(token, self.chunk.clone(), self.bytes.clone(), suspects);
+            let options = WriteOptions { deadline: turn.deadline, suspects };
+            means.sender.start_with(now, token, self.chunk.clone(), self.bytes.clone(), options);
             self.state = State::Sending;
         }
+        let is_shed = matches!(self.state, State::Shed);
         let error = match self.refusal {
             _ if turn.majority_lost => Error::NoMajority,
-            _ if now < turn.deadline => return Ending::NotBefore(wake_at),
-            Some(Refusal::Busy) => Error::Busy,
+            _ if now < turn.deadline && !is_shed => return Ending::NotBefore(wake_at),
             Some(Refusal::NoSpace) => Error::NoSpace,
-            Some(Refusal::NoMajority) => Error::NoMajority,
-            _ if means.attachment.route().is_none() => Error::NoMajority,
+            // Only the voters' silence shows that there is no majority. A server that says so may
+            // merely be slow to hear from its own voter.
+            Some(Refusal::Busy | Refusal::NoMajority) => Error::Busy,
+            _ if is_shed || means.sender.is_overloaded_since(turn.started_at) => Error::Busy,
+            _ if means.attachment.route().is_none() => Error::Busy,
             _ => Error::Unavailable,
         };
         Ending::Now(Err(error))

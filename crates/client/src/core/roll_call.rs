@@ -54,18 +54,22 @@ impl RollCall {
         self.ask_at
     }
 
-    /// The holders to ask now. The gap between questions grows with the wait, so that an overloaded
-    /// holder is asked some 30 times at most, however slow it is.
-    pub fn take_due(&mut self, now: Time) -> Vec<ServerId> {
+    /// The holders to ask now. Those that are `in_transfer` need no question, as the transfer's own
+    /// polls cover them, so only a retry or a fault causes any. The gap between questions grows with
+    /// the wait, so that an overloaded holder is asked some 30 times at most, however slow it is.
+    pub fn take_due(&mut self, now: Time, in_transfer: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         if now < self.ask_at {
             return Vec::new();
         }
         self.ask_at = now + ((now - self.started_at) / 8).max(ASK_EVERY);
-        for slot in &mut self.unanswered {
-            *slot = slot.filter(|&count| count < MAX_UNANSWERED).map(|count| count + 1);
+        let mut due = Vec::new();
+        for (server, slot) in self.placement.servers().into_iter().zip(&mut self.unanswered) {
+            if slot.is_some() && !in_transfer(server) {
+                *slot = slot.filter(|&count| count < MAX_UNANSWERED).map(|count| count + 1);
+                due.extend(slot.and(Some(server)));
+            }
         }
-        let holders = self.placement.servers().into_iter().zip(self.unanswered);
-        holders.filter_map(|(server, slot)| slot.and(Some(server))).collect()
+        due
     }
 
     fn slot(&mut self, server: ServerId) -> Option<&mut Option<u8>> {
@@ -83,12 +87,12 @@ mod tests {
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
         let mut call = RollCall::new(Time::ZERO, Placement { generation: 1, holders }, &[]);
         call.tick_off(ServerId(0));
-        assert_eq!(call.take_due(call.ask_at()), [ServerId(1), ServerId(2)]);
+        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1), ServerId(2)]);
         for _ in 0..2 * MAX_UNANSWERED {
             call.keep_waiting_for(ServerId(1));
-            call.take_due(call.ask_at());
+            call.take_due(call.ask_at(), |_| false);
         }
-        assert_eq!(call.take_due(call.ask_at()), [ServerId(1)]);
+        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1)]);
         assert!(!call.is_over(call.ask_at()));
         call.tick_off(ServerId(1));
         assert!(call.is_over(call.ask_at()));

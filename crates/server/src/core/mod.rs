@@ -450,13 +450,13 @@ impl Core for ServerCore {
                 let vitals = Box::new(self.vitals(now));
                 net.control(from.addr, from.key, Control::Examined { token, vitals });
             }
-            control => self.receiver.on_control(now, from, control, net),
+            control => self.receiver.on_control(now, from, control),
         }
     }
 
-    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
+    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, _net: &mut NetOut) {
         self.tally.on_data(&data);
-        self.receiver.on_data(now, from, data, net);
+        self.receiver.on_data(now, from, data);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
@@ -498,7 +498,7 @@ impl Core for ServerCore {
 
         for (ticket, stage) in self.copies.reports.drain(..) {
             self.tally.on_stage(now, ticket, stage);
-            self.receiver.report(now, ticket, stage, net);
+            self.receiver.report(now, ticket, stage);
         }
         self.receiver.set_refusal(self.refusal(now));
         let sent = net.transmits.len();

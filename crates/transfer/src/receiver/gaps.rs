@@ -232,7 +232,7 @@ mod tests {
         Offer {
             transfer: TransferId(1),
             serial: 1,
-            chunk: Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap(),
+            chunks: vec![Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap()],
             piece_bytes: 1000,
             duties: Vec::new(),
             sent: 4,

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Assembly, Chunk, Data, Duty, Offer, Progress, Stage, Stamp, Suspects, Time};
+use chunkcast_wire::timeouts::TRANSFER_EXPIRY;
+use chunkcast_wire::{
+    Assembly, Chunk, Data, Duty, Offer, Progress, Stamp, Suspects, Time, TransferId, TransferStatus,
+};
 use rand::rngs::SmallRng;
 
-use super::Ticket;
 use super::gaps::Gaps;
+use super::kept::KeptChunks;
 use super::port::Usage;
 use crate::MOST_STAMP_LEAD;
 
-/// A writer repeats an open offer twice a second at least.
-const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A queue that gives up none of a writer's data for this long is taken to hold no more of it.
 const LONGEST_GAP_IN_QUEUE: Duration = Duration::from_millis(500);
 /// Credit lasts this long at the granted pace, so that neither a lost status nor a process that
@@ -31,12 +32,13 @@ pub struct Allowance {
 }
 
 pub enum State {
-    Receiving { assembly: Box<dyn Assembly>, gaps: Gaps },
-    Handed { ticket: Ticket, stage: Option<Stage> },
+    Receiving { chunks: Vec<Chunk>, assembly: Box<dyn Assembly>, gaps: Gaps },
+    Handed(KeptChunks),
 }
 
 pub struct Inbound {
-    pub chunk: Chunk,
+    /// The bytes of all its chunks together.
+    pub size: usize,
     pub suspects: Option<Suspects>,
     pub state: State,
     pub serial: u32,
@@ -50,6 +52,7 @@ pub struct Inbound {
     pub timer: Time,
     piece_bytes: usize,
     pieces: u32,
+    offered_at: Time,
     heard_at: Time,
     /// The least difference seen between our clock and a stamp: that of a packet that met no queue.
     base_delay_us: i32,
@@ -60,11 +63,13 @@ pub struct Inbound {
 
 impl Inbound {
     pub fn new(now: Time, offer: &Offer, assembly: Box<dyn Assembly>) -> Inbound {
-        let pieces = offer.chunk.size.div_ceil(offer.piece_bytes.into());
+        let size = offer.size() as usize;
+        let pieces = size.div_ceil(offer.piece_bytes.into()) as u32;
+        let gaps = Gaps::new(pieces, offer.stamp);
         Inbound {
-            chunk: offer.chunk.clone(),
+            size,
             suspects: offer.suspects,
-            state: State::Receiving { assembly, gaps: Gaps::new(pieces, offer.stamp) },
+            state: State::Receiving { chunks: offer.chunks.clone(), assembly, gaps },
             serial: 0,
             keep: false,
             talkative: false,
@@ -73,6 +78,7 @@ impl Inbound {
             timer: Time::NEVER,
             piece_bytes: offer.piece_bytes.into(),
             pieces,
+            offered_at: now,
             heard_at: now,
             base_delay_us: Stamp::of(now).since(offer.stamp),
             limit: 0,
@@ -84,14 +90,14 @@ impl Inbound {
     pub fn gaps(&self) -> Option<&Gaps> {
         match &self.state {
             State::Receiving { gaps, .. } => Some(gaps),
-            State::Handed { .. } => None,
+            State::Handed(_) => None,
         }
     }
 
     pub fn gaps_mut(&mut self) -> Option<&mut Gaps> {
         match &mut self.state {
             State::Receiving { gaps, .. } => Some(gaps),
-            State::Handed { .. } => None,
+            State::Handed(_) => None,
         }
     }
 
@@ -105,6 +111,17 @@ impl Inbound {
         if let Some(gaps) = self.gaps_mut() {
             gaps.on_offer(now, offer, if asks { keepers.max(1) } else { 0 }, queueing);
         }
+    }
+
+    /// A poll shows that the writer still cares, as an offer would.
+    pub fn on_poll(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
+    /// Whether all its pieces will have come within `span`, if they keep coming as they have so far.
+    pub fn will_be_whole_within(&self, now: Time, span: Duration) -> bool {
+        let have = self.gaps().map_or(self.pieces, Gaps::have);
+        have > 0 && (now - self.offered_at) * (self.pieces - have) <= span * have
     }
 
     /// Notes a data packet. Returns how many microseconds it spent in the network's queues, unless
@@ -136,10 +153,10 @@ impl Inbound {
 
     /// Takes a piece if it fits the offer. Returns how many pieces it skipped.
     pub fn on_piece(&mut self, now: Time, data: Data<'_>, rng: &mut SmallRng) -> u32 {
-        let State::Receiving { assembly, gaps } = &mut self.state else { return 0 };
+        let State::Receiving { assembly, gaps, .. } = &mut self.state else { return 0 };
         let offset = data.index as usize * self.piece_bytes;
         if data.index >= self.pieces
-            || data.payload.len() != self.piece_bytes.min(self.chunk.size as usize - offset)
+            || data.payload.len() != self.piece_bytes.min(self.size - offset)
         {
             return 0;
         }
@@ -170,14 +187,18 @@ impl Inbound {
         ((allowance.room / self.piece_bytes).min(1 << 20) as u32).max(LEAST_CREDIT_PIECES)
     }
 
-    /// The progress to tell the writer, with fresh credit.
-    pub fn grant(&mut self, allowance: Allowance) -> Progress {
-        let (have, frontier) = match &self.state {
-            State::Receiving { gaps, .. } => (gaps.have(), gaps.frontier()),
-            State::Handed { stage, .. } => {
-                return stage.map_or(Progress::Writing, Progress::Reached);
+    /// What to tell the writer. While pieces are missing, that includes fresh credit.
+    pub fn status(&mut self, transfer: TransferId, allowance: Allowance) -> TransferStatus {
+        let (progress, verdicts) = match &self.state {
+            State::Receiving { gaps, .. } => {
+                (self.grant(gaps.have(), gaps.frontier(), allowance), Vec::new())
             }
+            State::Handed(kept) => (kept.progress(), kept.verdicts()),
         };
+        TransferStatus { transfer, serial: self.serial, progress, verdicts }
+    }
+
+    fn grant(&mut self, have: u32, frontier: u32, allowance: Allowance) -> Progress {
         let paced = (allowance.share * CREDIT_SECONDS / self.piece_bytes as f64) as u32;
         let window =
             paced.clamp(2 * LEAST_CREDIT_PIECES, u32::MAX).min(self.room_in_pieces(allowance));
@@ -189,7 +210,7 @@ impl Inbound {
     }
 
     pub fn expires_at(&self) -> Time {
-        self.heard_at + WRITER_TIMEOUT
+        self.heard_at + TRANSFER_EXPIRY
     }
 
     pub fn wake_at(&self) -> Time {

@@ -3,7 +3,10 @@
 mod backlog;
 mod gaps;
 mod inbound;
+mod kept;
 mod port;
+mod replies;
+mod shares;
 mod signs;
 mod strain;
 mod strays;
@@ -13,23 +16,30 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Addr, Assembler, Chunk, Control, DATA_OVERHEAD_BYTES, Data, Held, KeyId, MAX_CHUNK_BYTES, Nack,
-    NetOut, Offer, Progress, Refusal, Report, ServerId, Source, Stage, Stamp, Status, Suspects,
-    Time, TransferId,
+    Assembler, Chunk, Control, DATA_OVERHEAD_BYTES, Data, Held, MAX_BATCH_CHUNKS, MAX_CHUNK_BYTES,
+    MAX_POLLED_TRANSFERS, Nack, NetOut, Offer, Poll, Progress, Refusal, Report, ServerId, Source,
+    Stage, Stamp, Suspects, Time, TransferId,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::backlog::Backlog;
-
 use self::inbound::{Allowance, Inbound, State};
+use self::kept::KeptChunks;
 use self::port::Port;
+use self::replies::Replies;
+use self::shares::MemoryShares;
 use self::strain::Strain;
 use self::strays::{Arrivals, Early, Ended};
 use crate::timers::Timers;
 use crate::{MIN_PIECE_BYTES, to_kb_s};
 
 const MAX_TRANSFERS: usize = 32_768;
+/// The most transfers of one writer that may expect data at once. Each takes a part of the socket's
+/// buffer from the other writers. Our own writers stay far below this.
+const MAX_FLOWING_PER_WRITER: usize = 128;
+/// A transfer that will be whole this soon is not dropped to make room for another writer.
+const NEARLY_WHOLE: Duration = Duration::from_secs(1);
 /// A disk that is this far behind takes no more.
 const MAX_DISK_WAIT: Duration = Duration::from_millis(750);
 const MAX_TIMERS_PER_POLL: usize = 256;
@@ -61,9 +71,10 @@ pub struct Keep {
     pub suspects: Option<Suspects>,
 }
 
-type Key = (TransferId, Source);
+type Key = (Source, TransferId);
 
-/// Hand it packets, then drain [`Receiver::next_keep`] and call [`Receiver::poll`].
+/// Hand it packets, then drain [`Receiver::next_keep`] and call [`Receiver::poll`], which sends each
+/// writer one status for all that has happened since the last call.
 pub struct Receiver {
     transfers: BTreeMap<Key, Box<Inbound>>,
     host: Host,
@@ -80,7 +91,7 @@ struct Host {
     strain: Strain,
     arrivals: Arrivals,
     backlog: Backlog,
-    assembling_bytes: usize,
+    memory: MemoryShares,
     /// The size of the last chunk that we could not keep for want of memory. We are busy until it
     /// would fit, so that writers wait instead of offering again, and large chunks get their turn.
     wanted_bytes: usize,
@@ -88,6 +99,8 @@ struct Host {
     flowing: usize,
     writers: BTreeMap<Source, usize>,
     keeps: VecDeque<Keep>,
+    replies: Replies,
+    /// The transfer of each kept chunk, by the ticket of the transfer's first chunk.
     tickets: BTreeMap<Ticket, Key>,
     tickets_issued: u64,
     timers: Timers<Key>,
@@ -103,11 +116,12 @@ impl Receiver {
             strain: Strain::default(),
             arrivals: Arrivals::default(),
             backlog: Backlog::default(),
-            assembling_bytes: 0,
+            memory: MemoryShares::new(config.memory_bytes, MAX_TRANSFERS),
             wanted_bytes: 0,
             flowing: 0,
             writers: BTreeMap::new(),
             keeps: VecDeque::new(),
+            replies: Replies::default(),
             tickets: BTreeMap::new(),
             tickets_issued: 0,
             timers: Timers::new(),
@@ -135,27 +149,23 @@ impl Receiver {
         self.host.held_bytes()
     }
 
-    pub fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+    pub fn on_control(&mut self, now: Time, from: Source, control: Control) {
         match control {
-            Control::Offer(offer) => self.on_offer(now, from, &offer, net),
+            Control::Offer(offer) => self.on_offer(now, from, &offer),
             Control::Repairing { transfer, pieces } => {
-                let inbound = self.transfers.get_mut(&(transfer, from));
+                let inbound = self.transfers.get_mut(&(from, transfer));
                 if let Some(gaps) = inbound.and_then(|inbound| inbound.gaps_mut()) {
                     gaps.on_repairing(&pieces);
                 }
             }
-            Control::Release(transfer) if from.key.may_write() => self.end((transfer, from), None),
-            Control::Probe(stamp) => {
-                self.host.port.age(now);
-                let report = self.host.report(now, from, Some(stamp));
-                net.control(from.addr, from.key, Control::Probed(report));
-            }
+            Control::Release(transfer) if from.key.may_write() => self.end((from, transfer), None),
+            Control::Poll(poll) => self.on_poll(now, from, &poll),
             _ => {}
         }
     }
 
-    pub fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
-        let (key, host) = ((data.transfer, from), &mut self.host);
+    pub fn on_data(&mut self, now: Time, from: Source, data: Data<'_>) {
+        let (key, host) = ((from, data.transfer), &mut self.host);
         let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
         host.strain.on_packet(now, Duration::from_micros(data.held.in_socket_us.into()));
         host.arrivals.note(now, from, data.stamp);
@@ -165,11 +175,11 @@ impl Receiver {
             host.port.on_packet(now, wire_bytes, delay_us, skipped);
             let held_us = data.held.by_writer_us.saturating_add(data.held.in_socket_us);
             host.port.note_lateness(held_us.saturating_add(delay_us.unwrap_or(0)));
-            if data.repair || data.payload.len() == inbound.chunk.size as usize {
+            if data.repair || data.payload.len() == inbound.size {
                 host.port.note_blind();
             }
             host.port.attribute(&mut inbound.usage, wire_bytes);
-            host.follow_up(now, key, inbound, None, net);
+            host.follow_up(now, key, inbound, false);
         } else if from.key.may_write() {
             let skipped = self.ended.on_piece(key, data.index);
             host.port.on_packet(now, wire_bytes, None, skipped.unwrap_or(0));
@@ -179,11 +189,12 @@ impl Receiver {
         }
     }
 
-    /// Sends the NACKs that are due and drops dead writers' transfers. Returns when to call again.
+    /// Sends the statuses and NACKs that are due, and drops dead writers' transfers. Returns when to
+    /// call again.
     pub fn poll(&mut self, now: Time, net: &mut NetOut) -> Time {
         for _ in 0..MAX_TIMERS_PER_POLL {
             let host = &mut self.host;
-            let Some(key @ (transfer, writer)) = host.timers.due(now) else { break };
+            let Some(key @ (writer, transfer)) = host.timers.due(now) else { break };
             let inbound = self.transfers.get_mut(&key).expect("a timer ends with its transfer");
             if inbound.expires_at() <= now {
                 // Not marked as ended: a writer that was only paused may take it up again.
@@ -200,7 +211,13 @@ impl Receiver {
                 net.control(writer.addr, writer.key, Control::Nack(nack));
             }
             host.timers.set(key, &mut inbound.timer, Time::NEVER);
-            host.follow_up(now, key, inbound, None, net);
+            host.follow_up(now, key, inbound, false);
+        }
+        for (writer, reply) in self.host.replies.take() {
+            let report = self.host.report(now, writer, reply.echo);
+            for status in reply.into_statuses(report) {
+                net.control(writer.addr, writer.key, Control::Status(status));
+            }
         }
         self.host.timers.next()
     }
@@ -211,21 +228,40 @@ impl Receiver {
     }
 
     /// Passes a kept chunk's progress to its writer, if that still cares.
-    pub fn report(&mut self, now: Time, ticket: Ticket, stage: Stage, net: &mut NetOut) {
+    pub fn report(&mut self, now: Time, ticket: Ticket, stage: Stage) {
         let host = &mut self.host;
         host.backlog.done(now, ticket);
-        let Some(&key) = host.tickets.get(&ticket) else { return };
+        let Some((first, &key)) = host.tickets.range(..=ticket).next_back() else { return };
         let inbound = self.transfers.get_mut(&key).expect("a ticket ends with its transfer");
-        if let State::Handed { stage: reached, .. } = &mut inbound.state
-            && reached.replace(stage) != Some(stage)
-            && (inbound.talkative || matches!(stage, Stage::Decided(_) | Stage::Failed(_)))
-        {
-            host.send_status(now, key, inbound, None, net);
+        let State::Handed(kept) = &mut inbound.state else {
+            unreachable!("only a transfer that was handed over has tickets")
+        };
+        // An index beyond the transfer's chunks belongs to a later transfer, which has ended.
+        let Some(progress) = kept.on_stage((ticket.0 - first.0) as usize, stage) else { return };
+        if inbound.talkative || matches!(progress, Progress::Decided | Progress::Failed(_)) {
+            host.queue_status(key, inbound);
         }
     }
 
-    fn on_offer(&mut self, now: Time, from: Source, offer: &Offer, net: &mut NetOut) {
-        let key = (offer.transfer, from);
+    fn on_poll(&mut self, now: Time, from: Source, poll: &Poll) {
+        self.host.port.age(now);
+        self.host.replies.echo(from, poll.stamp);
+        for &transfer in poll.transfers.iter().take(MAX_POLLED_TRANSFERS) {
+            let key = (from, transfer);
+            if let Some(inbound) = self.transfers.get_mut(&key) {
+                inbound.on_poll(now);
+                self.host.queue_status(key, inbound);
+            } else {
+                let refusal = self.ended.get(key).flatten();
+                self.host
+                    .replies
+                    .progress(key, refusal.map_or(Progress::Unknown, Progress::Failed));
+            }
+        }
+    }
+
+    fn on_offer(&mut self, now: Time, from: Source, offer: &Offer) {
+        let key = (from, offer.transfer);
         let duty = offer.duties.iter().find(|duty| duty.server == self.host.config.me);
         if from.key.may_write() {
             self.release_before(from, offer);
@@ -248,16 +284,13 @@ impl Receiver {
         };
         if let Some(refusal) = refusal {
             self.end(key, Some(refusal));
-            let progress = Progress::Reached(Stage::Failed(refusal));
-            let report = self.host.report(now, from, Some(offer.stamp));
-            let status =
-                Status { transfer: offer.transfer, serial: offer.serial, progress, report };
-            return net.control(from.addr, from.key, Control::Status(status));
+            self.host.replies.echo(from, offer.stamp);
+            return self.host.replies.progress(key, Progress::Failed(refusal));
         }
         let host = &mut self.host;
         let inbound = self.transfers.entry(key).or_insert_with(|| {
-            let size = offer.chunk.size as usize;
-            host.assembling_bytes += size;
+            let size = offer.size() as usize;
+            host.memory.open(from, size);
             let mut inbound = Inbound::new(now, offer, (self.assembler)(size));
             for early in self.early.take(now, key) {
                 let (index, stamp, payload) = (early.index, early.stamp, &early.payload[..]);
@@ -274,7 +307,10 @@ impl Receiver {
             Box::new(inbound)
         });
         inbound.on_offer(now, offer, duty, host.port.queueing());
-        host.follow_up(now, key, inbound, duty.answer.then_some(offer.stamp), net);
+        if duty.answer {
+            host.replies.echo(from, offer.stamp);
+        }
+        host.follow_up(now, key, inbound, duty.answer);
     }
 
     fn refusal_of(
@@ -284,37 +320,70 @@ impl Receiver {
         offer: &Offer,
         keep: bool,
     ) -> Option<Refusal> {
-        let (size, held) = (offer.chunk.size as usize, self.host.held_bytes());
-        if size > MAX_CHUNK_BYTES || usize::from(offer.piece_bytes) < MIN_PIECE_BYTES {
+        if offer.size() > MAX_CHUNK_BYTES as u64
+            || !(1..=MAX_BATCH_CHUNKS).contains(&offer.chunks.len())
+            || usize::from(offer.piece_bytes) < MIN_PIECE_BYTES
+        {
             return Some(Refusal::Denied);
         }
-        // Spares are a luxury, and must not crowd out keepers.
-        let room = self.host.config.memory_bytes / if keep { 1 } else { 2 };
-        let full = self.transfers.len() >= MAX_TRANSFERS || (held > 0 && held + size > room);
+        let size = offer.size() as usize;
         let refusal = self.host.refusal_for(now, from);
-        if keep && refusal.is_none() {
-            self.host.wanted_bytes = if full { size } else { 0 };
+        let flowing = self.host.writers.get(&from).copied().unwrap_or(0);
+        if refusal.is_some() || flowing >= MAX_FLOWING_PER_WRITER {
+            return refusal.or(Some(Refusal::Busy));
         }
-        refusal.or(full.then_some(Refusal::Busy))
+        if !keep {
+            // Spares are a luxury, and must not crowd out keepers.
+            let fits = self.has_room(size, self.host.config.memory_bytes / 2);
+            return (!fits).then_some(Refusal::Busy);
+        }
+        let fits = self.make_room(now, from, size);
+        // Others are held up for it only if it waits for the disk. Offers could be kept open for ever.
+        let memory_bytes = self.host.config.memory_bytes;
+        let waits_for_disk = self.host.memory.reserved_bytes() + size <= memory_bytes / 4 * 3;
+        self.host.wanted_bytes = if !fits && waits_for_disk { size } else { 0 };
+        (!fits).then_some(Refusal::Busy)
+    }
+
+    fn has_room(&self, size: usize, memory_bytes: usize) -> bool {
+        let held = self.host.held_bytes();
+        self.transfers.len() < MAX_TRANSFERS && (held == 0 || held + size <= memory_bytes)
+    }
+
+    /// An offer reserves memory before any of its bytes have come, so offers that are never followed
+    /// by data could fill the server at no cost to their sender. When memory is short, the writer
+    /// that holds more than its share therefore loses its newest transfers. Returns whether `size`
+    /// more bytes now fit.
+    fn make_room(&mut self, now: Time, wanting: Source, size: usize) -> bool {
+        while !self.has_room(size, self.host.config.memory_bytes) {
+            let Some(hog) = self.host.memory.hog(wanting, size) else { return false };
+            let short_of_transfers = self.transfers.len() >= MAX_TRANSFERS;
+            let of_hog = self.transfers.range((hog, TransferId(0))..=(hog, TransferId(u64::MAX)));
+            let victim = of_hog.rev().find(|(_, inbound)| {
+                short_of_transfers
+                    || (inbound.size > 0 && !inbound.will_be_whole_within(now, NEARLY_WHOLE))
+            });
+            let Some((&key, _)) = victim else { return false };
+            self.end(key, Some(Refusal::Busy));
+            self.host.replies.progress(key, Progress::Failed(Refusal::Busy));
+        }
+        true
     }
 
     /// Makes up for lost releases, each of which would hold a chunk's memory until the timeout.
     fn release_before(&mut self, from: Source, offer: &Offer) {
-        // Writers start at random IDs, so those of others, or of an earlier run, are far away.
+        // Writers start at random IDs, so those of an earlier run at this address are far away.
         const REACH: u64 = 1 << 20;
         let oldest = offer.transfer.0.saturating_sub(offer.oldest_open.into());
-        let nobody = Source { addr: Addr::new(0.into(), 0), key: KeyId(0) };
-        let range =
-            (TransferId(oldest.saturating_sub(REACH)), nobody)..(TransferId(oldest), nobody);
-        let keys = self.transfers.range(range).map(|(key, _)| *key);
-        for key in keys.filter(|key| key.1 == from).collect::<Vec<_>>() {
+        let range = (from, TransferId(oldest.saturating_sub(REACH)))..(from, TransferId(oldest));
+        while let Some((&key, _)) = self.transfers.range(range.clone()).next() {
             self.end(key, None);
         }
     }
 
     fn end(&mut self, key: Key, refusal: Option<Refusal>) {
         self.forget(key);
-        if key.1.key.may_write() {
+        if key.0.key.may_write() {
             self.ended.insert(key, refusal);
         }
     }
@@ -322,17 +391,18 @@ impl Receiver {
     fn forget(&mut self, key: Key) {
         let Some(mut inbound) = self.transfers.remove(&key) else { return };
         self.host.timers.set(key, &mut inbound.timer, Time::NEVER);
-        self.host.set_flowing(key.1, &mut inbound, false);
+        self.host.set_flowing(key.0, &mut inbound, false);
         match inbound.state {
-            State::Receiving { .. } => self.host.assembling_bytes -= inbound.chunk.size as usize,
-            State::Handed { ticket, .. } => _ = self.host.tickets.remove(&ticket),
+            State::Receiving { .. } => self.host.memory.unreserve(key.0, inbound.size),
+            State::Handed(kept) => _ = self.host.tickets.remove(&kept.first_ticket),
         }
+        self.host.memory.close(key.0);
     }
 }
 
 impl Host {
     fn held_bytes(&self) -> usize {
-        self.assembling_bytes + self.backlog.bytes()
+        self.memory.reserved_bytes() + self.backlog.bytes()
     }
 
     fn allowance(&self) -> Allowance {
@@ -365,23 +435,15 @@ impl Host {
         }
     }
 
-    /// Does what any change to a transfer may call for. `echo` is set if the writer asked.
-    fn follow_up(
-        &mut self,
-        now: Time,
-        key: Key,
-        inbound: &mut Inbound,
-        echo: Option<Stamp>,
-        net: &mut NetOut,
-    ) {
-        self.set_flowing(key.1, inbound, inbound.expects_data());
+    /// Does what any change to a transfer may call for. `asked` is set if the writer wants a status.
+    fn follow_up(&mut self, now: Time, key: Key, inbound: &mut Inbound, asked: bool) {
+        self.set_flowing(key.0, inbound, inbound.expects_data());
         let whole = inbound.is_ready_to_keep();
         if whole {
             self.hand_over(now, key, inbound);
         }
-        if echo.is_some() || (whole && inbound.talkative) || inbound.owes_credit(self.port.share())
-        {
-            self.send_status(now, key, inbound, echo, net);
+        if asked || (whole && inbound.talkative) || inbound.owes_credit(self.port.share()) {
+            self.queue_status(key, inbound);
         }
         let wake_at = inbound.wake_at();
         self.timers.hasten(key, &mut inbound.timer, wake_at);
@@ -401,33 +463,29 @@ impl Host {
         self.port.set_writers(self.writers.len());
     }
 
+    /// Splits a whole transfer into its chunks. From here on each has a life of its own.
     fn hand_over(&mut self, now: Time, key: Key, inbound: &mut Inbound) {
-        self.tickets_issued += 1;
-        let (ticket, chunk) = (Ticket(self.tickets_issued), inbound.chunk.clone());
-        let handed = State::Handed { ticket, stage: None };
-        if let State::Receiving { assembly, .. } = std::mem::replace(&mut inbound.state, handed) {
-            self.assembling_bytes -= chunk.size as usize;
-            self.backlog.add(now, ticket, chunk.size as usize);
-            self.tickets.insert(ticket, key);
-            self.keeps.push_back(Keep {
-                ticket,
-                chunk,
-                bytes: assembly.finish(),
-                suspects: inbound.suspects,
-            });
+        let State::Receiving { chunks, .. } = &inbound.state else { return };
+        let first_ticket = Ticket(self.tickets_issued + 1);
+        let handed = State::Handed(KeptChunks::new(first_ticket, chunks.len()));
+        if let State::Receiving { chunks, assembly, .. } =
+            std::mem::replace(&mut inbound.state, handed)
+        {
+            self.memory.unreserve(key.0, inbound.size);
+            self.tickets.insert(first_ticket, key);
+            let mut rest = assembly.finish();
+            for chunk in chunks {
+                self.tickets_issued += 1;
+                let ticket = Ticket(self.tickets_issued);
+                let bytes = rest.split_to(chunk.size as usize);
+                self.backlog.add(now, ticket, bytes.len());
+                self.keeps.push_back(Keep { ticket, chunk, bytes, suspects: inbound.suspects });
+            }
         }
     }
 
-    fn send_status(
-        &self,
-        now: Time,
-        (transfer, writer): Key,
-        inbound: &mut Inbound,
-        echo: Option<Stamp>,
-        net: &mut NetOut,
-    ) {
-        let (progress, report) = (inbound.grant(self.allowance()), self.report(now, writer, echo));
-        let status = Status { transfer, serial: inbound.serial, progress, report };
-        net.control(writer.addr, writer.key, Control::Status(status));
+    fn queue_status(&mut self, (writer, transfer): Key, inbound: &mut Inbound) {
+        let status = inbound.status(transfer, self.allowance());
+        self.replies.status(writer, status);
     }
 }

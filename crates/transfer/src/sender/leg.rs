@@ -1,22 +1,22 @@
-//! One transfer: a chunk on its way to one address, be that a group, a half or a single server.
+//! One transfer: a write's bytes on their way to one address, be that a group, a half or a single server.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
 use chunkcast_wire::{
-    Addr, Burst, Chunk, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS,
-    ServerId, Stamp, Suspects, Time, TransferId,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, ServerId,
+    Stamp, Time, TransferId,
 };
 
 use super::Shared;
-use super::member::{Member, Question, Step};
+use super::member::{LEAST_TRIES, Member, Step};
+use super::payload::Payload;
 use super::peers::Peers;
 use super::repairs::Repairs;
 use crate::LEAST_BURST_BYTES;
 
-/// Members drop a transfer whose writer is silent for six times this.
-const KEEPALIVE: Duration = Duration::from_millis(500);
 /// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
 const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
 const PREFIX_SECONDS: f64 = 0.001;
@@ -24,8 +24,6 @@ const PREFIX_SECONDS: f64 = 0.001;
 const BURST_SECONDS: f64 = 0.0005;
 const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
-/// A member is asked this often before it is taken for silent.
-const LEAST_TRIES: u32 = 3;
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +43,6 @@ pub struct Leg {
     pub pieces: u32,
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
-    suspects: Option<Suspects>,
     repairs: Repairs,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
@@ -54,6 +51,10 @@ pub struct Leg {
     data_stamp: Stamp,
     /// Polls since data last left.
     polls: u32,
+    /// Whether it has ever been overdue.
+    was_overdue: bool,
+    /// Spares have been dropped from it, and will learn so from the next offer.
+    spares_dismissed: bool,
     owed: Option<Occasion>,
     blocked_since: Option<Time>,
 }
@@ -64,8 +65,7 @@ impl Leg {
         now: Time,
         (id, to): (TransferId, Addr),
         (servers, keepers): (&[ServerId], &[ServerId]),
-        chunk: &Chunk,
-        suspects: Suspects,
+        payload: &Payload,
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> Leg {
@@ -74,8 +74,8 @@ impl Leg {
         let prefix = pace.fold(f64::INFINITY, f64::min) * PREFIX_SECONDS;
         let prefix = prefix.clamp(PREFIX_BYTES.0, PREFIX_BYTES.1) as u32;
         let piece_bytes = u32::from(shared.piece_bytes);
-        let pieces = chunk.size.div_ceil(piece_bytes);
-        let small = chunk.size <= prefix.max(piece_bytes);
+        let pieces = payload.size().div_ceil(piece_bytes);
+        let small = payload.size() <= prefix.max(piece_bytes);
         // Servers that were busy a moment ago are likely to refuse again, so they are asked first.
         let doubtful = servers.iter().any(|&server| shared.peers[server].refused_lately(now));
         let prefix = match (small, doubtful) {
@@ -92,20 +92,21 @@ impl Leg {
             sent: 0,
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
-            suspects: (!suspects.is_empty()).then_some(suspects),
             repairs: Repairs::default(),
             small,
             serial: 0,
             offered_at: now,
             data_stamp: Stamp::of(now),
             polls: 0,
+            was_overdue: false,
+            spares_dismissed: false,
             owed: None,
             blocked_since: None,
         };
         shared.peers.on_chosen(keepers);
         leg.leave_out_slow(now, shared);
         let asked = leg.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
-        leg.offer(now, asked.collect(), chunk, shared, net);
+        leg.offer(now, asked.collect(), payload, shared, net);
         leg
     }
 
@@ -115,11 +116,11 @@ impl Leg {
 
     /// Whether one offer and at most one piece were all that it took.
     pub fn was_one_shot(&self) -> bool {
-        self.pieces <= 1 && self.serial == 1
+        self.pieces <= 1 && self.serial == 1 && !self.was_overdue
     }
 
     pub fn was_quiet_and_polled(&self) -> bool {
-        self.small && self.serial > 1
+        self.small && (self.serial > 1 || self.was_overdue)
     }
 
     /// Makes a spare a keeper.
@@ -136,6 +137,12 @@ impl Leg {
         for member in self.members.iter_mut().filter(|member| member.server == server) {
             (member.lagging, member.starved_at) = (true, Some(now));
         }
+    }
+
+    pub fn dismiss_spares(&mut self) {
+        // The few bytes of a small transfer are not worth an offer. They go when it expires.
+        self.spares_dismissed |= !self.small && self.members.iter().any(|member| !member.keep);
+        self.members.retain(|member| member.keep);
     }
 
     /// Polls, once in each `gap`, members that we had given up on but cannot replace.
@@ -301,15 +308,25 @@ impl Leg {
         }
     }
 
-    /// Sends an offer if one is due. Returns when the leg next needs a review.
+    /// Sends an offer, or has members polled, if either is due. Returns when the leg next needs a
+    /// review.
     pub fn keep_in_touch(
         &mut self,
         now: Time,
-        chunk: &Chunk,
+        payload: &Payload,
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> Time {
-        let due = (self.poll_at(chunk, shared) <= now).then_some(Occasion::Poll);
+        if self.owed.is_none() && self.only_awaits_news() {
+            return self.poll_overdue_members(now, payload, shared);
+        }
+        let due = (self.offer_due_at(payload, shared) <= now).then_some(Occasion::Poll);
+        if due.is_some() {
+            self.was_overdue = true;
+            if self.members.iter().any(|member| !member.silent && member.question.is_some()) {
+                shared.budget.on_retry();
+            }
+        }
         if let Some(occasion) = self.owed.take().max(due) {
             let poll = occasion == Occasion::Poll;
             self.polls += u32::from(poll);
@@ -319,20 +336,80 @@ impl Leg {
                 member.question.is_some()
                     || (poll && (member.is_awaited() || (unfinished && blocks(member))))
             });
-            self.offer(now, asked.collect(), chunk, shared, net);
+            self.offer(now, asked.collect(), payload, shared, net);
         }
         let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
-        self.poll_at(chunk, shared).min(gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER))
+        let gives_up = gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER);
+        self.offer_due_at(payload, shared).min(gives_up)
     }
 
-    fn poll_at(&self, chunk: &Chunk, shared: &Shared) -> Time {
+    /// Whether no member is known to need anything more of us. The transfer then sends no packets of
+    /// its own, and is covered by the polls that the writer sends to each server.
+    pub fn only_awaits_news(&self) -> bool {
+        let unprompted = self.small && self.serial == 1;
+        let has_all = |member: &Member| {
+            !member.needs_offer
+                && (member.step > Step::Receiving || (unprompted && member.heard_at.is_none()))
+        };
+        self.sent == self.pieces
+            && self.repairs.is_empty()
+            && !self.spares_dismissed
+            && self.members.iter().filter(|member| member.is_polled()).all(has_all)
+            && !planted(Flaw::NoWriteWindow)
+    }
+
+    /// Returns when the next member will be overdue.
+    fn poll_overdue_members(&mut self, now: Time, payload: &Payload, shared: &mut Shared) -> Time {
+        let mut wake = now + TRANSFER_KEEPALIVE;
+        let mut repeats = false;
+        let polled = || self.members.iter().filter(|member| member.is_polled());
+        for member in polled() {
+            let due_at = self.poll_due_at(member, payload, shared);
+            if due_at > now {
+                wake = wake.min(due_at);
+                continue;
+            }
+            wake = wake.min(now + shared.timing.retry());
+            self.was_overdue = true;
+            if shared.servers_to_poll.insert(member.server) && member.question.is_some() {
+                shared.budget.on_retry();
+                repeats = true;
+            }
+        }
+        if repeats {
+            // A member counts as silent only if others answer meanwhile, so they are asked too.
+            shared.servers_to_poll.extend(polled().map(|member| member.server));
+        }
+        wake
+    }
+
+    /// A member that owes an answer is asked again after a round trip. One that has answered is asked
+    /// again after half the time that the transfer has waited so far.
+    fn poll_due_at(&self, member: &Member, payload: &Payload, shared: &Shared) -> Time {
+        let sent_all_at = self.sent_all_at.expect("all is sent before news is awaited");
+        let heard_at = member.heard_at.unwrap_or(Time::ZERO).max(self.offered_at).max(sent_all_at);
+        let waited = heard_at - sent_all_at;
+        let (from, wait) = match member.question {
+            Some(question) => (question.asked_at, shared.retry_after(question.tries)),
+            None if self.small && self.serial == 1 => {
+                let expected = shared.class(payload).settling() * 3 / 2 + shared.timing.retry();
+                let further =
+                    if self.was_overdue { shared.timing.patience() } else { Duration::ZERO };
+                (heard_at, expected.saturating_sub(waited).max(waited / 2).max(further))
+            }
+            None => (heard_at, (waited / 2).max(shared.timing.patience())),
+        };
+        from + wait.min(TRANSFER_KEEPALIVE)
+    }
+
+    fn offer_due_at(&self, payload: &Payload, shared: &Shared) -> Time {
         let retry = |backoff: u32| shared.timing.retry() * (1 << backoff.min(9));
         let live = || self.members.iter().filter(|member| !member.silent);
         let tries =
             live().filter_map(|member| member.question).map(|question| question.tries).min();
-        let settling = shared.class(chunk).settling();
+        let settling = shared.class(payload).settling();
         let (from, wait) = match (tries, self.blocked_since, self.sent_all_at) {
-            (Some(tries), ..) => (self.offered_at, retry(tries.saturating_sub(8))),
+            (Some(tries), ..) => (self.offered_at, shared.retry_after(tries)),
             (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls / 2)),
             (_, _, Some(at)) if self.repairs.is_empty() && live().any(Member::is_awaited) => {
                 let wait = if self.small && self.serial == 1 {
@@ -344,32 +421,46 @@ impl Leg {
                 };
                 (self.offered_at.max(at), wait)
             }
-            _ => (self.offered_at, KEEPALIVE),
+            _ => (self.offered_at, TRANSFER_KEEPALIVE),
         };
-        (from + wait).min(self.offered_at + KEEPALIVE)
+        (from + wait).min(self.offered_at + TRANSFER_KEEPALIVE)
+    }
+
+    /// Notes that this transfer is part of a poll, and returns the servers of the poll that it is
+    /// waiting for.
+    pub fn join_poll(&mut self, now: Time, polled: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+        if !self.only_awaits_news() {
+            return Vec::new();
+        }
+        let members = self.members.iter_mut().filter(|it| it.is_polled() && polled(it.server));
+        let ask = |member: &mut Member| {
+            member.on_asked(now, self.serial);
+            member.server
+        };
+        members.map(ask).collect()
     }
 
     fn offer(
         &mut self,
         now: Time,
         asked: Vec<bool>,
-        chunk: &Chunk,
+        payload: &Payload,
         shared: &mut Shared,
         net: &mut NetOut,
     ) {
         self.serial += 1;
         self.offered_at = now;
-        let first = Question { since: now, serial: self.serial, tries: 0 };
+        self.spares_dismissed = false;
         let duties = self.members.iter_mut().zip(asked).map(|(member, answer)| {
             if answer {
-                member.question.get_or_insert(first).tries += 1;
+                member.on_asked(now, self.serial);
             }
             Duty { server: member.server, keep: member.keep, answer }
         });
         let offer = Offer {
             transfer: self.id,
             serial: self.serial,
-            chunk: chunk.clone(),
+            chunks: payload.chunks.clone(),
             piece_bytes: shared.piece_bytes,
             duties: duties.collect(),
             sent: self.sent,
@@ -378,7 +469,7 @@ impl Leg {
             data_stamp: self.data_stamp,
             round_trip_us: shared.timing.round_trip().as_micros() as u32,
             oldest_open: shared.ids_back_to_oldest(self.id),
-            suspects: self.suspects,
+            suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
         };
         shared.outlet.control(now, self.to, Control::Offer(offer), net);
     }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{Progress, Refusal, ServerId, Stage, Status, Time, Verdict};
+use chunkcast_wire::{Progress, Refusal, Report, ServerId, Time, TransferStatus, Verdict};
+
+/// A member is asked this often before it is taken for silent.
+pub const LEAST_TRIES: u32 = 3;
 
 /// A member's progress without its details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,11 +20,11 @@ pub enum Step {
 impl Step {
     fn of(progress: Progress) -> Step {
         match progress {
-            Progress::Receiving { .. } => Step::Receiving,
+            Progress::Unknown | Progress::Receiving { .. } => Step::Receiving,
             Progress::Writing => Step::Writing,
-            Progress::Reached(Stage::Stored) => Step::Stored,
-            Progress::Reached(Stage::Counted) => Step::Counted,
-            Progress::Reached(Stage::Decided(_) | Stage::Failed(_)) => Step::Ended,
+            Progress::Stored => Step::Stored,
+            Progress::Counted => Step::Counted,
+            Progress::Decided | Progress::Failed(_) => Step::Ended,
         }
     }
 }
@@ -32,6 +35,7 @@ pub struct Question {
     pub since: Time,
     pub serial: u32,
     pub tries: u32,
+    pub asked_at: Time,
 }
 
 pub struct Member {
@@ -57,7 +61,12 @@ pub struct Member {
     /// When `have` last rose.
     pub gained_at: Time,
     pub limit: u32,
+    /// Its verdict, if the transfer carries a single chunk.
     pub verdict: Option<Verdict>,
+    /// When it last told of this transfer.
+    pub heard_at: Option<Time>,
+    /// It has said that it does not know the transfer, so only an offer can bring it further.
+    pub needs_offer: bool,
     serial: u32,
 }
 
@@ -80,6 +89,8 @@ impl Member {
             gained_at: now,
             limit: prefix,
             verdict: None,
+            heard_at: None,
+            needs_offer: false,
             serial: 0,
         }
     }
@@ -95,15 +106,43 @@ impl Member {
 
     /// Whether a keeper has more to tell. A chunk that is short of copies may yet become whole.
     pub fn is_awaited(&self) -> bool {
-        self.keep && matches!(self.verdict, None | Some(Verdict::Short(_)))
+        self.keep && (self.step != Step::Ended || matches!(self.verdict, Some(Verdict::Short(_))))
+    }
+
+    /// Whether it answers, can reach the log, and has not lost the transfer.
+    pub fn is_in_touch(&self) -> bool {
+        let answers = self.question.is_none_or(|question| question.tries < LEAST_TRIES);
+        let lacks_data =
+            self.needs_offer || (self.step == Step::Receiving && self.heard_at.is_some());
+        answers && !lacks_data && !self.silent && !self.cut_off
+    }
+
+    /// Whether the writer is waiting to hear from it.
+    pub fn is_polled(&self) -> bool {
+        !self.silent && (self.is_awaited() || self.question.is_some())
+    }
+
+    /// Notes that it has been sent a request for its status, with or after the offer `serial`.
+    pub fn on_asked(&mut self, now: Time, serial: u32) {
+        let first = Question { since: now, serial, tries: 0, asked_at: now };
+        let question = self.question.get_or_insert(first);
+        question.tries += 1;
+        question.asked_at = now;
     }
 
     /// Returns whether the member has come further.
-    pub fn on_status(&mut self, now: Time, status: &Status) -> bool {
+    pub fn on_status(&mut self, now: Time, status: &TransferStatus, report: &Report) -> bool {
         self.silent = false;
-        self.cut_off = status.report.refusal == Some(Refusal::NoMajority);
-        self.question.take_if(|question| status.serial >= question.serial);
+        self.cut_off = report.refusal == Some(Refusal::NoMajority);
+        self.needs_offer = status.progress == Progress::Unknown;
+        if self.needs_offer {
+            return false;
+        }
+        self.heard_at = Some(now);
         let step = Step::of(status.progress);
+        // A member that has all the data has no use for the offers that it may have missed.
+        self.question
+            .take_if(|question| status.serial >= question.serial || step > Step::Receiving);
         // Going back is believed only in answer to a newer offer: then the server has restarted.
         if step != Step::Ended && (status.serial, step) < (self.serial, self.step) {
             return false;
@@ -122,13 +161,8 @@ impl Member {
                 self.gained_at = if have > self.have { now } else { self.gained_at };
                 (self.have, self.limit) = (self.have.max(have), self.limit.max(limit));
             }
-            progress => {
-                // It may have finished just before we named another in its place.
-                (self.keep, self.limit) = (true, u32::MAX);
-                if let Progress::Reached(Stage::Decided(verdict)) = progress {
-                    self.verdict = Some(verdict);
-                }
-            }
+            // It may have finished just before we named another in its place.
+            _ => (self.keep, self.limit) = (true, u32::MAX),
         }
         (self.step, self.have) > before
     }

@@ -1,31 +1,39 @@
 //! A writer's side of every transfer.
 
+mod batcher;
+mod budget;
 mod egress;
+mod item;
 mod leg;
 mod member;
 mod outlet;
+mod payload;
 mod peers;
 mod repairs;
 mod route;
 mod shared;
 mod timing;
+mod window;
 mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, ClusterMap, Control, DATA_OVERHEAD_BYTES, NetOut, Refusal, Report,
-    ServerId, Source, Suspects, Time, TransferId, Verdict,
+    Addr, Chunk, ChunkId, ClusterMap, Control, DATA_OVERHEAD_BYTES, MAX_POLLED_TRANSFERS, NetOut,
+    Refusal, Report, ServerId, Source, Status, Suspects, Time, TransferId, Verdict,
 };
 
+use self::batcher::Batcher;
+use self::item::{Fate, Item};
 use self::route::Router;
 use self::shared::Shared;
 use self::write::Write;
 use crate::timers::Timers;
 
-/// Writes that are offered and not finished. Others wait in the queue.
+/// Writes that are offered and not finished, however large the window grows.
 const MAX_OPEN: usize = 4096;
 /// Writes with data still to send. Another is opened only while all of these wait for credit.
 /// A new writer knows no port's load, so it starts with one and earns another with each chunk.
@@ -57,8 +65,21 @@ pub struct SenderConfig {
     pub mtu: usize,
     /// Bounds all that is emitted: in any 100 ms, this rate's worth of wire bytes plus 256 KiB.
     pub rate_limit_bits: Option<u64>,
+    /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
+    /// chunks stand in for large ones in a test.
+    pub share_transfers: bool,
     /// Must differ between runs, as transfer IDs are drawn from it.
     pub seed: u64,
+}
+
+/// What a caller may say about a chunk besides its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteOptions {
+    /// When the caller will give the chunk up.
+    pub deadline: Time,
+    /// For a chunk that is committed. The write adds keepers until each of these holders has been
+    /// replaced, or has stored the chunk itself.
+    pub suspects: Suspects,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,15 +88,19 @@ pub enum SenderEvent {
     Decided { token: u64, by: ServerId, verdict: Verdict },
     /// Some server refused. The write goes on until it is finished.
     Refused { token: u64, refusal: Refusal },
+    /// The chunk waited in the queue until it could not meet its deadline, and has been dropped.
+    Shed { token: u64 },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SenderCounters {
-    /// Times that a chunk was routed: once, unless it had to start afresh.
+    /// Times that a write was routed: once, unless it had to start afresh.
     pub transfers: u64,
-    /// Of those, to half a group.
+    /// The chunks in those writes. Small chunks share a write when the writer is busy.
+    pub chunks: u64,
+    /// Of those writes, the ones that went to half a group.
     pub narrowed: u64,
-    /// Of those, by three unicasts.
+    /// Of those writes, the ones that went by three unicasts.
     pub unicast: u64,
     /// Keepers named beyond the first three.
     pub hedges: u64,
@@ -87,13 +112,18 @@ pub struct SenderCounters {
 
 /// Start writes and hand it packets, then call [`Sender::poll`] and drain [`Sender::next_event`].
 ///
-/// Writes are numbered as they start, and the lowest number goes first in everything.
+/// Chunks are numbered as they start, and the lowest number goes first in everything. A small chunk
+/// waits in the batcher and a large one in the queue, until the window of writes has room. A batch
+/// becomes one write, with the number of its first chunk.
 pub struct Sender {
     shared: Shared,
     writes: BTreeMap<u64, Box<Write>>,
+    share_transfers: bool,
+    batcher: Batcher,
+    /// For each token, the number of its write, or its own number while it is in the batcher.
     numbers: BTreeMap<u64, u64>,
     started: u64,
-    /// Bounded by the caller, who holds these chunks' bytes too.
+    /// The writes that are not open. It is bounded by the caller, who holds these chunks' bytes too.
     queue: BTreeSet<u64>,
     sending: BTreeSet<u64>,
     timers: Timers<u64>,
@@ -108,6 +138,8 @@ impl Sender {
         Sender {
             shared: Shared::new(config),
             writes: BTreeMap::new(),
+            share_transfers: config.share_transfers,
+            batcher: Batcher::default(),
             numbers: BTreeMap::new(),
             started: 0,
             queue: BTreeSet::new(),
@@ -125,45 +157,64 @@ impl Sender {
         self.stuck_until = Time::ZERO;
     }
 
-    /// Queues a write, which is retried and re-routed until [`Sender::finish`]. A `token` that is in
+    /// Queues a chunk, which is retried and re-routed until [`Sender::finish`]. A `token` that is in
     /// use is ignored.
-    pub fn start(&mut self, _now: Time, token: u64, chunk: Chunk, bytes: Bytes) {
-        self.start_replacing(token, chunk, bytes, Suspects::default());
+    pub fn start(&mut self, now: Time, token: u64, chunk: Chunk, bytes: Bytes) {
+        let options = WriteOptions { deadline: Time::NEVER, suspects: Suspects::default() };
+        self.start_with(now, token, chunk, bytes, options);
     }
 
-    /// Like [`Sender::start`], for a chunk that is committed. The write adds keepers until each of
-    /// the `suspects` has been replaced, or has stored the chunk itself.
-    pub fn start_replacing(&mut self, token: u64, chunk: Chunk, bytes: Bytes, suspects: Suspects) {
-        assert_eq!(chunk.size as usize, bytes.len(), "a chunk describes its own bytes");
-        let number = self.started;
-        if *self.numbers.entry(token).or_insert(number) == number {
-            self.started += 1;
-            self.writes.insert(number, Box::new(Write::new(number, token, chunk, bytes, suspects)));
-            self.queue.insert(number);
+    /// Like [`Sender::start`], with a deadline or with holders to replace.
+    pub fn start_with(
+        &mut self,
+        now: Time,
+        token: u64,
+        chunk: Chunk,
+        bytes: Bytes,
+        options: WriteOptions,
+    ) {
+        if self.numbers.contains_key(&token) {
+            return;
+        }
+        let may_share = self.share_transfers && !planted(Flaw::NoWriteWindow);
+        let item = Item::new(now, token, chunk, bytes, options.deadline);
+        if may_share && options.suspects.is_empty() && Batcher::accepts(&item.chunk) {
+            let number = self.next_number(token);
+            self.batcher.waiting.insert(number, item);
+        } else {
+            self.queue_alone(item, options.suspects);
         }
     }
 
-    /// Ends a write, done or given up. Its members drop what they have not handed to their disks.
+    /// Ends a chunk, done or given up. When all chunks of its write have ended, the write's members
+    /// drop what they have not handed to their disks.
     pub fn finish(&mut self, now: Time, token: u64, net: &mut NetOut) {
         let Some(number) = self.numbers.remove(&token) else { return };
-        let mut write = self.writes.remove(&number).expect("a token names a write");
-        self.queue.remove(&number);
-        self.sending.remove(&number);
-        self.timers.set(number, &mut write.timer, Time::NEVER);
-        write.close(now, &mut self.shared, net);
+        match self.writes.get_mut(&number) {
+            Some(write) => write.finish_item(token, &mut self.shared),
+            None => _ = self.batcher.waiting.remove(&number),
+        }
+        self.remove_if_finished(now, number, net);
+    }
+
+    /// Whether `server` is a keeper of this chunk that is in touch and has yet to give its verdict.
+    /// The sender then asks for that by itself.
+    pub fn awaits(&self, token: u64, server: ServerId) -> bool {
+        let write = self.numbers.get(&token).and_then(|number| self.writes.get(number));
+        write.is_some_and(|write| write.awaits(server)) && !planted(Flaw::NoWriteWindow)
+    }
+
+    /// Whether chunks are waiting their turn although writes have been decided since `since`. A write
+    /// that runs out of time then has met overload, and not a failure.
+    pub fn is_overloaded_since(&self, since: Time) -> bool {
+        let has_backlog = !self.queue.is_empty() || !self.batcher.waiting.is_empty();
+        has_backlog && self.shared.window.last_decided_at() > since
     }
 
     pub fn on_control(&mut self, now: Time, _from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Status(status) if self.shared.peers.knows(status.report.server) => {
-                self.on_report(now, &status.report);
-                if let Some((write, shared)) = self.wake(now, status.transfer) {
-                    write.on_status(now, &status, shared);
-                }
-            }
-            Control::Probed(report) if self.shared.peers.knows(report.server) => {
-                self.on_report(now, &report);
-                self.stuck_until = Time::ZERO;
+                self.on_status(now, &status, net);
             }
             Control::Nack(nack) => {
                 self.shared.counters.nacks_heard += 1;
@@ -184,17 +235,9 @@ impl Sender {
 
     /// Does a bounded amount of work. Returns when to call again, which is `now` if more is due.
     pub fn poll(&mut self, now: Time, net: &mut NetOut) -> Time {
-        // While control packets wait for tokens, nothing may add to them or take them for lost.
-        if let Some(at) = self.review_due(now, net) {
-            return at;
-        }
-        let earliest = Time(now.0.saturating_sub(MOST_CATCH_UP.as_nanos() as u64));
-        self.shared.due = self.burst_due.clamp(earliest, now);
-        self.burst_due = self.pump(now, net);
-        if let Some(at) = self.review_due(now, net) {
-            return at;
-        }
-        self.burst_due.min(self.timers.next()).max(now)
+        let wake = self.review_and_send(now, net);
+        self.poll_servers(now, net);
+        self.shared.outlet.flush(now, net).map_or(wake, |at| at.min(wake))
     }
 
     pub fn next_event(&mut self) -> Option<SenderEvent> {
@@ -208,6 +251,83 @@ impl Sender {
 
     pub fn counters(&self) -> SenderCounters {
         self.shared.counters
+    }
+
+    fn next_number(&mut self, token: u64) -> u64 {
+        self.numbers.insert(token, self.started);
+        self.started += 1;
+        self.started - 1
+    }
+
+    fn queue_alone(&mut self, item: Item, suspects: Suspects) {
+        let number = self.next_number(item.token);
+        self.writes.insert(number, Box::new(Write::single(number, item, suspects)));
+        self.queue.insert(number);
+    }
+
+    fn remove_if_finished(&mut self, now: Time, number: u64, net: &mut NetOut) {
+        let Some(write) = self.writes.get_mut(&number).filter(|write| write.is_finished()) else {
+            return;
+        };
+        self.timers.set(number, &mut write.timer, Time::NEVER);
+        write.close(now, &mut self.shared, net);
+        self.writes.remove(&number);
+        self.queue.remove(&number);
+        self.sending.remove(&number);
+    }
+
+    fn on_status(&mut self, now: Time, status: &Status, net: &mut NetOut) {
+        self.on_report(now, &status.report);
+        if status.transfers.is_empty() {
+            // It answers a probe, so a server that was passed over may be usable again.
+            self.stuck_until = Time::ZERO;
+        }
+        for of_transfer in &status.transfers {
+            let Some((write, shared)) = self.wake(now, of_transfer.transfer) else { continue };
+            write.on_status(now, of_transfer, &status.report, shared);
+            for item in write.take_short_items(shared) {
+                let batch = self.numbers[&item.token];
+                self.queue_alone(item, Suspects::default());
+                self.remove_if_finished(now, batch, net);
+            }
+        }
+    }
+
+    /// Sends one poll to each server at which a transfer is overdue. It covers every transfer that
+    /// waits for that server, so their number does not matter.
+    fn poll_servers(&mut self, now: Time, net: &mut NetOut) {
+        let servers = std::mem::take(&mut self.shared.servers_to_poll);
+        if servers.is_empty() {
+            return;
+        }
+        let mut polls: BTreeMap<ServerId, Vec<TransferId>> = BTreeMap::new();
+        for (&transfer, number) in &self.shared.transfers {
+            let write = self.writes.get_mut(number).expect("a transfer belongs to a write");
+            for leg in write.legs.iter_mut().filter(|leg| leg.id == transfer) {
+                for server in leg.join_poll(now, |server| servers.contains(&server)) {
+                    polls.entry(server).or_default().push(transfer);
+                }
+            }
+        }
+        for (server, transfers) in polls {
+            for part in transfers.chunks(MAX_POLLED_TRANSFERS) {
+                self.shared.poll_server(now, server, part.to_vec(), net);
+            }
+        }
+    }
+
+    fn review_and_send(&mut self, now: Time, net: &mut NetOut) -> Time {
+        // While control packets wait for tokens, nothing may add to them or take them for lost.
+        if let Some(at) = self.review_due(now, net) {
+            return at;
+        }
+        let earliest = Time(now.0.saturating_sub(MOST_CATCH_UP.as_nanos() as u64));
+        self.shared.due = self.burst_due.clamp(earliest, now);
+        self.burst_due = self.pump(now, net);
+        if let Some(at) = self.review_due(now, net) {
+            return at;
+        }
+        self.burst_due.min(self.timers.next()).max(now)
     }
 
     fn on_report(&mut self, now: Time, report: &Report) {
@@ -274,7 +394,7 @@ impl Sender {
             if at > now {
                 return at;
             }
-            if leg.send_burst(now, &write.bytes, shared, net) {
+            if leg.send_burst(now, &write.payload.bytes, shared, net) {
                 self.timers.hasten(number, &mut write.timer, now);
                 if !write.has_unsent() {
                     self.sending.remove(&number);
@@ -300,25 +420,20 @@ impl Sender {
         Err(soonest)
     }
 
-    /// Opens the oldest queued write, or returns when to try again.
+    /// Opens the oldest write that is waiting, or returns when to try again.
     fn open_next(&mut self, now: Time, net: &mut NetOut) -> Result<(), Time> {
-        let &number = self.queue.first().ok_or(Time::NEVER)?;
-        let sending = || self.sending.iter().map(|number| &self.writes[number]);
-        let count = self.sending.len();
-        let most = MAX_SENDING.min(self.shared.chunks_sent + 1);
-        let room = count < most
-            || (count < MAX_SENDING_SMALL.0
-                && sending().map(|write| write.bytes.len()).sum::<usize>()
-                    < most * MAX_SENDING_SMALL.1);
-        if !room || self.writes.len() - self.queue.len() >= MAX_OPEN {
+        if (self.queue.is_empty() && self.batcher.waiting.is_empty()) || !self.has_room(now) {
             return Err(Time::NEVER);
         }
         if now < self.stuck_until {
             return Err(self.stuck_until);
         }
-        let engaged: Vec<ServerId> =
-            sending().flat_map(|w| w.members()).map(|m| m.server).collect();
-        let write = self.writes.get_mut(&number).expect("a queued write exists");
+        let batch_due_at = self.queue_batch_if_due(now);
+        let &number = self.queue.first().ok_or(batch_due_at)?;
+        self.drop_unwanted_items(now, number, net);
+        let sending = self.sending.iter().map(|number| &self.writes[number]);
+        let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
+        let Some(write) = self.writes.get_mut(&number) else { return Ok(()) };
         if !write.open(now, &engaged, &mut self.shared, net) {
             self.tell_queue_why();
             self.stuck_until = now + STUCK_RETRY;
@@ -333,7 +448,54 @@ impl Sender {
         Ok(())
     }
 
-    /// Writes that were never offered learn of the refusal that holds them up.
+    /// Whether another write may be opened.
+    fn has_room(&mut self, now: Time) -> bool {
+        let sizes = self.sending.iter().map(|number| self.writes[number].payload.bytes.len());
+        let count = self.sending.len();
+        let most = MAX_SENDING.min(self.shared.chunks_sent + 1);
+        let may_send = count < most
+            || (count < MAX_SENDING_SMALL.0 && sizes.sum::<usize>() < most * MAX_SENDING_SMALL.1);
+        may_send
+            && self.writes.len() - self.queue.len() < MAX_OPEN
+            && self.shared.window.has_room(now)
+    }
+
+    /// Makes a write of the batcher's oldest chunks, if they are due and nothing in the queue is
+    /// older. It is made as late as possible, so that it is as full as possible. Returns when the
+    /// next batch is due.
+    fn queue_batch_if_due(&mut self, now: Time) -> Time {
+        let due_at = self.batcher.due_at(self.shared.window.open_shared());
+        if let Some((&number, _)) = self.batcher.waiting.first_key_value()
+            && due_at <= now
+            && self.queue.first().is_none_or(|&first| number < first)
+        {
+            let items = self.batcher.take_batch();
+            self.numbers.extend(items.iter().map(|item| (item.token, number)));
+            self.writes.insert(number, Box::new(Write::batch(number, items)));
+            self.queue.insert(number);
+        }
+        due_at
+    }
+
+    /// Takes out of a queued write the chunks that an earlier try has decided, that the caller has
+    /// finished, or that have waited too long. The write goes if none is left.
+    fn drop_unwanted_items(&mut self, now: Time, number: u64, net: &mut NetOut) {
+        let write = self.writes.get_mut(&number).expect("a queued write exists");
+        let likely_duration = self.shared.window.likely_duration();
+        let unwanted =
+            |item: &Item| item.fate != Fate::Undecided || item.is_too_late(now, likely_duration);
+        for Item { token, fate, .. } in write.remove_items(unwanted) {
+            if fate != Fate::Gone {
+                self.numbers.remove(&token);
+            }
+            if fate == Fate::Undecided {
+                self.shared.events.push_back(SenderEvent::Shed { token });
+            }
+        }
+        self.remove_if_finished(now, number, net);
+    }
+
+    /// Chunks that were never offered learn of the refusal that holds them up.
     fn tell_queue_why(&mut self) {
         let shared = &mut self.shared;
         let refusal =
@@ -342,6 +504,9 @@ impl Sender {
         let from = self.told.filter(|(told, _)| *told == refusal).map_or(0, |(_, below)| below);
         for number in self.queue.range(from..) {
             self.writes.get_mut(number).expect("a queued write exists").on_refusal(refusal, shared);
+        }
+        for (_, item) in self.batcher.waiting.range_mut(from..) {
+            item.on_refusal(refusal, shared);
         }
         self.told = Some((refusal, self.started));
     }

@@ -1,23 +1,28 @@
 //! What all of a writer's writes have in common.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, Control, DATA_OVERHEAD_BYTES, NetOut, ServerId, Stamp, Time, TransferId,
+    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, ServerId, Stamp, Time, TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::budget::RetryBudget;
 use super::egress::Egress;
 use super::outlet::Outlet;
+use super::payload::Payload;
 use super::peers::Peers;
 use super::route::{Outlook, Router};
 use super::timing::{SizeClass, Timing};
+use super::window::WriteWindow;
 use super::{SenderConfig, SenderCounters, SenderEvent, Transport};
 use crate::MIN_PIECE_BYTES;
 
+/// The first tries are a round trip apart, so that a short burst of loss costs little time.
+const TRIES_WITHOUT_BACKOFF: u32 = 8;
 const MAX_PROBES_AT_ONCE: usize = 32;
 /// A writer that passes over a whole large cluster, as when all refuse, must not probe all of it
 /// again and again. After a burst, which is as long as this span allows, probes are this far apart.
@@ -39,6 +44,10 @@ pub struct Shared {
     pub peers: Peers,
     pub router: Router,
     pub timing: Timing,
+    pub window: WriteWindow,
+    pub budget: RetryBudget,
+    /// The servers at which some transfer is overdue. Each gets one poll at the end of the turn.
+    pub servers_to_poll: BTreeSet<ServerId>,
     /// The number of the write that each open transfer belongs to.
     pub transfers: BTreeMap<TransferId, u64>,
     pub events: VecDeque<SenderEvent>,
@@ -70,6 +79,9 @@ impl Shared {
             peers: Peers::default(),
             router: Router::default(),
             timing: Timing::new(),
+            window: WriteWindow::new(),
+            budget: RetryBudget::new(),
+            servers_to_poll: BTreeSet::new(),
             transfers: BTreeMap::new(),
             events: VecDeque::new(),
             counters: SenderCounters::default(),
@@ -85,12 +97,20 @@ impl Shared {
         }
     }
 
-    pub fn class(&self, chunk: &Chunk) -> &SizeClass {
-        &self.classes[SizeClass::of(chunk.size)]
+    pub fn class(&self, payload: &Payload) -> &SizeClass {
+        &self.classes[SizeClass::of(payload.size())]
     }
 
-    pub fn class_mut(&mut self, chunk: &Chunk) -> &mut SizeClass {
-        &mut self.classes[SizeClass::of(chunk.size)]
+    pub fn class_mut(&mut self, payload: &Payload) -> &mut SizeClass {
+        &mut self.classes[SizeClass::of(payload.size())]
+    }
+
+    /// How long to wait for an answer to a question that has been asked `tries` times. While the
+    /// retry budget is spent, the open transfers take turns.
+    pub fn retry_after(&self, tries: u32) -> Duration {
+        let backoff = 1 << tries.saturating_sub(TRIES_WITHOUT_BACKOFF).min(9);
+        let turns = if self.budget.is_spent() { self.transfers.len() as u32 } else { 1 };
+        self.timing.retry() * turns.max(backoff)
     }
 
     pub fn new_transfer(&mut self, write: u64) -> TransferId {
@@ -162,7 +182,19 @@ impl Shared {
         Some(now + gap)
     }
 
+    /// A poll that asks only for the server's condition.
     fn probe(&mut self, now: Time, server: ServerId, net: &mut NetOut) {
-        self.outlet.control(now, self.peers[server].addr, Control::Probe(Stamp::of(now)), net);
+        self.poll_server(now, server, Vec::new(), net);
+    }
+
+    pub fn poll_server(
+        &mut self,
+        now: Time,
+        server: ServerId,
+        transfers: Vec<TransferId>,
+        net: &mut NetOut,
+    ) {
+        let poll = Poll { stamp: Stamp::of(now), transfers };
+        self.outlet.control(now, self.peers[server].addr, Control::Poll(poll), net);
     }
 }

@@ -1,16 +1,19 @@
-//! One chunk from its start to its verdict, over as many transfers as that takes.
+//! One write: a chunk, or a batch of small ones, from its first offer to its verdicts, over as many
+//! transfers as that takes.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use chunkcast_wire::{
-    Addr, Chunk, Control, NetOut, Placement, Progress, REPLICAS, Refusal, ServerId, Stage, Status,
-    Suspects, Time, Verdict,
+    Addr, Control, NetOut, Placement, Progress, REPLICAS, Refusal, Report, ServerId, Suspects,
+    Time, TransferStatus, Verdict,
 };
 
+use super::item::{Fate, Item};
 use super::leg::Leg;
 use super::member::{Member, Step};
-use super::{SenderEvent, Shared, Transport};
+use super::payload::Payload;
+use super::window::Slot;
+use super::{Shared, Transport};
 
 /// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
 /// times as long, as more copies would only lengthen a queue that all servers may share.
@@ -27,22 +30,20 @@ const WAIT_FOR_BUSY_GROUP: Duration = STALL;
 const MAX_LEGS: usize = 12;
 
 pub struct Write {
-    pub token: u64,
-    pub chunk: Chunk,
-    pub bytes: Bytes,
+    /// In the order of the payload's chunks.
+    pub items: Vec<Item>,
+    pub payload: Payload,
     /// Empty while the write waits in the queue.
     pub legs: Vec<Leg>,
     pub timer: Time,
     /// The write's place in the order of starting.
     number: u64,
-    verdicts: Vec<(ServerId, Verdict)>,
-    /// Its fate is known, and only holders' verdicts are still of interest.
+    /// Whether it came from the batcher, even if with one chunk.
+    is_batch: bool,
+    slot: Option<Slot>,
+    /// The fate of every chunk is known, and only holders' verdicts are still of interest.
     settled: bool,
     short: Option<Placement>,
-    /// Holders that do not count for this write, although the log may think them healthy.
-    suspects: Suspects,
-    refusal: Option<Refusal>,
-    told_busy: bool,
     strikes: u32,
     narrowed: bool,
     stays_wide: bool,
@@ -51,25 +52,77 @@ pub struct Write {
 }
 
 impl Write {
-    pub fn new(number: u64, token: u64, chunk: Chunk, bytes: Bytes, suspects: Suspects) -> Write {
+    pub fn single(number: u64, item: Item, suspects: Suspects) -> Write {
+        Write::new(number, vec![item], suspects)
+    }
+
+    pub fn batch(number: u64, items: Vec<Item>) -> Write {
+        Write { is_batch: true, ..Write::new(number, items, Suspects::default()) }
+    }
+
+    fn new(number: u64, items: Vec<Item>, suspects: Suspects) -> Write {
         Write {
-            token,
-            chunk,
-            bytes,
+            payload: Payload::of(&items, suspects),
+            items,
             legs: Vec::new(),
             timer: Time::NEVER,
             number,
-            verdicts: Vec::new(),
+            is_batch: false,
+            slot: None,
             settled: false,
             short: None,
-            suspects,
-            refusal: None,
-            told_busy: false,
             strikes: 0,
             narrowed: false,
             stays_wide: false,
             first_tried_at: None,
             progress_at: Time::ZERO,
+        }
+    }
+
+    /// Takes the chunks that `unwanted` picks out of a write that is in the queue.
+    pub fn remove_items(&mut self, unwanted: impl Fn(&Item) -> bool) -> Vec<Item> {
+        assert!(self.legs.is_empty(), "a transfer's payload never changes");
+        let removed: Vec<Item> = self.items.extract_if(.., |item| unwanted(item)).collect();
+        if !removed.is_empty() && !self.items.is_empty() {
+            self.payload = Payload::of(&self.items, self.payload.suspects);
+        }
+        removed
+    }
+
+    /// Takes the chunks of a batch that are short of copies. Each needs keepers outside its own
+    /// placement, which only a write of its own can choose.
+    pub fn take_short_items(&mut self, shared: &mut Shared) -> Vec<Item> {
+        if self.items.len() == 1 {
+            return Vec::new();
+        }
+        let short: Vec<Item> = self.items.iter().filter(|it| it.is_short()).cloned().collect();
+        short.iter().for_each(|item| self.finish_item(item.token, shared));
+        short
+    }
+
+    /// The caller wants to hear no more of this chunk. Its bytes stay in the transfers under way.
+    pub fn finish_item(&mut self, token: u64, shared: &mut Shared) {
+        for item in self.items.iter_mut().filter(|item| item.token == token) {
+            item.fate = Fate::Gone;
+        }
+        if self.items.iter().all(|item| item.fate != Fate::Undecided) {
+            self.settled |= self.items.iter().any(|item| item.fate == Fate::Decided);
+            self.leave_window(shared);
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.items.iter().all(|item| item.fate == Fate::Gone)
+    }
+
+    /// Whether `server` is a keeper that is in touch, and has yet to give its verdicts.
+    pub fn awaits(&self, server: ServerId) -> bool {
+        self.members().any(|it| it.server == server && it.is_awaited() && it.is_in_touch())
+    }
+
+    fn leave_window(&mut self, shared: &mut Shared) {
+        if let Some(slot) = self.slot.take() {
+            shared.window.close(slot);
         }
     }
 
@@ -90,11 +143,12 @@ impl Write {
         net: &mut NetOut,
     ) -> bool {
         let (transport, strikes) = (shared.transport, self.strikes);
+        let id = &self.payload.chunks[0].id;
         let patient = now - *self.first_tried_at.get_or_insert(now) < WAIT_FOR_BUSY_GROUP;
         let routes = shared.choose(now, engaged, net, |router, outlook| {
             let multicast = transport != Transport::Fanout && strikes < STRIKES_FOR_UNICAST;
             let may_narrow = transport == Transport::Multicast && strikes == 0 && !self.stays_wide;
-            match multicast.then(|| router.group(&self.chunk.id, may_narrow, outlook)).flatten() {
+            match multicast.then(|| router.group(id, may_narrow, outlook)).flatten() {
                 Some(route) => Ok((outlook.keepers(&route.servers), route)),
                 None if multicast && patient && outlook.passed_over_busy() => Err(Vec::new()),
                 None => Err(router.singles(REPLICAS, &[], strikes > 0, outlook)),
@@ -118,6 +172,9 @@ impl Write {
             Err(_) => return false,
         }
         shared.counters.transfers += 1;
+        shared.counters.chunks += self.items.len() as u64;
+        self.slot = Some(shared.window.open(now, self.payload.bytes.len(), self.is_batch));
+        self.settled = false;
         self.progress_at = now;
         true
     }
@@ -125,67 +182,81 @@ impl Write {
     /// Releases every member.
     pub fn close(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) {
         self.short = None;
+        self.leave_window(shared);
         self.close_legs(now, shared, net, |_| true);
     }
 
     pub fn on_refusal(&mut self, refusal: Refusal, shared: &mut Shared) {
-        if !self.settled && self.refusal.replace(refusal) != Some(refusal) {
-            if refusal == Refusal::Busy && !std::mem::replace(&mut self.told_busy, true) {
-                shared.counters.told_busy += 1;
+        self.items.iter_mut().for_each(|item| item.on_refusal(refusal, shared));
+    }
+
+    pub fn on_status(
+        &mut self,
+        now: Time,
+        status: &TransferStatus,
+        report: &Report,
+        shared: &mut Shared,
+    ) {
+        let server = report.server;
+        let Some(leg) = self.legs.iter().position(|leg| leg.id == status.transfer) else { return };
+        let mut only_verdict = None;
+        for &(verdict, chunks) in &status.verdicts {
+            let verdict = self.discount_suspects(server, verdict);
+            for index in chunks.iter() {
+                if let Some(item) = self.items.get_mut(index) {
+                    item.on_verdict(server, verdict, shared);
+                }
             }
-            shared.events.push_back(SenderEvent::Refused { token: self.token, refusal });
+            only_verdict = Some(verdict).filter(|_| self.items.len() == 1);
+            shared.peers[server].on_stored();
+        }
+        self.settle_if_decided(now, leg, shared);
+
+        let members = &mut self.legs[leg].members;
+        let Some(at) = members.iter().position(|member| member.server == server) else { return };
+        if let Progress::Failed(refusal) = status.progress {
+            // A server with no room for a spare copy may well have room for one to keep.
+            if members.remove(at).keep || refusal != Refusal::Busy {
+                shared.peers[server].on_refused(now, refusal);
+                self.on_refusal(refusal, shared);
+            }
+            return;
+        }
+        let member = &mut members[at];
+        let was_asked = member.question.is_some();
+        if member.on_status(now, status, report) {
+            self.progress_at = now;
+        }
+        if was_asked && member.question.is_none() {
+            shared.budget.on_answer();
+        }
+        member.verdict = only_verdict.or(member.verdict);
+        if member.cut_off {
+            self.on_refusal(Refusal::NoMajority, shared);
         }
     }
 
-    pub fn on_status(&mut self, now: Time, status: &Status, shared: &mut Shared) {
-        let server = status.report.server;
-        let status = &self.discount_suspects(*status);
-        let Some(leg) = self.legs.iter_mut().find(|leg| leg.id == status.transfer) else { return };
-        let sent_all_at = leg.sent_all_at;
-        if let Some(at) = leg.members.iter().position(|member| member.server == server) {
-            if let Progress::Reached(Stage::Failed(refusal)) = status.progress {
-                // A server with no room for a spare copy may well have room for one to keep.
-                if leg.members.remove(at).keep || refusal != Refusal::Busy {
-                    shared.peers[server].on_refused(now, refusal);
-                    self.on_refusal(refusal, shared);
-                }
-                return;
-            }
-            if leg.members[at].on_status(now, status) {
-                self.progress_at = now;
-            }
-            if leg.members[at].cut_off {
-                self.on_refusal(Refusal::NoMajority, shared);
-            }
-        }
-        let Progress::Reached(Stage::Decided(verdict)) = status.progress else { return };
-        if self.verdicts.contains(&(server, verdict)) {
+    fn settle_if_decided(&mut self, now: Time, leg: usize, shared: &mut Shared) {
+        if self.settled || self.items.iter().any(|item| item.fate == Fate::Undecided) {
             return;
         }
-        self.verdicts.retain(|&(by, _)| by != server);
-        self.verdicts.push((server, verdict));
-        shared.events.push_back(SenderEvent::Decided { token: self.token, by: server, verdict });
-        shared.peers[server].on_stored();
-        if matches!(verdict, Verdict::Short(_)) || std::mem::replace(&mut self.settled, true) {
-            return;
+        self.settled = true;
+        if let Some(slot) = self.slot.take() {
+            shared.window.on_decided(now, slot);
         }
-        if let Some(at) = sent_all_at {
+        if let Some(at) = self.legs[leg].sent_all_at {
             let polled = self.legs.iter().any(Leg::was_quiet_and_polled);
-            shared.class_mut(&self.chunk).on_settled(now - at, polled);
+            shared.class_mut(&self.payload).on_settled(now - at, polled);
         }
     }
 
     /// A placement that relies on a suspect is short of a copy, whatever the log thinks of it.
-    fn discount_suspects(&mut self, mut status: Status) -> Status {
-        if let Progress::Reached(Stage::Decided(verdict)) = &mut status.progress
-            && let Verdict::Found(placement) | Verdict::Short(placement) = *verdict
-        {
-            self.suspects.remove(status.report.server);
-            if self.suspects.any_in(&placement) {
-                *verdict = Verdict::Short(placement);
-            }
-        }
-        status
+    fn discount_suspects(&mut self, by: ServerId, verdict: Verdict) -> Verdict {
+        let (Verdict::Found(placement) | Verdict::Short(placement)) = verdict else {
+            return verdict;
+        };
+        self.payload.suspects.remove(by);
+        if self.payload.suspects.any_in(&placement) { Verdict::Short(placement) } else { verdict }
     }
 
     /// Acts on all that has changed or timed out. Returns when to review again. If no legs are left,
@@ -217,7 +288,10 @@ impl Write {
         }
         self.close_legs(now, shared, net, |leg| leg.members.is_empty());
         for leg in &mut self.legs {
-            wake = wake.min(leg.keep_in_touch(now, &self.chunk, shared, net));
+            wake = wake.min(leg.keep_in_touch(now, &self.payload, shared, net));
+        }
+        if self.legs.is_empty() {
+            self.leave_window(shared);
         }
         wake
     }
@@ -271,7 +345,7 @@ impl Write {
             let Some(took) = ahead.map(|other| other.took[member.step as usize]).max() else {
                 continue;
             };
-            let class = shared.class(&self.chunk);
+            let class = shared.class(&self.payload);
             // Ports differ more than disks do, as they are shared with different writers.
             let factor = if member.step == Step::Receiving { 4 } else { 2 };
             let allowed = factor * took.max(class.settling()) + shared.timing.patience();
@@ -280,7 +354,7 @@ impl Write {
             if deadline <= now {
                 shared.peers[member.server].on_late(now);
                 self.legs[leg].members[at].late = true;
-                shared.class_mut(&self.chunk).on_hedge();
+                shared.class_mut(&self.payload).on_hedge();
             } else {
                 wake = wake.min(deadline);
             }
@@ -321,7 +395,7 @@ impl Write {
     /// Makes up for the keepers that do not count. Returns false if nobody is left to ask.
     fn name_keepers(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
         // A committed chunk that is short of copies takes one new holder at a time.
-        let (short, suspects) = (self.short, self.suspects);
+        let (short, suspects) = (self.short, self.payload.suspects);
         let useful = |member: &Member| {
             short.is_none_or(|placement| {
                 member.verdict.is_none()
@@ -365,7 +439,7 @@ impl Write {
         let mut taken: Vec<ServerId> =
             self.members().filter(|m| !m.silent).map(|m| m.server).collect();
         let holders = self.short.iter().flat_map(Placement::servers);
-        taken.extend(holders.filter(|&server| !self.suspects.contains(server)));
+        taken.extend(holders.filter(|&server| !self.payload.suspects.contains(server)));
         taken.retain(|&server| shared.peers.knows(server));
         let proven = self.strikes > 0;
         let found = shared.choose(now, engaged, net, |router, outlook| {
@@ -382,10 +456,7 @@ impl Write {
     fn dismiss_spares(&mut self, now: Time) {
         if self.members().filter(|m| m.counts() && m.step >= Step::Stored).count() >= REPLICAS {
             let old = |leg: &&mut Leg| leg.sent_all_at.is_some_and(|at| now - at > SPARE_LIFE);
-            self.legs
-                .iter_mut()
-                .filter(old)
-                .for_each(|leg| leg.members.retain(|member| member.keep));
+            self.legs.iter_mut().filter(old).for_each(Leg::dismiss_spares);
         }
     }
 
@@ -402,15 +473,7 @@ impl Write {
         net: &mut NetOut,
     ) {
         let id = shared.new_transfer(self.number);
-        self.legs.push(Leg::open(
-            now,
-            (id, to),
-            servers_and_keepers,
-            &self.chunk,
-            self.suspects,
-            shared,
-            net,
-        ));
+        self.legs.push(Leg::open(now, (id, to), servers_and_keepers, &self.payload, shared, net));
     }
 
     fn close_legs(

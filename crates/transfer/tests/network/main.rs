@@ -2,6 +2,7 @@
 
 mod faults;
 mod outcome;
+mod overload;
 mod seeds;
 mod setup;
 mod workloads;

@@ -33,6 +33,7 @@ pub struct Setup {
     pub fabric: FabricConfig,
     pub writers: usize,
     pub transport: Transport,
+    pub share_transfers: bool,
     /// 0 is the writer's link.
     pub rate_limit_mbit: u64,
     pub chunks_per_s: f64,
@@ -67,6 +68,7 @@ impl Setup {
             fabric: links(1000, 1000, 4096, 100),
             writers: 1,
             transport: Transport::Multicast,
+            share_transfers: true,
             rate_limit_mbit: 0,
             chunks_per_s: 0.0,
             in_flight: 0,

@@ -94,6 +94,24 @@ impl Assembly for Checked {
     }
 }
 
+/// A transfer of up to this size may be a batch, which is not a prefix of the payload.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+
+/// Keeps the bytes, so that each chunk can be checked when it is handed over.
+struct Copied(Vec<u8>, usize);
+
+impl Assembly for Copied {
+    fn put(&mut self, offset: usize, piece: &[u8]) {
+        self.0.put(offset, piece);
+        self.1 += piece.len();
+    }
+
+    fn finish(self: Box<Self>) -> Bytes {
+        assert_eq!(self.0.len(), self.1, "every byte arrives exactly once");
+        self.0.into()
+    }
+}
+
 pub fn addr(node: usize) -> Addr {
     Addr::new((0x0a00_0000 + node as u32).into(), 7000)
 }
@@ -160,6 +178,7 @@ impl World {
             transport: self.setup.transport,
             mtu: self.setup.fabric.mtu as usize,
             rate_limit_bits: self.setup.bound_bits(),
+            share_transfers: self.setup.share_transfers,
             seed: self.rng.random(),
         });
         sender.set_map(&self.map);
@@ -181,7 +200,13 @@ impl World {
             seed: self.rng.random(),
         };
         let payload = self.payload.clone();
-        Receiver::new(config, Box::new(move |size| Box::new(Checked(payload.slice(..size), 0))))
+        let assembler = move |size| -> Box<dyn Assembly> {
+            match size {
+                0..=MAX_BATCH_BYTES => Box::new(Copied(vec![0; size], 0)),
+                _ => Box::new(Checked(payload.slice(..size), 0)),
+            }
+        };
+        Receiver::new(config, Box::new(assembler))
     }
 
     pub fn place(&self, node: usize) -> Place {
@@ -339,6 +364,7 @@ impl World {
                 }
                 SenderEvent::Decided { .. } => {}
                 SenderEvent::Refused { refusal, .. } => self.outcome.refusals.push(refusal),
+                SenderEvent::Shed { .. } => panic!("a write with no deadline was shed"),
             }
         }
         self.senders[writer].poll(now, &mut self.net)
@@ -365,18 +391,18 @@ impl World {
                 let from = Source { addr: delivery.run().from, key: WRITER_KEY };
                 match delivery.payload() {
                     Body::Control(control) => {
-                        server.receiver.on_control(now, from, control.clone(), &mut self.net)
+                        server.receiver.on_control(now, from, control.clone())
                     }
                     Body::Burst(burst) => {
                         let pieces = burst.pieces().skip(delivery.packets.start as usize);
                         for data in pieces.take(delivery.packets.len()) {
-                            server.receiver.on_data(now, from, data, &mut self.net);
+                            server.receiver.on_data(now, from, data);
                         }
                     }
                 }
             }
             Event::Stored { life, ticket, id } if life == server.life => {
-                server.receiver.report(now, ticket, Stage::Stored, &mut self.net);
+                server.receiver.report(now, ticket, Stage::Stored);
                 let at = now.max(server.log_from) + COMMIT;
                 self.schedule(at, node, Event::Committed { life, ticket, id });
             }
@@ -384,11 +410,13 @@ impl World {
                 self.commit(node, life, ticket, id)
             }
             Event::Report { life, ticket, stage } if life == server.life => {
-                server.receiver.report(now, ticket, stage, &mut self.net);
+                server.receiver.report(now, ticket, stage);
             }
             _ => {}
         }
         while let Some(keep) = self.servers[node].receiver.next_keep() {
+            let expected = &self.payload[..keep.chunk.size as usize];
+            assert!(std::ptr::eq(expected, &keep.bytes[..]) || expected == keep.bytes);
             let disk = &mut self.servers[if self.setup.shared_disk { 0 } else { node }];
             let writing = keep.bytes.len() as f64 / DISK_BYTES_PER_SECOND / disk.disk_speed;
             disk.disk_free_at = disk.disk_free_at.max(now) + Duration::from_secs_f64(writing);

@@ -1,0 +1,77 @@
+//! The chunks of a whole transfer, on their way through the disk and the log.
+
+use chunkcast_wire::{ChunkSet, Progress, Stage, Verdict};
+
+use super::Ticket;
+
+/// Sums up the stages of a transfer's chunks, so that the writer hears once of each step.
+pub struct KeptChunks {
+    /// The chunks' tickets are consecutive, and start with this one.
+    pub first_ticket: Ticket,
+    /// `None` while the disk has the chunk.
+    stages: Vec<Option<Stage>>,
+    progress: Progress,
+}
+
+impl KeptChunks {
+    pub fn new(first_ticket: Ticket, chunks: usize) -> KeptChunks {
+        KeptChunks { first_ticket, stages: vec![None; chunks], progress: Progress::Writing }
+    }
+
+    /// Returns the transfer's progress if this changed it.
+    pub fn on_stage(&mut self, index: usize, stage: Stage) -> Option<Progress> {
+        *self.stages.get_mut(index)? = Some(stage);
+        // One failure is told at once. The other keepers' claims for that chunk wait for a third.
+        let progress = self.stages.iter().map(|&stage| ranked(stage)).min_by_key(|it| it.0)?.1;
+        (std::mem::replace(&mut self.progress, progress) != progress).then_some(progress)
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    pub fn verdicts(&self) -> Vec<(Verdict, ChunkSet)> {
+        let mut verdicts: Vec<(Verdict, ChunkSet)> = Vec::new();
+        for (index, stage) in self.stages.iter().enumerate() {
+            let Some(Stage::Decided(verdict)) = *stage else { continue };
+            let at =
+                verdicts.iter().position(|(known, _)| *known == verdict).unwrap_or_else(|| {
+                    verdicts.push((verdict, ChunkSet::default()));
+                    verdicts.len() - 1
+                });
+            verdicts[at].1.insert(index);
+        }
+        verdicts
+    }
+}
+
+/// A chunk's progress, with a rank. The chunk of the lowest rank speaks for the transfer.
+fn ranked(stage: Option<Stage>) -> (u8, Progress) {
+    match stage {
+        Some(Stage::Failed(refusal)) => (0, Progress::Failed(refusal)),
+        None => (1, Progress::Writing),
+        Some(Stage::Stored) => (2, Progress::Stored),
+        Some(Stage::Counted) => (3, Progress::Counted),
+        Some(Stage::Decided(_)) => (4, Progress::Decided),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn the_slowest_chunk_speaks_for_the_transfer_unless_one_fails() {
+        let (mut kept, conflict) = (KeptChunks::new(Ticket(1), 3), Verdict::Conflict);
+        assert_eq!(kept.on_stage(0, Stage::Decided(conflict)), None);
+        assert_eq!(kept.on_stage(2, Stage::Decided(conflict)), None);
+        assert_eq!(kept.on_stage(3, Stage::Failed(Refusal::Busy)), None, "not one of its chunks");
+        assert_eq!(kept.on_stage(1, Stage::Stored), Some(Progress::Stored));
+        let failed = kept.on_stage(1, Stage::Failed(Refusal::NoSpace));
+        assert_eq!(failed, Some(Progress::Failed(Refusal::NoSpace)));
+        let [(verdict, chunks)] = kept.verdicts()[..] else { panic!("two chunks share a verdict") };
+        assert_eq!((verdict, chunks.iter().collect()), (conflict, vec![0, 2]));
+    }
+}

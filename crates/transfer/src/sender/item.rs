@@ -1,0 +1,81 @@
+//! One chunk that the caller has started, alone in its write or sharing it with others.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::{Chunk, Refusal, ServerId, Time, Verdict};
+
+use super::{SenderEvent, Shared};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Undecided,
+    /// Only its holders' verdicts are still of interest.
+    Decided,
+    /// The caller has finished it, or it has moved to a write of its own.
+    Gone,
+}
+
+#[derive(Clone)]
+pub struct Item {
+    pub token: u64,
+    pub chunk: Chunk,
+    pub bytes: Bytes,
+    pub fate: Fate,
+    pub started_at: Time,
+    deadline: Time,
+    verdicts: Vec<(ServerId, Verdict)>,
+    refusal: Option<Refusal>,
+    told_busy: bool,
+}
+
+impl Item {
+    pub fn new(now: Time, token: u64, chunk: Chunk, bytes: Bytes, deadline: Time) -> Item {
+        assert_eq!(chunk.size as usize, bytes.len(), "a chunk describes its own bytes");
+        Item {
+            token,
+            chunk,
+            bytes,
+            fate: Fate::Undecided,
+            started_at: now,
+            deadline,
+            verdicts: Vec::new(),
+            refusal: None,
+            told_busy: false,
+        }
+    }
+
+    /// Whether it has spent most of its time in the queue, and what is left is less than a write
+    /// takes. Sending it would be wasted work. In a queue that is longer than the callers' timeout,
+    /// every chunk would be such a one, and the writer would be busy but acknowledge nothing.
+    pub fn is_too_late(&self, now: Time, likely_duration: Duration) -> bool {
+        self.deadline - now < likely_duration.min(now - self.started_at)
+    }
+
+    pub fn on_refusal(&mut self, refusal: Refusal, shared: &mut Shared) {
+        if self.fate == Fate::Undecided && self.refusal.replace(refusal) != Some(refusal) {
+            if refusal == Refusal::Busy && !std::mem::replace(&mut self.told_busy, true) {
+                shared.counters.told_busy += 1;
+            }
+            shared.events.push_back(SenderEvent::Refused { token: self.token, refusal });
+        }
+    }
+
+    /// Passes the verdict on to the caller, unless that has heard it from this server already.
+    pub fn on_verdict(&mut self, by: ServerId, verdict: Verdict, shared: &mut Shared) {
+        if self.fate == Fate::Gone || self.verdicts.contains(&(by, verdict)) {
+            return;
+        }
+        self.verdicts.retain(|&(server, _)| server != by);
+        self.verdicts.push((by, verdict));
+        shared.events.push_back(SenderEvent::Decided { token: self.token, by, verdict });
+        if !matches!(verdict, Verdict::Short(_)) {
+            self.fate = Fate::Decided;
+        }
+    }
+
+    /// Whether all that the log has said is that the chunk is committed but short of copies.
+    pub fn is_short(&self) -> bool {
+        self.fate == Fate::Undecided && !self.verdicts.is_empty()
+    }
+}

@@ -1,0 +1,171 @@
+//! The window of writes: how many transfers a writer may have open at once.
+//!
+//! A write that is open costs the cluster packets, timers and memory for as long as it lasts. A write
+//! that waits in the writer's queue costs nothing but its own bytes. If every write were opened at
+//! once, a backlog would make the work that prolongs it, and a short outage would tip the cluster into
+//! a collapse (Bronson and others, "Metastable Failures in Distributed Systems", HotOS 2021).
+//!
+//! So the window follows the acknowledgements. It holds as many transfers as were decided in the last
+//! [`WRITE_WINDOW_DELAY`], plus a few. By Little's law:
+//!
+//! - While writes take less than that delay, the window is larger than what is open, and it doubles
+//!   with each round of writes for as long as more are waiting.
+//! - When the cluster is saturated, the rate stops rising and so does the window. Writes then take
+//!   about that delay, and the rest of the backlog stays with the writer.
+//! - When nothing is decided, the window falls to its minimum within that delay.
+//!
+//! The few extra transfers make the rule fair. A saturated cluster gives each writer a rate in
+//! proportion to them, as in FAST TCP (Wei and others, IEEE/ACM Transactions on Networking, 2006).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::timeouts::{WRITE_DURATION, WRITE_WINDOW_DELAY};
+use chunkcast_wire::{Time, TimeoutEstimator};
+
+/// The transfers that may be open whatever has been decided lately.
+const MIN_WINDOW: usize = 8;
+/// A larger transfer counts for proportionally less. Its packets are paced by the servers' credit,
+/// and its control traffic is a small part of its cost. It also pays to keep filling the disks while
+/// the log elects a leader.
+const FULL_WEIGHT_UP_TO_BYTES: usize = 256 << 10;
+/// Weights are whole multiples of one over this, so that sums of them are exact.
+const WEIGHT_UNITS: usize = 32;
+/// Decisions that are closer together than this are remembered as one entry.
+const GRAIN: Duration = Duration::from_millis(1);
+
+/// One write's place in the window, from its opening until it is decided or closed.
+pub struct Slot {
+    weight: usize,
+    is_shared: bool,
+    opened_at: Time,
+}
+
+pub struct WriteWindow {
+    open_weight: usize,
+    open_shared: usize,
+    /// The weight that was decided lately, and when. The delay and the grain bound its length.
+    decided: VecDeque<(Time, usize)>,
+    decided_weight: usize,
+    last_decided_at: Time,
+    duration: TimeoutEstimator,
+}
+
+impl WriteWindow {
+    pub fn new() -> WriteWindow {
+        WriteWindow {
+            open_weight: 0,
+            open_shared: 0,
+            decided: VecDeque::new(),
+            decided_weight: 0,
+            last_decided_at: Time::ZERO,
+            duration: TimeoutEstimator::new(WRITE_DURATION),
+        }
+    }
+
+    pub fn has_room(&mut self, now: Time) -> bool {
+        self.forget_old_decisions(now);
+        let limit = MIN_WINDOW * WEIGHT_UNITS + self.decided_weight;
+        self.open_weight < limit || planted(Flaw::NoWriteWindow)
+    }
+
+    /// The open writes that are batches of small chunks.
+    pub fn open_shared(&self) -> usize {
+        self.open_shared
+    }
+
+    pub fn last_decided_at(&self) -> Time {
+        self.last_decided_at
+    }
+
+    /// A time within which a write that is opened now is very likely to be decided.
+    pub fn likely_duration(&self) -> Duration {
+        self.duration.timeout()
+    }
+
+    pub fn open(&mut self, now: Time, bytes: usize, is_shared: bool) -> Slot {
+        let weight = (WEIGHT_UNITS * FULL_WEIGHT_UP_TO_BYTES / bytes.max(1)).clamp(1, WEIGHT_UNITS);
+        self.open_weight += weight;
+        self.open_shared += usize::from(is_shared);
+        Slot { weight, is_shared, opened_at: now }
+    }
+
+    /// The write was given up, or goes back to the queue.
+    pub fn close(&mut self, slot: Slot) {
+        self.open_weight -= slot.weight;
+        self.open_shared -= usize::from(slot.is_shared);
+    }
+
+    pub fn on_decided(&mut self, now: Time, slot: Slot) {
+        self.forget_old_decisions(now);
+        match self.decided.back_mut() {
+            Some((at, weight)) if now - *at < GRAIN => *weight += slot.weight,
+            _ => self.decided.push_back((now, slot.weight)),
+        }
+        self.decided_weight += slot.weight;
+        self.last_decided_at = now;
+        self.duration.on_sample(now - slot.opened_at);
+        self.close(slot);
+    }
+
+    fn forget_old_decisions(&mut self, now: Time) {
+        let is_old = |(at, _): &mut (Time, usize)| now - *at > WRITE_WINDOW_DELAY;
+        while let Some((_, weight)) = self.decided.pop_front_if(is_old) {
+            self.decided_weight -= weight;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs writers with endless backlogs against one queue that decides `per_ms` writes in each
+    /// millisecond. Returns the writes that each had open at the end, and had decided in all.
+    fn saturate(starts_ms: &[u64], per_ms: usize, span_ms: u64) -> Vec<(usize, usize)> {
+        let mut windows: Vec<WriteWindow> = starts_ms.iter().map(|_| WriteWindow::new()).collect();
+        let mut decided = vec![0; windows.len()];
+        let mut queue: VecDeque<(usize, Slot)> = VecDeque::new();
+        for ms in 0..span_ms {
+            let now = Time::ZERO + Duration::from_millis(ms);
+            for (writer, slot) in queue.drain(..per_ms.min(queue.len())) {
+                windows[writer].on_decided(now, slot);
+                decided[writer] += 1;
+            }
+            for (writer, window) in windows.iter_mut().enumerate() {
+                while ms >= starts_ms[writer] && window.has_room(now) {
+                    queue.push_back((writer, window.open(now, 1000, false)));
+                }
+            }
+        }
+        windows.iter().map(|window| window.open_weight / WEIGHT_UNITS).zip(decided).collect()
+    }
+
+    #[test]
+    fn the_window_fills_the_cluster_and_no_more() {
+        let [(open, decided)] = saturate(&[0], 100, 1000)[..] else { panic!("one writer") };
+        let expected = 100 * WRITE_WINDOW_DELAY.as_millis() as usize;
+        assert!((expected..expected + 200).contains(&open), "{open}");
+        assert!(decided > 99_000, "{decided}");
+    }
+
+    #[test]
+    fn a_writer_that_comes_late_gets_an_equal_part() {
+        let [(first, _), (late, _)] = saturate(&[0, 1000], 2, 5000)[..] else { panic!("two") };
+        assert!(first.abs_diff(late) <= first / 5, "{first} and {late}");
+    }
+
+    #[test]
+    fn with_no_decisions_the_window_falls_to_its_minimum() {
+        let mut window = WriteWindow::new();
+        for _ in 0..100 {
+            let slot = window.open(Time::ZERO, 1000, false);
+            window.on_decided(Time::ZERO, slot);
+        }
+        let later = Time::ZERO + 2 * WRITE_WINDOW_DELAY;
+        let opened =
+            std::iter::from_fn(|| window.has_room(later).then(|| window.open(later, 1000, false)));
+        assert_eq!(opened.count(), MIN_WINDOW);
+    }
+}

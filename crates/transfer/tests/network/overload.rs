@@ -1,0 +1,79 @@
+//! A backlog must be cheap: the window of writes, polls by server, and batches of small chunks.
+
+use chunkcast_wire::plant::{Flaw, plant};
+use chunkcast_wire::{ServerId, Time};
+
+use crate::seeds::for_each_seed;
+use crate::setup::{Setup, ms};
+use crate::world::World;
+
+/// Starts `backlog` writes while the log decides nothing. Returns the control packets that all nodes
+/// send from 0.1 to 2 s, after checking that every write ends once the log is back.
+fn packets_while_the_log_is_away(backlog: usize, share_transfers: bool) -> u64 {
+    let mut world = World::new(Setup { share_transfers, ..Setup::idle(12) });
+    world.servers.iter_mut().for_each(|server| server.log_from = Time::ZERO + ms(2000));
+    (0..backlog).for_each(|n| world.put(0, &format!("run/{n}"), 1000));
+    world.run(ms(100));
+    let before = world.outcome.control_packets;
+    world.run(ms(1900));
+    let packets = world.outcome.control_packets - before;
+    world.run(ms(1500));
+    assert_eq!(world.open_writes(), 0);
+    packets
+}
+
+#[test]
+fn a_write_that_waits_sends_nothing() {
+    for_each_seed(|| {
+        for share_transfers in [true, false] {
+            let packets = packets_while_the_log_is_away(4000, share_transfers);
+            assert!(packets < 500, "{packets}");
+        }
+    });
+}
+
+#[test]
+fn without_the_window_a_backlog_makes_traffic() {
+    plant(Some(Flaw::NoWriteWindow));
+    assert!(packets_while_the_log_is_away(4000, true) > 50_000);
+}
+
+#[test]
+fn a_backlog_of_small_chunks_shares_its_transfers() {
+    for_each_seed(|| {
+        let mut world = World::new(Setup::idle(12));
+        // The longest IDs leave room for four chunks in an offer, and the world checks that it fits.
+        (0..2000).for_each(|n| world.put(0, &format!("run/{n}"), n * 7 % 9000));
+        (0..200).for_each(|n| world.put(0, &format!("{n:0256}"), n));
+        let outcome = world.finish();
+        assert_eq!(outcome.acknowledged, 2200);
+        assert!(outcome.controls_per_write() < 2.0 && outcome.disk_bytes_per_byte() < 3.1);
+    });
+}
+
+#[test]
+fn a_lone_small_chunk_waits_for_no_other() {
+    let [shared, alone] = [true, false].map(|share_transfers| {
+        let setup = Setup { share_transfers, in_flight: 1, sizes: vec![8000], ..Setup::idle(12) };
+        setup.run(ms(500)).wait(1.0)
+    });
+    assert_eq!(shared, alone);
+}
+
+#[test]
+fn a_chunk_that_is_short_of_copies_leaves_its_batch_and_gets_them() {
+    for_each_seed(|| {
+        let mut world = World::new(Setup::idle(6));
+        world.put(0, "run/old", 1000);
+        world.run(ms(100));
+        let lost: Vec<ServerId> = world.holders("run/old")[..2].to_vec();
+        world.unsound.extend(&lost);
+        lost.iter().for_each(|server| world.servers[usize::from(server.0)].dead = true);
+        for id in ["run/before", "run/old", "run/after"] {
+            world.put(0, id, 1000);
+        }
+        world.run(ms(500));
+        assert_eq!(world.open_writes(), 0);
+        assert!(!world.holders("run/old").iter().any(|holder| lost.contains(holder)));
+    });
+}
