@@ -63,4 +63,5 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [The Python binding](python-binding.md)
 - [Files in parts, and a gateway with no state](files-in-parts.md)
+- [The detector's receiver](detector-receiver.md)
 - [Watching a cluster](watching-a-cluster.md)

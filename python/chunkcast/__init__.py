@@ -6,7 +6,8 @@
                 writer.put(f"run42/{index:06}", frame)
         first = client.get("run42/000000")
 
-`chunkcast.hdf5` exports a run, and needs the `hdf5` extra.
+`chunkcast.hdf5` exports a run, `chunkcast.nxmx` exports a detector's series, and `chunkcast.array`
+opens either as a Zarr array. They need the extras `hdf5`, `dectris` and `array`.
 """
 
 from ._client import Client, Follower

@@ -6,14 +6,14 @@ import math
 import os
 import struct
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from itertools import pairwise
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import h5py
 import hdf5plugin
@@ -29,6 +29,11 @@ _READS_IN_FLIGHT = 8
 _GAPS_NAMED = 5
 # The uncompressed sizes of the frame and of one block, in bytes.
 _BSLZ4_HEADER = struct.Struct(">QI")
+_FILTERS: dict[str, Any] = {
+    "raw": {},
+    "bslz4": hdf5plugin.Bitshuffle(cname="lz4"),
+    "lz4": hdf5plugin.LZ4(),
+}
 
 
 @dataclass(frozen=True)
@@ -79,17 +84,42 @@ def export(
         NotFound, Retired: The run has none of the frames, whatever `missing` is.
         BadInput: A frame does not fit the shape, type and encoding.
     """
-    run, path = run.removesuffix("/"), Path(path)
     indices = frames if isinstance(frames, range) else range(frames)
+    if encoding not in ("raw", "bslz4"):
+        raise BadInput(f'set encoding to "raw" or "bslz4", not {encoding!r}')
     form = _Form(tuple(shape), np.dtype(dtype), encoding)
+    plan = _plan(client, run.removesuffix("/"), Path(path), indices, missing, overwrite)
+    with _write(client, plan, form, lambda id, frame: frame):
+        pass
+    return plan.outcome()
+
+
+@dataclass(frozen=True)
+class _Plan:
+    """Which frames go into which file. `conflicts` are messages that `ingest` kept aside."""
+
+    run: str
+    path: Path
+    indices: range
+    ids: dict[int, str]
+    gaps: list[range]
+    left_out: int
+    conflicts: list[str]
+
+    def outcome(self) -> Exported:
+        return Exported(len(self.ids), self.gaps, self.left_out)
+
+
+def _plan(
+    client: Client, run: str, path: Path, indices: range, missing: str, overwrite: bool
+) -> _Plan:
     if not indices or indices.step != 1:
         raise BadInput("give frames as a count above 0, or as a range with no step")
     if missing not in ("raise", "mark"):
         raise BadInput(f'set missing to "raise" or "mark", not {missing!r}')
     if path.exists() and not overwrite:
         raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
-
-    ids, left_out = _find(client, run, indices)
+    ids, others = _find(client, run, indices)
     if not ids:
         # Only `locate` tells a retired run from one that never was.
         with suppress(NotFound):
@@ -98,12 +128,23 @@ def export(
     gaps = _gaps(ids, indices)
     if gaps and missing == "raise":
         raise MissingFrames(_describe(run, gaps), gaps)
-    with draft_of(path) as draft, h5py.File(draft, "x") as file:
-        data = _lay_out(file, run, form, indices, gaps)
-        for index, frame in zip(ids, _read(client, ids.values()), strict=True):
-            form.check(ids[index], frame)
-            data.id.write_direct_chunk((index - indices.start, *[0] * len(form.shape)), frame)
-    return Exported(len(ids), gaps, left_out)
+    conflicts = [id for id in others if ".conflict-" in id]
+    return _Plan(run, path, indices, ids, gaps, len(others), conflicts)
+
+
+@contextmanager
+def _write(
+    client: Client, plan: _Plan, form: _Form, unwrap: Callable[[str, bytes], bytes]
+) -> Iterator[h5py.Group]:
+    """Gives the entry for the caller to add to, and then copies the frames."""
+    with draft_of(plan.path) as draft, h5py.File(draft, "x") as file:
+        data = _lay_out(file, plan.run, form, plan.indices, plan.gaps)
+        yield file["entry"]
+        stored = _read(client, plan.ids.values())
+        for (index, id), chunk in zip(plan.ids.items(), stored, strict=True):
+            frame = unwrap(id, chunk)
+            form.check(id, frame)
+            data.id.write_direct_chunk((index - plan.indices.start, *[0] * len(form.shape)), frame)
 
 
 @dataclass(frozen=True)
@@ -115,8 +156,6 @@ class _Form:
     encoding: str
 
     def __post_init__(self) -> None:
-        if self.encoding not in ("raw", "bslz4"):
-            raise BadInput(f'set encoding to "raw" or "bslz4", not {self.encoding!r}')
         if self.dtype.kind not in "iuf" or min(self.shape, default=0) < 1:
             raise BadInput("give a shape like (2162, 2068), and an integer or floating dtype")
 
@@ -138,7 +177,8 @@ class _Form:
             return None
         size, block = _BSLZ4_HEADER.unpack_from(frame)
         # Pixels are shuffled in eights. Any that are left over follow the blocks as they are.
-        eight = 8 * self.dtype.itemsize
+        # Plain LZ4 has the same header and blocks, and shuffles nothing.
+        eight = 8 * self.dtype.itemsize if self.encoding == "bslz4" else 1
         if block == 0 or block % eight:
             return None
         at, left_over = _BSLZ4_HEADER.size, size % eight
@@ -149,17 +189,17 @@ class _Form:
         return size if at + left_over == len(frame) else None
 
 
-def _find(client: Client, run: str, indices: range) -> tuple[dict[int, str], int]:
-    """The frames' IDs in order of index, and the number of other chunks."""
+def _find(client: Client, run: str, indices: range) -> tuple[dict[int, str], list[str]]:
+    """The frames' IDs in order of index, and the IDs of the other chunks."""
     ids: dict[int, str] = {}
-    left_out = 0
+    others = []
     for record in client.list(f"{run}/"):
         name = record.id[len(run) + 1 :]
         if not (name.isascii() and name.isdigit() and int(name) in indices):
-            left_out += 1
+            others.append(record.id)
         elif (first := ids.setdefault(int(name), record.id)) != record.id:
             raise BadInput(f"{first} and {record.id} are both frame {int(name)}; get them by ID")
-    return dict(sorted(ids.items())), left_out
+    return dict(sorted(ids.items())), others
 
 
 def _gaps(present: Iterable[int], indices: range) -> list[range]:
@@ -207,7 +247,7 @@ def _lay_out(
         chunks=(1, *form.shape),
         dtype=form.dtype,
         fillvalue=form.fill,
-        **(hdf5plugin.Bitshuffle(cname="lz4") if form.encoding == "bslz4" else {}),
+        **_FILTERS[form.encoding],
     )
     data.attrs["target"] = data.name
 

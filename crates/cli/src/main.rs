@@ -12,6 +12,7 @@ mod exit;
 mod folders;
 mod follow;
 mod gaps;
+mod ingest;
 mod local_files;
 mod nodes;
 mod output;
@@ -72,6 +73,9 @@ enum Command {
     Ls(chunks::Ls),
     /// Print IDs as they commit, each once and in order
     Follow(follow::Follow),
+    /// Store a detector's stream as it comes
+    #[command(subcommand)]
+    Ingest(ingest::Ingest),
     /// Delete a run and free its space, for ever
     Retire(deleting::Retire),
     /// Show the cluster's health, once or as a web page
@@ -132,7 +136,7 @@ fn main() -> ExitCode {
         command => matches!(command, Command::Sim(_)),
     };
     // `s3s` logs every refused request as an error, so anyone could fill the gateway's log.
-    let quiet = if simulates { "off" } else { "error,s3s=off" };
+    let quiet = if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
     exit::report(run(arguments))
@@ -145,6 +149,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Locate(it) => it.run(&connection, json),
         Command::Ls(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),
+        Command::Ingest(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
         Command::Doctor(it) => it.run(&connection, json),

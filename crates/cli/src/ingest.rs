@@ -1,0 +1,212 @@
+//! `ingest dectris`: stores a detector's stream.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use chunkcast_client::{Client, Error, Options, Run};
+use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
+use chunkcast_net::{ClusterFile, Credential};
+use chunkcast_testbed::block_on;
+use indicatif::DecimalBytes;
+
+use crate::connection::{Connection, Patience, listen};
+use crate::exit::bad_input;
+use crate::nodes::stop_on_signal;
+use crate::output;
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
+/// The detector may be sending already, so the check at the start must not take long.
+const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Subcommand)]
+pub enum Ingest {
+    /// Store a DECTRIS detector's Stream V2, and say of each series whether it is complete
+    Dectris(Dectris),
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+It runs until SIGTERM or Ctrl-C. It exits with 4 if messages remain in the spool, which the next
+receiver sends, and with 3 if a series is incomplete. Several receivers can share one detector.")]
+pub struct Dectris {
+    /// Such as tcp://eiger:31001
+    address: String,
+    /// Each series is stored as the run PREFIX/SERIES
+    #[arg(long, value_name = "PREFIX")]
+    run: Run,
+    /// Where messages wait while the cluster cannot take them [default:
+    /// ~/.local/state/chunkcast/spool]
+    #[arg(long, value_name = "DIR")]
+    spool: Option<PathBuf>,
+    /// The most that this receiver keeps there. When that is full, the detector must wait
+    #[arg(long, value_name = "GB", default_value_t = 16.0)]
+    spool_gb: f64,
+    /// Stop after the verdicts on so many series, once the spool is empty
+    #[arg(long, value_name = "COUNT")]
+    series: Option<usize>,
+    /// Serve /metrics and /live here, to all who can reach it
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Ingest {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let Ingest::Dectris(arguments) = self;
+        let stop = stop_on_signal()?;
+        let mut receiver = arguments.start(connection)?;
+        let mut report = Report::new(json);
+        while stop.recv_timeout(CHECK_EVERY).is_err() && !receiver.has_stopped() {
+            report.show_progress(receiver.progress());
+            // While the cluster is away there is no verdict to give, and the log says why.
+            report.add(receiver.verdicts().unwrap_or_default());
+            if arguments.series.is_some_and(|it| report.count >= it) && !receiver.is_resending() {
+                break;
+            }
+        }
+        receiver.stop()?;
+        let checked = receiver.verdicts().map(|verdicts| report.add(verdicts));
+        let progress = receiver.progress();
+        output::note(describe(progress));
+        if progress.in_spool > 0 {
+            return Err(Error::Unavailable).context(format!(
+                "{} messages are only in the spool; start a receiver again to send them",
+                progress.in_spool
+            ));
+        }
+        checked.context("every message is stored, but the last series could not be checked")?;
+        if !report.incomplete.is_empty() {
+            let names = output::list(&report.incomplete);
+            return Err(Error::NotFound).context(format!("incomplete: {names}"));
+        }
+        Ok(())
+    }
+}
+
+impl Dectris {
+    fn start(&self, connection: &Connection) -> Result<Receiver> {
+        if !(0.0..1e9).contains(&self.spool_gb) {
+            return Err(bad_input("set --spool-gb to 0 or more"));
+        }
+        let file = connection.file()?;
+        // Both come before connecting, which may move this thread into a local cluster's network.
+        let metrics = self.metrics.map(listen).transpose()?;
+        let stream = Stream::new(&self.address)?;
+        let options = Options {
+            timeout: self.patience.timeout,
+            memory_bytes: CLIENT_MEMORY_BYTES,
+            ..connection.options(&file, None)?
+        };
+        let client = connection.connect_with(&file, options)?;
+        self.check_may_write(connection, &file, &client)?;
+
+        let spool = self.spool_folder(&file)?;
+        let address = &self.address;
+        output::note(format_args!("Waiting for {address}. The spool is {}", spool.display()));
+        if let Some(metrics) = &metrics {
+            output::note(format_args!("Metrics are at http://{}/metrics", metrics.local_addr()?));
+        }
+        let spool_bytes = (self.spool_gb * 1e9) as u64;
+        let config = Config { run: self.run.clone(), spool, spool_bytes, metrics };
+        Receiver::start(stream, client, config).map_err(bad_input)
+    }
+
+    /// A receiver that can never write must not take frames. One whose cluster is away may.
+    fn check_may_write(
+        &self,
+        connection: &Connection,
+        file: &ClusterFile,
+        client: &Client,
+    ) -> Result<()> {
+        if !Credential::load(connection.key(file))?.role().may_write() {
+            return Err(Error::Denied.into());
+        }
+        match block_on(client.with_timeout(FIRST_CHECK_TIMEOUT).locate(self.run.first_id())) {
+            Err(error @ (Error::Retired | Error::Denied)) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Each cluster has a folder of its own, so that no message is ever sent to another.
+    fn spool_folder(&self, file: &ClusterFile) -> Result<PathBuf> {
+        let state =
+            std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        let root = self.spool.clone().or_else(|| Some(state?.join("chunkcast/spool")));
+        Ok(root
+            .ok_or_else(|| bad_input("say where to spool, with --spool"))?
+            .join(file.id.to_string()))
+    }
+}
+
+/// Verdicts go to standard output, and progress to standard error.
+struct Report {
+    json: bool,
+    /// How many series have had a verdict.
+    count: usize,
+    incomplete: BTreeSet<String>,
+    last_complete: Option<String>,
+    shown: Progress,
+    shown_at: Instant,
+}
+
+impl Report {
+    fn new(json: bool) -> Report {
+        Report {
+            json,
+            count: 0,
+            incomplete: BTreeSet::new(),
+            last_complete: None,
+            shown: Progress::default(),
+            shown_at: Instant::now(),
+        }
+    }
+
+    fn add(&mut self, verdicts: Vec<Verdict>) {
+        for verdict in verdicts {
+            // An `end` that comes again has its series checked again.
+            let is_repeat = self.last_complete.as_ref() == Some(&verdict.series);
+            if is_repeat && verdict.complete {
+                continue;
+            }
+            // A detector cannot wait, so a reader of the output that has gone does not stop it.
+            let _ = if self.json { output::json(&verdict) } else { output::line(&verdict) };
+            self.count += usize::from(!self.incomplete.remove(&verdict.series) && !is_repeat);
+            if verdict.complete {
+                self.last_complete = Some(verdict.series);
+            } else {
+                self.last_complete.take_if(|_| is_repeat);
+                self.incomplete.insert(verdict.series);
+            }
+        }
+    }
+
+    fn show_progress(&mut self, progress: Progress) {
+        let elapsed = self.shown_at.elapsed();
+        if elapsed < SHOW_PROGRESS_EVERY {
+            return;
+        }
+        if progress != self.shown {
+            let bytes = progress.acknowledged_bytes - self.shown.acknowledged_bytes;
+            let rate = DecimalBytes((bytes as f64 / elapsed.as_secs_f64()) as u64);
+            output::note(format_args!("{}; {rate}/s", describe(progress)));
+        }
+        self.shown = progress;
+        self.shown_at = Instant::now();
+    }
+}
+
+fn describe(
+    Progress { received, acknowledged, acknowledged_bytes, in_spool, malformed }: Progress,
+) -> String {
+    let bytes = DecimalBytes(acknowledged_bytes);
+    format!(
+        "{received} messages received, {acknowledged} acknowledged ({bytes}), {in_spool} in the \
+         spool, {malformed} malformed"
+    )
+}

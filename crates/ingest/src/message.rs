@@ -1,0 +1,148 @@
+//! The little that the receiver must know of a Stream V2 message: where it belongs.
+//!
+//! Each message is one CBOR map. The format is described in the folder `stream_v2` of
+//! <https://github.com/dectris/documentation>. Messages are stored whole, exactly as they came.
+
+use chunkcast_wire::Digest;
+use minicbor::Decoder;
+use minicbor::data::Type;
+
+/// The most that [`Header::series`] can have: a 64-bit number, a dash and a unique ID.
+pub const MAX_SERIES_NAME_BYTES: usize = 21 + MAX_UNIQUE_ID_BYTES;
+const MAX_UNIQUE_ID_BYTES: usize = 40;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Header {
+    /// Both of the series' IDs. A detector counts from 1 again when it restarts, and a simulator
+    /// gives every series the same unique ID, so neither is enough alone.
+    pub series: String,
+    pub kind: Kind,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Kind {
+    Start { images: Option<u64> },
+    Image { index: u64 },
+    End,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Malformed {
+    #[error("it is not a valid CBOR map: {0}")]
+    Cbor(#[from] minicbor::decode::Error),
+    #[error("it has no `{0}`")]
+    Lacks(&'static str),
+    #[error("its type is none of start, image and end")]
+    UnknownType,
+    #[error("more bytes follow its end")]
+    TrailingBytes,
+}
+
+#[derive(Default)]
+struct Fields<'a> {
+    kind: Option<&'a str>,
+    series_id: Option<u64>,
+    series_unique_id: Option<&'a str>,
+    image_id: Option<u64>,
+    number_of_images: Option<u64>,
+    has_data: bool,
+}
+
+impl Header {
+    /// The pixels are stepped over, so this takes the same short time for an image of any size.
+    pub fn parse(message: &[u8]) -> Result<Header, Malformed> {
+        let fields = read_fields(message)?;
+        let number = fields.series_id.ok_or(Malformed::Lacks("series_id"))?;
+        let unique_id = fields.series_unique_id.ok_or(Malformed::Lacks("series_unique_id"))?;
+        let kind = match fields.kind.ok_or(Malformed::Lacks("type"))? {
+            "start" => Kind::Start { images: fields.number_of_images },
+            "image" if !fields.has_data => return Err(Malformed::Lacks("data")),
+            "image" => Kind::Image { index: fields.image_id.ok_or(Malformed::Lacks("image_id"))? },
+            "end" => Kind::End,
+            _ => return Err(Malformed::UnknownType),
+        };
+        let is_plain = unique_id.len() <= MAX_UNIQUE_ID_BYTES
+            && unique_id.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
+        let unique_id = if is_plain { unique_id.into() } else { short_hash(unique_id.as_bytes()) };
+        Ok(Header { series: format!("{number}-{unique_id}"), kind })
+    }
+
+    /// The message's name within its series. It follows from the message alone, because with
+    /// several receivers each sees only some of the messages.
+    pub fn name(&self) -> String {
+        match self.kind {
+            Kind::Start { .. } => "start".into(),
+            Kind::Image { index } => format!("{index:06}"),
+            Kind::End => "end".into(),
+        }
+    }
+}
+
+fn read_fields(message: &[u8]) -> Result<Fields<'_>, Malformed> {
+    let mut decoder = Decoder::new(message);
+    // The tag that says "this is CBOR".
+    if decoder.datatype()? == Type::Tag {
+        decoder.tag()?;
+    }
+    let mut fields = Fields::default();
+    let count = decoder.map()?;
+    for _ in 0..count.unwrap_or(u64::MAX) {
+        if count.is_none() && decoder.datatype()? == Type::Break {
+            decoder.set_position(decoder.position() + 1);
+            break;
+        }
+        match decoder.str()? {
+            "type" => fields.kind = Some(decoder.str()?),
+            "series_id" => fields.series_id = Some(decoder.u64()?),
+            "series_unique_id" => fields.series_unique_id = Some(decoder.str()?),
+            "image_id" => fields.image_id = Some(decoder.u64()?),
+            "number_of_images" => fields.number_of_images = Some(decoder.u64()?),
+            other => {
+                fields.has_data |= other == "data";
+                decoder.skip()?;
+            }
+        }
+    }
+    if decoder.position() == message.len() { Ok(fields) } else { Err(Malformed::TrailingBytes) }
+}
+
+/// 32 hex digits that stand for the bytes in a name.
+pub fn short_hash(bytes: &[u8]) -> String {
+    Digest::of(bytes).to_string()[..32].into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn image(unique_id: &str) -> Vec<u8> {
+        let mut encoder = minicbor::Encoder::new(vec![0xd9, 0xd9, 0xf7]);
+        encoder.begin_map().unwrap().str("type").unwrap().str("image").unwrap();
+        encoder.str("series_id").unwrap().u8(7).unwrap().str("image_id").unwrap().u8(3).unwrap();
+        encoder.str("series_unique_id").unwrap().str(unique_id).unwrap();
+        encoder.str("data").unwrap().bytes(&[0; 100]).unwrap().end().unwrap();
+        encoder.into_writer()
+    }
+
+    #[test]
+    fn a_message_names_itself_and_cannot_leave_its_run() {
+        let header = Header::parse(&image("01HB")).unwrap();
+        assert_eq!((&*header.series, &*header.name()), ("7-01HB", "000003"));
+        assert!(!Header::parse(&image("../x")).unwrap().series.contains('/'));
+    }
+
+    #[test]
+    fn a_message_that_is_cut_short_or_too_long_is_malformed() {
+        let whole = image("01HB");
+        assert!((0..whole.len()).all(|length| Header::parse(&whole[..length]).is_err()));
+        assert!(Header::parse(&[&whole[..], &[0]].concat()).is_err());
+    }
+
+    #[test]
+    fn fuzz_message() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            drop(Header::parse(bytes));
+            drop(Header::parse(&[b"\xa1\x64data", bytes].concat()));
+        });
+    }
+}

@@ -1,0 +1,113 @@
+//! What a receiver counts, for people and for Prometheus.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use chunkcast_client::Error;
+use chunkcast_watch::{Response, Sheet};
+
+use crate::delivery::Delivery;
+
+#[derive(Default)]
+pub struct Counters {
+    pub received: AtomicU64,
+    pub malformed: AtomicU64,
+    pub conflicts: AtomicU64,
+    pub spooled: AtomicU64,
+    pub spool_errors: AtomicU64,
+    pub set_aside: AtomicU64,
+    pub complete_series: AtomicU64,
+    pub incomplete_series: AtomicU64,
+    pub is_connected: AtomicBool,
+    acknowledged: AtomicU64,
+    acknowledged_bytes: AtomicU64,
+    stalls: AtomicU64,
+    is_stalled: AtomicBool,
+    is_failing: AtomicBool,
+}
+
+impl Counters {
+    /// Also logs when the cluster begins to refuse writes, and when it takes them again.
+    pub fn count_write(&self, error: Option<&Error>, bytes: usize) {
+        match (self.is_failing.swap(error.is_some(), Relaxed), error) {
+            (false, Some(error)) => tracing::warn!("writes fail, so messages are spooled: {error}"),
+            (true, None) => tracing::info!("the cluster takes writes again"),
+            _ => {}
+        }
+        if error.is_none() {
+            self.acknowledged.fetch_add(1, Relaxed);
+            self.acknowledged_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    pub fn set_stalled(&self, is_stalled: bool) {
+        if !self.is_stalled.swap(is_stalled, Relaxed) && is_stalled {
+            let stalls = self.stalls.fetch_add(1, Relaxed) + 1;
+            if stalls.is_power_of_two() {
+                tracing::error!(
+                    stalls,
+                    "the spool is full, so the detector waits and may drop frames"
+                );
+            }
+        }
+    }
+}
+
+/// A receiver's state at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub received: u64,
+    /// By the cluster. A message in the spool is not among them.
+    pub acknowledged: u64,
+    pub acknowledged_bytes: u64,
+    pub in_spool: u64,
+    pub malformed: u64,
+}
+
+impl Delivery {
+    pub fn progress(&self) -> Progress {
+        Progress {
+            received: self.counters.received.load(Relaxed),
+            acknowledged: self.counters.acknowledged.load(Relaxed),
+            acknowledged_bytes: self.counters.acknowledged_bytes.load(Relaxed),
+            in_spool: self.spool.usage().messages,
+            malformed: self.counters.malformed.load(Relaxed),
+        }
+    }
+
+    pub fn respond(&self, path: &str) -> Response {
+        match path {
+            "/metrics" => self.sheet().finish(),
+            "/live" => Response::verdict(None),
+            _ => Response::not_found("/metrics or /live"),
+        }
+    }
+
+    fn sheet(&self) -> Sheet {
+        let (mut sheet, all) = (Sheet::default(), &self.counters);
+        for (name, help, counter) in [
+            ("ingest_received", "Messages from the detector", &all.received),
+            (
+                "ingest_acknowledged",
+                "Messages that the cluster has acknowledged",
+                &all.acknowledged,
+            ),
+            ("ingest_acknowledged_bytes", "Bytes of those messages", &all.acknowledged_bytes),
+            ("ingest_spooled", "Messages written to the spool", &all.spooled),
+            ("ingest_spool_errors", "Failures of the spool's disk", &all.spool_errors),
+            ("ingest_set_aside", "Spooled messages that can never be sent", &all.set_aside),
+            ("ingest_malformed", "Messages that were not understood", &all.malformed),
+            ("ingest_conflicts", "Messages whose IDs held other bytes", &all.conflicts),
+            ("ingest_stalls", "Times that the detector was made to wait", &all.stalls),
+            ("ingest_complete_series", "Verdicts that a series is complete", &all.complete_series),
+            ("ingest_incomplete_series", "Verdicts that it is not", &all.incomplete_series),
+        ] {
+            sheet.counter(name, help, counter.load(Relaxed));
+        }
+        let spool = self.spool.usage();
+        sheet.gauge("ingest_spool_messages", "Messages in the spool", spool.messages);
+        sheet.gauge("ingest_spool_bytes", "Space that they take", spool.bytes);
+        sheet.gauge("ingest_memory_bytes", "Memory of unacknowledged messages", self.live_bytes());
+        sheet.gauge("ingest_connected", "1 if the detector is", all.is_connected.load(Relaxed));
+        sheet
+    }
+}

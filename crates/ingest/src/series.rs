@@ -1,0 +1,198 @@
+//! Saying of each series whether it is complete.
+//!
+//! The answer comes from the cluster's listing and never from this receiver's counts. Other
+//! receivers may have got the rest of the series, and a spooled message must not count as stored.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use chunkcast_client::{ChunkId, Error};
+use chunkcast_files::Files;
+use serde::Serialize;
+
+use crate::message::{Header, Kind};
+
+/// Follows the name of a message whose own ID held other bytes.
+pub const CONFLICT_MARK: &str = ".conflict-";
+/// The folder, beside the series, for messages that could not be understood.
+pub const MALFORMED_FOLDER: &str = "malformed";
+/// When there are more, the oldest gets its last verdict.
+const MAX_WATCHED_SERIES: usize = 256;
+/// Other receivers may still be writing when the `end` is stored. A series is called incomplete
+/// only once it has not grown for this long, and is watched even after that.
+const GRACE: Duration = Duration::from_secs(5);
+const FIRST_CHECK_AFTER: Duration = Duration::from_millis(200);
+const LONGEST_BETWEEN_CHECKS: Duration = Duration::from_secs(60);
+
+/// What the cluster holds of a series.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Verdict {
+    /// The run that holds the series.
+    pub series: String,
+    pub complete: bool,
+    /// Acknowledged images, of those that the `start` announced.
+    pub images: u64,
+    /// Unknown if the `start` is missing.
+    pub expected: Option<u64>,
+    /// Messages whose IDs held other bytes, so that the series may be a mixture of two.
+    pub conflicts: u64,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Verdict { series, images, conflicts, .. } = self;
+        match self.expected {
+            _ if self.complete => write!(f, "{series} is complete: {images} images")?,
+            Some(expected) => write!(f, "{series} is INCOMPLETE: {images} of {expected} images")?,
+            None => write!(f, "{series} is INCOMPLETE: {images} images, and no start to count by")?,
+        }
+        match conflicts {
+            0 => Ok(()),
+            _ => write!(f, "; {conflicts} messages conflict with what it held before"),
+        }
+    }
+}
+
+/// The series of which this receiver has seen a message.
+#[derive(Default)]
+pub struct Tracker(Mutex<BTreeMap<String, Watched>>);
+
+/// Lives as long as one message is neither acknowledged nor given up.
+pub struct Pending(#[expect(dead_code, reason = "only its clones are counted")] Arc<()>);
+
+#[derive(Clone)]
+struct Watched {
+    /// Each pending message holds a clone.
+    pending: Arc<()>,
+    last_message_at: Instant,
+    /// When a message last came, or the stored series was last seen to have grown.
+    changed_at: Instant,
+    check_at: Instant,
+    last_found: Option<Verdict>,
+    last_reported: Option<Verdict>,
+}
+
+impl Tracker {
+    pub fn begin(&self, id: &ChunkId) -> Pending {
+        let series = id.as_str().rsplit_once('/').map_or("", |(series, _)| series);
+        if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
+            return Pending(Arc::default());
+        }
+        let now = Instant::now();
+        let mut all = self.lock();
+        let watched = all.entry(series.into()).or_insert_with(|| Watched {
+            pending: Arc::default(),
+            last_message_at: now,
+            changed_at: now,
+            check_at: now,
+            last_found: None,
+            last_reported: None,
+        });
+        watched.last_message_at = now;
+        watched.changed_at = now;
+        watched.check_at = now + FIRST_CHECK_AFTER;
+        Pending(watched.pending.clone())
+    }
+
+    /// Looks at the series that are due, and returns the verdicts that are new. When the receiver is
+    /// `stopping`, every series is due.
+    pub async fn check(&self, files: &Files, stopping: bool) -> Result<Vec<Verdict>, Error> {
+        let now = Instant::now();
+        let (mut due, newest, surplus) = {
+            let all = self.lock();
+            let is_due = |it: &Watched| Arc::strong_count(&it.pending) == 1 && now >= it.check_at;
+            let due = all.iter().filter(|(_, watched)| stopping || is_due(watched));
+            let due: Vec<_> = due.map(|(name, it)| (it.last_message_at, name.clone())).collect();
+            let newest = all.values().map(|watched| watched.last_message_at).max();
+            (due, newest, all.len().saturating_sub(MAX_WATCHED_SERIES))
+        };
+        due.sort();
+        let mut verdicts = Vec::new();
+        for (position, (last_message_at, series)) in due.into_iter().enumerate() {
+            let is_last_look = stopping || position < surplus;
+            // A series whose `end` was lost is over when another one follows it.
+            let is_followed = newest > Some(last_message_at);
+            let found = match look(files, &series, is_last_look || is_followed).await {
+                Ok(found) => found,
+                Err(Error::Retired) => {
+                    Some(Verdict { series: series.clone(), ..Verdict::default() })
+                }
+                Err(error) if verdicts.is_empty() => return Err(error),
+                Err(_) => break,
+            };
+            verdicts.extend(self.judge(&series, last_message_at, found, is_last_look));
+        }
+        Ok(verdicts)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lock().is_empty()
+    }
+
+    fn judge(
+        &self,
+        series: &str,
+        last_message_at: Instant,
+        found: Option<Verdict>,
+        is_last_look: bool,
+    ) -> Option<Verdict> {
+        let now = Instant::now();
+        let mut all = self.lock();
+        // A message that came during the look makes it out of date.
+        let watched = all.get_mut(series).filter(|it| it.last_message_at == last_message_at)?;
+        if watched.last_found != found {
+            watched.changed_at = now;
+            watched.last_found = found.clone();
+        }
+        let unchanged_for = now - watched.changed_at;
+        watched.check_at =
+            now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS);
+        let found = found?;
+        let is_final = found.complete || is_last_look;
+        if !is_final && unchanged_for < GRACE {
+            return None;
+        }
+        let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
+        if is_final {
+            all.remove(series);
+        }
+        is_new.then_some(found)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Watched>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// `None` if the series is still going on, in which case it is not listed.
+async fn look(files: &Files, series: &str, is_over: bool) -> Result<Option<Verdict>, Error> {
+    let id = |name: &str| ChunkId::new(&format!("{series}/{name}"));
+    match files.client().locate(id("end")?).await {
+        Err(Error::NotFound) if !is_over => return Ok(None),
+        Ok(_) | Err(Error::NotFound) => {}
+        Err(error) => return Err(error),
+    }
+    let expected = match files.get(id("start")?).await.map(|start| Header::parse(&start)) {
+        Ok(Ok(Header { kind: Kind::Start { images }, .. })) => images,
+        Ok(_) | Err(Error::NotFound) => None,
+        Err(error) => return Err(error),
+    };
+    let mut verdict = Verdict { series: series.into(), expected, ..Verdict::default() };
+    let (prefix, mut after) = (format!("{series}/"), None);
+    loop {
+        let page = files.list(&prefix, after).await?;
+        for name in page.files.iter().map(|file| &file.id().as_str()[prefix.len()..]) {
+            // Only one spelling of an index counts, so that no image is counted twice.
+            let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
+            verdict.images += u64::from(index.is_some_and(|it| it < expected.unwrap_or(u64::MAX)));
+            verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
+        }
+        after = page.next;
+        if after.is_none() {
+            verdict.complete = expected == Some(verdict.images) && verdict.conflicts == 0;
+            return Ok(Some(verdict));
+        }
+    }
+}

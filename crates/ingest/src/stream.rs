@@ -1,0 +1,78 @@
+//! The ZeroMQ socket on which a detector's messages arrive.
+
+use std::time::Duration;
+
+use chunkcast_client::Bytes;
+use zmq::{Context, SocketEvent};
+
+/// Messages that ZeroMQ may hold for us. They are lost if this process is killed, so they are few.
+const MAX_QUEUED_MESSAGES: i32 = 16;
+/// ZeroMQ closes the connection of a peer that announces more. The largest real message, a `start`
+/// with the masks and flat fields of four thresholds, has under 600 MB.
+const MAX_MESSAGE_BYTES: i64 = 1 << 30;
+/// A receiver never sends, so only TCP's probes show that a detector has lost power.
+const KEEPALIVE_SECONDS: i32 = 2;
+const KEEPALIVE_PROBES: i32 = 10;
+const EVENTS_ADDRESS: &str = "inproc://events";
+
+/// A connection to a detector, which is made again whenever it breaks.
+pub struct Stream {
+    messages: zmq::Socket,
+    events: zmq::Socket,
+    address: String,
+}
+
+pub enum Arrival {
+    Message(Bytes),
+    Connected(bool),
+    Nothing,
+}
+
+struct Owned(zmq::Message);
+
+impl AsRef<[u8]> for Owned {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Stream {
+    /// Starts ZeroMQ's thread, in the network of the calling thread, but takes no message yet.
+    pub fn new(address: &str) -> zmq::Result<Stream> {
+        let context = Context::new();
+        let messages = context.socket(zmq::PULL)?;
+        messages.set_rcvhwm(MAX_QUEUED_MESSAGES)?;
+        messages.set_maxmsgsize(MAX_MESSAGE_BYTES)?;
+        messages.set_linger(0)?;
+        messages.set_tcp_keepalive(1)?;
+        messages.set_tcp_keepalive_idle(KEEPALIVE_SECONDS)?;
+        messages.set_tcp_keepalive_intvl(KEEPALIVE_SECONDS)?;
+        messages.set_tcp_keepalive_cnt(KEEPALIVE_PROBES)?;
+        let wanted = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw() | SocketEvent::DISCONNECTED.to_raw();
+        messages.monitor(EVENTS_ADDRESS, wanted.into())?;
+        let events = context.socket(zmq::PAIR)?;
+        events.connect(EVENTS_ADDRESS)?;
+        Ok(Stream { messages, events, address: address.into() })
+    }
+
+    /// From now on the detector gives this receiver its share of the messages.
+    pub(crate) fn connect(&self) -> zmq::Result<()> {
+        self.messages.connect(&self.address)
+    }
+
+    pub(crate) fn next(&self, timeout: Duration) -> zmq::Result<Arrival> {
+        let mut ready = [&self.events, &self.messages].map(|it| it.as_poll_item(zmq::POLLIN));
+        let arrival = zmq::poll(&mut ready, timeout.as_millis() as i64).and_then(|_| {
+            if ready[0].is_readable() {
+                let connected = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw().to_ne_bytes();
+                let event = self.events.recv_multipart(0)?;
+                Ok(Arrival::Connected(event.first().is_some_and(|it| it.starts_with(&connected))))
+            } else if ready[1].is_readable() {
+                Ok(Arrival::Message(Bytes::from_owner(Owned(self.messages.recv_msg(0)?))))
+            } else {
+                Ok(Arrival::Nothing)
+            }
+        });
+        if matches!(arrival, Err(zmq::Error::EINTR)) { Ok(Arrival::Nothing) } else { arrival }
+    }
+}
