@@ -12,8 +12,8 @@ tests:
       - { series: chunkcast_ready, values: 1x60 0 1x59 }
       - { series: chunkcast_disks_working, values: 4x120 }
       - { series: chunkcast_disks_configured, values: 4x120 }
-      - { series: 'chunkcast_disk_free_bytes{disk="0"}', values: 900-1x120 }
-      - { series: 'chunkcast_disk_size_bytes{disk="0"}', values: 1000x120 }
+      - { series: chunkcast_free_bytes, values: 900-1x120 }
+      - { series: chunkcast_capacity_bytes, values: 1000x120 }
       - { series: chunkcast_pieces_total, values: 0+1000x120 }
       - { series: chunkcast_repairs_total, values: 0+30x120 }
       - { series: 'chunkcast_decided_seconds_bucket{le="0.05"}', values: 0+100x120 }
@@ -36,8 +36,8 @@ tests:
       - { series: chunkcast_ready, values: 0x120 }
       - { series: chunkcast_disks_working, values: 3x120 }
       - { series: chunkcast_disks_configured, values: 4x120 }
-      - { series: 'chunkcast_disk_free_bytes{disk="0"}', values: 130-1x120 }
-      - { series: 'chunkcast_disk_size_bytes{disk="0"}', values: 1000x120 }
+      - { series: chunkcast_free_bytes, values: 130-1x120 }
+      - { series: chunkcast_capacity_bytes, values: 1000x120 }
       - { series: chunkcast_damaged_copies_total, values: 0x60 1x59 }
       - { series: 'chunkcast_decided_seconds_bucket{le="0.5"}', values: 0+90x120 }
       - { series: 'chunkcast_decided_seconds_bucket{le="1.0"}', values: 0+100x120 }

@@ -74,16 +74,16 @@ groups:
           summary: "{{ $labels.instance }} has lost a disk."
           runbook: A disk is dead
       - alert: ChunkcastDiskFilling
-        expr: chunkcast_disk_free_bytes / chunkcast_disk_size_bytes < 0.1
+        expr: chunkcast_free_bytes / chunkcast_capacity_bytes < 0.1
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "Disk {{ $labels.disk }} of {{ $labels.instance }} is over 90% full."
+          summary: "{{ $labels.instance }} is over 90% full."
           runbook: Disks are full
       - alert: ChunkcastClusterFilling
         expr: >
-          sum(chunkcast_disk_free_bytes) / sum(chunkcast_disk_size_bytes) < 0.3
-          and sum(predict_linear(chunkcast_disk_free_bytes[30m], 2 * 3600)) < 0
+          sum(chunkcast_free_bytes) / sum(chunkcast_capacity_bytes) < 0.3
+          and sum(predict_linear(chunkcast_free_bytes[30m], 2 * 3600)) < 0
         for: 5m
         labels: { severity: page }
         annotations:

@@ -394,6 +394,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   frees only whole blocks. A draining server never learnt that its copies had moved.
 - **Fix:** [segments-or-extents.md](segments-or-extents.md); the tests are in `crates/store/tests/store/space.rs`. A draining server claims
   its copies again and again, so the log releases those that have moved.
+
 ## A retry was acknowledged with no living copy
 
 - **Showed:** by hand. Destroy a chunk's three holders, and put it again before they are fenced. The put exited 0 and the chunk was gone.
@@ -410,3 +411,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** the log now tells a server at once that its copy has been replaced. That word can be lost, so the audit also no longer guesses: it waits until each server
   says that it has no copy in progress. A copy that a server had forgotten would still be reported.
   Tests: `a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer` and `copies_that_are_found_rotten_just_before_the_audit_are_freed_by_then`.
+
+## A full cluster looked healthy
+
+- **Showed:** with every disk full, `/ready`, `status` and `doctor` said that all was well.
+- **Cause:** a server knew that it was full only from a refused write, and forgot after 500 ms so as to let the next one try.
+- **Fix:** it measures its space four times a second and tells the leader; `a_full_cluster_says_so_reads_retires_and_takes_writes_again`.

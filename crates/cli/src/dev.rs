@@ -89,6 +89,14 @@ pub struct Up {
     /// How long a server may be away before its copies are rebuilt [default: 10]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     repair_after: Option<Duration>,
+    /// The space that each server may use [default: what its file system has]
+    #[arg(long, value_name = "GB", value_parser = gigabytes)]
+    disk_gb: Option<f64>,
+}
+
+fn gigabytes(text: &str) -> Result<f64, &'static str> {
+    let size = text.parse().ok().filter(|size| (0.001..=1e9).contains(size));
+    size.ok_or("give a number of gigabytes, such as 0.5")
 }
 
 impl Up {
@@ -102,7 +110,7 @@ impl Up {
                 self.racks.unwrap_or(USUAL_RACKS),
                 self.repair_after.unwrap_or(USUAL_REPAIR_AFTER).as_secs_f64(),
             );
-            Cluster::create(&self.dir, plan)?
+            Cluster::create(&self.dir, Plan { disk_gb: self.disk_gb.unwrap_or(0.0), ..plan })?
         };
         let was_up = cluster.is_up();
         cluster.start_fabric()?;
@@ -117,10 +125,11 @@ impl Up {
 
     fn reopen(&self) -> Result<Cluster> {
         let cluster = Cluster::open(&self.dir)?;
-        let Plan { servers, fabric, racks, repair_after_s, .. } = cluster.plan;
+        let Plan { servers, fabric, racks, repair_after_s, disk_gb, .. } = cluster.plan;
         let is_same = self.servers.is_none_or(|asked| asked == servers)
             && self.fabric.is_none_or(|asked| asked == fabric)
             && self.racks.is_none_or(|asked| asked == racks)
+            && self.disk_gb.is_none_or(|asked| asked == disk_gb)
             && self.repair_after.is_none_or(|asked| asked.as_secs_f64() == repair_after_s);
         if !is_same {
             return Err(bad_input(format_args!(

@@ -76,6 +76,7 @@ impl Doctor {
         let map = examiner.map(self.patience.timeout)?;
         let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
         findings.extend(disks::of_servers(&vitals));
+        findings.extend(disks::space(&vitals));
         findings.extend(self.data.iter().map(|folder| disks::of_folder(folder)));
         let printed = match json {
             true => output::json(&findings),

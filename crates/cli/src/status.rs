@@ -2,6 +2,7 @@
 
 mod custody;
 mod page;
+pub mod space;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use chunkcast_wire::{Healing, ServerStatus};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
+use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
 use crate::output;
 
@@ -79,6 +81,7 @@ fn health(status: &ClusterStatus) -> &'static str {
         _ if status.leader.is_none() => "no-majority",
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
         [none, _, _] if none > 0 => "chunks-unavailable",
+        _ if ClusterSpace::of(status).is_full() => "full",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
@@ -110,12 +113,14 @@ fn summary(status: &ClusterStatus) -> String {
          Servers  {states}; {groups} multicast groups\n\
          Voters   {voters}; {leader} in term {term}\n\
          Chunks   {}, {}; {} claims pending\n\
+         Space    {}\n\
          Copies   {short}\n\
          Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
         health(status),
         HumanCount(*chunks),
         DecimalBytes(*bytes),
         status.pending_claims,
+        ClusterSpace::of(status),
         HumanCount(rebuilt),
         HumanCount(to_move),
     )
@@ -132,10 +137,15 @@ fn server_table(status: &ClusterStatus, all: bool) -> String {
         let (state, role) = (state(server), role(status, at.server));
         let [name, rack, address] =
             [at.server.to_string(), at.rack.to_string(), at.addr.to_string()];
-        (all || state != "up" || !role.is_empty())
-            .then(|| [name, rack, address, state.into(), role.into()])
+        let free = match server.space {
+            Some(space) if space.is_full() => "full".into(),
+            space => space.map_or(String::new(), |it| DecimalBytes(it.free_bytes).to_string()),
+        };
+        (all || state != "up" || free == "full" || !role.is_empty())
+            .then(|| [name, rack, address, state.into(), free, role.into()])
     });
-    let table = output::table(["SERVER", "RACK", "ADDRESS", "STATE", "ROLE"], rows.collect());
+    let table =
+        output::table(["SERVER", "RACK", "ADDRESS", "STATE", "FREE", "ROLE"], rows.collect());
     if all { table } else { table + "\nThe others are up; --all lists them." }
 }
 
@@ -150,6 +160,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
             "address": at.addr,
             "state": state(server),
             "up": server.up,
+            "space": server.space.map(space_json),
             "draining": server.member.draining,
             "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
             "voter": voters.clone().any(|seat| seat.server == at.server),
@@ -166,6 +177,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         "groups": status.groups,
         "chunks": status.chunks,
         "bytes": status.bytes,
+        "space": ClusterSpace::of(status).to_json(),
         "pending_claims": status.pending_claims,
         "custody": custody::to_json(&status.custody),
         "healing": {

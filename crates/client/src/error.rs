@@ -19,7 +19,9 @@ pub enum Error {
     NoMajority,
     #[error("busy: the cluster has more writes than it can take; slow down and try again")]
     Busy,
-    #[error("busy: the servers' disks are full or have failed; add servers or free space")]
+    #[error(
+        "busy: the servers' disks are full or have failed; retire runs, add servers or free space"
+    )]
     NoSpace,
     #[error("conflict: this ID already holds other bytes; choose another ID")]
     Conflict,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use chunkcast_consensus::PeerMessage;
-use chunkcast_wire::{Addr, ClusterStatus, Message, Record, Retirement, ServerId, codec};
+use chunkcast_wire::{Addr, ClusterStatus, Message, Record, Retirement, ServerId, Space, codec};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 2;
@@ -57,6 +57,11 @@ pub(crate) enum Council {
 
     /// To the leader, which verifies it again.
     Retire(Retirement),
+
+    /// To the leader: what attached servers have said of their room.
+    Spaces(Vec<(ServerId, Space)>),
+    /// From the leader, to be passed on to writers.
+    FullServers(Vec<ServerId>),
 }
 
 impl Council {

@@ -119,6 +119,19 @@ impl Guests {
             .collect()
     }
 
+    /// In order.
+    pub fn attached_servers(&self) -> Vec<ServerId> {
+        self.servers.keys().copied().collect()
+    }
+
+    pub fn tell_writers(&self, message: &Message, net: &mut NetOut) {
+        for (&stream, guest) in &self.streams {
+            if guest.active && matches!(guest.role, Role::Writer | Role::Admin) {
+                net.send(stream, message.clone());
+            }
+        }
+    }
+
     /// Passes a decision on, if its server is attached here.
     pub fn notify(&mut self, notice: Notice, atlas: &Atlas, net: &mut NetOut) {
         match notice {

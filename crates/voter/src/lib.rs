@@ -23,6 +23,7 @@ mod queries;
 mod retirements;
 mod seating;
 mod snapshot;
+mod spaces;
 mod work;
 
 use std::time::Duration;

@@ -27,6 +27,7 @@ use crate::peers::Peers;
 use crate::queries::Queries;
 use crate::retirements::RetirementWatchers;
 use crate::snapshot::{Inbound, Outbound, Progress};
+use crate::spaces::Spaces;
 use crate::work::{Done, Job};
 use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
 
@@ -53,6 +54,7 @@ pub struct VoterCore {
     /// The term in which this voter proposed an identity for the log.
     founding_proposed_in: Option<u64>,
     gauge: Gauge,
+    spaces: Spaces,
     bustle: Bustle,
     outbound: Outbound,
     inbound: Inbound,
@@ -104,6 +106,7 @@ impl VoterCore {
             watchers: RetirementWatchers::default(),
             founding_proposed_in: None,
             gauge: Gauge::default(),
+            spaces: Spaces::default(),
             bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
             inbound: Inbound::new(slot.other()),
@@ -304,6 +307,7 @@ impl VoterCore {
         }
         let in_touch = self.replica.leader_in_touch();
         if in_touch.is_some() && std::mem::replace(&mut self.reported_in, in_touch) != in_touch {
+            self.spaces.on_new_leader();
             self.report_alive(now, net);
         }
     }
@@ -314,6 +318,29 @@ impl VoterCore {
             office.liveness.on_report(now, self.config.me, &alive);
         } else if let Some(leader) = self.other_leader() {
             self.say(now, leader, &Council::Alive(alive), net);
+        }
+        self.share_spaces(now, net);
+    }
+
+    fn share_spaces(&mut self, now: Time, net: &mut NetOut) {
+        if let Some(leader) = self.other_leader() {
+            let reports = self.spaces.take_reports(now, &self.guests.attached_servers());
+            if !reports.is_empty() {
+                self.say(now, leader, &Council::Spaces(reports), net);
+            }
+        } else if self.office.is_some()
+            && let Some(full) = self.spaces.take_full(now)
+        {
+            for server in self.other_seats() {
+                self.say(now, server, &Council::FullServers(full.clone()), net);
+            }
+            self.on_full_servers(full, net);
+        }
+    }
+
+    fn on_full_servers(&mut self, full: Vec<ServerId>, net: &mut NetOut) {
+        if self.spaces.set_full(full) {
+            self.guests.tell_writers(&Message::FullServers(self.spaces.full().to_vec()), net);
         }
     }
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    Registration, Retirement, Seat, ServerId, Session, Vitals,
+    Registration, Retirement, Seat, ServerId, Session, Space, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -77,6 +77,10 @@ pub enum Message {
     /// To a server: other copies have taken the places of its copies of these chunks. This is only
     /// a hint to claim them again, and it may be lost.
     Replaced(Vec<Chunk>),
+    /// From a server, when it changes: how much room it has.
+    Space(Space),
+    /// To a writer, when it attaches and when the list changes: the servers that have no room.
+    FullServers(Vec<ServerId>),
 }
 
 /// How a voter sees the log.
@@ -221,6 +225,8 @@ pub struct ServerStatus {
     pub member: Member,
     /// Registered, and heard from lately.
     pub up: bool,
+    /// As it last reported, if it is up.
+    pub space: Option<Space>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

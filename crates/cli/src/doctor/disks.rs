@@ -1,4 +1,4 @@
-//! How long an fsync takes: in a folder of this machine, and as the servers have found.
+//! The servers' space, and how long an fsync takes: in a folder of this machine, and on the servers.
 
 use std::io::{self, Write};
 use std::path::Path;
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use chunkcast_wire::Vitals;
 
 use super::{Finding, some_of};
+use crate::status::space::ClusterSpace;
 
 /// A write waits for three fsyncs in a row: the chunk's, the log's and the note's. Above this they
 /// take most of 100 ms.
@@ -17,6 +18,30 @@ const WRITES_MAX: usize = 32;
 const TIME_MAX: Duration = Duration::from_secs(2);
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const REMEDY: &str = "Use an SSD with power-loss protection, and let nothing else write to it.";
+
+/// Space is short below this fraction of the capacity.
+const LOW_SPACE_SHARE: u64 = 10;
+
+/// Nothing, if no server has answered.
+pub fn space(vitals: &[Vitals]) -> Option<Finding> {
+    let working = vitals.iter().filter(|it| it.working_disks > 0);
+    let mut spaces = working.filter_map(|it| Some((it.server, it.space?))).peekable();
+    spaces.peek()?;
+    let space = ClusterSpace::new(spaces);
+    let is_low = space.total.free_bytes < space.total.capacity_bytes / LOW_SPACE_SHARE;
+    let remedy = "Retire runs that are no longer needed, or add servers or disks.";
+    let found = match some_of(&space.full).filter(|_| space.full.len() > 1) {
+        Some(names) => format!("{space}; full: {names}"),
+        None => space.to_string(),
+    };
+    Some(if space.is_full() {
+        Finding::failed("space", found, remedy)
+    } else if is_low || !space.full.is_empty() {
+        Finding::warning("space", found, remedy)
+    } else {
+        Finding::ok("space", found)
+    })
+}
 
 /// Nothing, until the servers have stored something.
 pub fn of_servers(vitals: &[Vitals]) -> Option<Finding> {

@@ -16,6 +16,7 @@ use chunkcast_wire::{Healing, Ingest, Vitals};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::space::ClusterSpace;
 use super::{state, to_json};
 use crate::connection::Connection;
 use crate::examiner::{Examiner, Persistence, Target};
@@ -45,6 +46,7 @@ struct Sample {
     committed_bytes_s: Option<f64>,
     chunks_s: Option<f64>,
     short_of_copies: Option<u64>,
+    free_bytes: Option<u64>,
     #[serde(flatten)]
     rates: Rates,
 }
@@ -141,6 +143,7 @@ impl View {
             committed_bytes_s: growth.map(|((bytes, _), now)| rate(bytes, now.bytes)),
             chunks_s: growth.map(|((_, chunks), now)| rate(chunks, now.chunks)),
             short_of_copies: self.current().map(|it| it.healing.short.iter().sum()),
+            free_bytes: self.current().map(|it| ClusterSpace::of(it).total.free_bytes),
             rates: Rates::of(vitals.keys().filter_map(change), seconds),
         };
         for (id, &own) in &vitals {
@@ -196,6 +199,15 @@ impl View {
         sheet.counter("cluster_leaders", "Leaders that the log has had", status.leaders);
         sheet.gauge("cluster_chunks", "Committed chunks", status.chunks);
         sheet.gauge("cluster_bytes", "Their size, counting one copy", status.bytes);
+        let space = ClusterSpace::of(status);
+        sheet.gauge("cluster_full", "Whether too few servers have room to write", space.is_full());
+        sheet.gauge("cluster_full_servers", "Servers with no room", space.full.len() as u64);
+        sheet.gauge("cluster_capacity_bytes", "Space for copies", space.total.capacity_bytes);
+        sheet.gauge("cluster_free_bytes", "The part of it that is free", space.total.free_bytes);
+        if let Some(left) = space.total.time_left() {
+            let help = "At the present rate, if filling";
+            sheet.gauge("cluster_seconds_until_full", help, left.as_secs());
+        }
         sheet.gauge("cluster_pending_claims", "Claims that wait for others", status.pending_claims);
         sheet.gauges("cluster_short_chunks", "Chunks by copies left", "copies", (0..).zip(short));
         sheet.gauge("cluster_surveyed", "Whether short chunks are all counted", surveyed);

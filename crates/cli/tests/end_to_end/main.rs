@@ -10,4 +10,5 @@ mod lab;
 mod operators;
 mod real_machines;
 mod runs;
+mod space;
 mod upgrade;

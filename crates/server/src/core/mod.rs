@@ -18,6 +18,7 @@ mod registrar;
 mod retirements;
 mod serving;
 mod shelves;
+mod space_report;
 mod standing;
 mod tally;
 
@@ -45,6 +46,7 @@ use self::registrar::Registrar;
 use self::retirements::Retirements;
 use self::serving::ScrubRequest;
 use self::shelves::Shelves;
+use self::space_report::SpaceReport;
 use self::standing::Standings;
 pub(crate) use self::standing::founding_of;
 use self::tally::Tally;
@@ -137,6 +139,7 @@ pub struct ServerCore {
     claimed_by: (u64, Option<Session>),
     damage_seen: u64,
     disks: Shelves,
+    space_report: SpaceReport,
     saved_map_version: (Option<Founding>, u64),
     saving_map: bool,
     tick_at: Time,
@@ -202,6 +205,7 @@ impl ServerCore {
             claimed_by: (0, None),
             damage_seen: 0,
             disks,
+            space_report: SpaceReport::default(),
             saving_map: false,
             tick_at: now,
             bustle: Bustle::new(BUSTLING),
@@ -282,6 +286,7 @@ impl ServerCore {
         if std::mem::replace(&mut self.claimed_by, by) != by {
             self.copies.claims.repeat_all();
             self.registrar.on_route_changed();
+            self.space_report.on_route_changed();
         }
         self.registrar.save_if_changed(now, &mut self.jobs);
         let Some(route) = self.attachment.route().filter(|_| self.standings.is_bound()) else {
@@ -289,6 +294,9 @@ impl ServerCore {
         };
         if let Some(registration) = self.registrar.take_registration(now) {
             net.send(route, Message::Register(registration));
+        }
+        if let Some(space) = self.disks.space().filter(|&it| self.space_report.take_due(now, it)) {
+            net.send(route, Message::Space(space));
         }
         let Some(session) = session else { return };
         self.send_custody_messages(now, route, net);

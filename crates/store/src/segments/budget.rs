@@ -11,8 +11,9 @@ const USUAL_MIN_SEGMENT_BYTES: u64 = 16 << 20;
 /// A tiny store has this many segments, however small that makes them.
 const SEGMENTS_IN_A_TINY_STORE: u64 = 16;
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
-/// Open segments take at most this fraction of the capacity.
-const OPEN_SHARE: u64 = 4;
+/// Open segments take at most this fraction of the capacity. What they leave unfilled is not lost:
+/// other directories continue there once nothing else is free.
+const OPEN_SHARE: u64 = 2;
 /// Each open segment holds a file descriptor.
 const MAX_OPEN_SEGMENTS: u64 = 256;
 /// The journal's files between two checkpoints, and the fraction of a small store set aside for them.

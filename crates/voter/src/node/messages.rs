@@ -83,6 +83,11 @@ impl VoterCore {
         message: Message,
         net: &mut NetOut,
     ) -> bool {
+        if let (Message::Attach { .. } | Message::Activate, Role::Writer | Role::Admin) =
+            (&message, role)
+        {
+            net.send(stream, Message::FullServers(self.spaces.full().to_vec()));
+        }
         match (message, role) {
             (Message::Attach { map_version, founding }, _) => {
                 self.guests.attach(stream, map_version, founding, net);
@@ -117,6 +122,7 @@ impl VoterCore {
                     self.intake.push(&Command::Unexplained { server, copies });
                 }
             }
+            (Message::Space(space), Role::Server(server)) => self.spaces.on_report(server, space),
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(council) => self.on_council(now, stream, server, council, net),
                 None => return false,
@@ -215,6 +221,12 @@ impl VoterCore {
                     office.liveness.on_report(now, from, &servers);
                 }
             }
+            Council::Spaces(reports) if seated && self.replica.is_leader() => {
+                reports
+                    .into_iter()
+                    .for_each(|(server, space)| self.spaces.on_report(server, space));
+            }
+            Council::FullServers(full) if leads => self.on_full_servers(full, net),
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }
@@ -246,6 +258,7 @@ impl VoterCore {
         let servers = ledger.map().members.iter().map(|(&server, &member)| ServerStatus {
             member,
             up: ledger.session(server).1 && heard(server),
+            space: self.spaces.get(server).filter(|_| heard(server)),
         });
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
         let office = self.office.as_ref().filter(|_| in_touch);
