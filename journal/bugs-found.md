@@ -417,3 +417,23 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** with every disk full, `/ready`, `status` and `doctor` said that all was well.
 - **Cause:** a server knew that it was full only from a refused write, and forgot after 500 ms so as to let the next one try.
 - **Fix:** it measures its space four times a second and tells the leader; `a_full_cluster_says_so_reads_retires_and_takes_writes_again`.
+
+## A large `retire` froze the voters
+
+- **Showed:** after 20 million records were retired, writes to a new run stalled for 17 s, and a dead voter could not be replaced.
+- **Cause:** each removed record left a tombstone, and scans walked them on the voter's thread. Each retirement also began a new survey of all records.
+- **Fix:** a run is cleared as one range, in [a table that needs no tombstones for that](clearing-ranges.md);
+  `retiring_writes_no_more_for_a_large_run_and_leaves_none_of_its_rows`, `retiring_sets_off_no_survey_of_the_other_records`.
+
+## With two shifts kept, no voter could be replaced under load
+
+- **Showed:** by arithmetic, and then in `a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log`.
+- **Cause:** a snapshot was of one moment, and the log since that moment was gone before the copy ended.
+- **Fix:** [checkpoints travel with the snapshot](live-snapshots.md). The first version stopped sending them when it had *read* its last page, and that
+  test showed that a slow receiver still fell off the log. They now go on until it has *stored* that page.
+
+## Voters filled their own disks until `retire` failed
+
+- **Showed:** with five full voters and five empty servers, the table used up the fixed reserve of 128 MiB on all voters at once.
+- **Fix:** the reserve follows the table, and writes stop before the last 128 MiB;
+  `writes_stop_while_the_log_needs_a_voter_that_is_short_of_space_and_retiring_goes_on`.

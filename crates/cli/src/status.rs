@@ -82,6 +82,7 @@ fn health(status: &ClusterStatus) -> &'static str {
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if ClusterSpace::of(status).is_full() => "full",
+        _ if status.log_is_full => "voters-full",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
@@ -108,10 +109,14 @@ fn summary(status: &ClusterStatus) -> String {
     };
     let leader = leader.map_or("no leader".into(), |leader| format!("{leader} leads"));
     let voters = output::list(status.seats.iter().map(|seat| seat.server));
+    let cramped = match &status.voters_short_of_space[..] {
+        [] => String::new(),
+        servers => format!("; short of disk space: {}", output::list(servers)),
+    };
     format!(
         "Health   {}\n\
          Servers  {states}; {groups} multicast groups\n\
-         Voters   {voters}; {leader} in term {term}\n\
+         Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
          Copies   {short}\n\
@@ -173,6 +178,7 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
         "absent_voters": status.absent_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "voters_short_of_space": status.voters_short_of_space.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "servers": servers.collect::<Vec<_>>(),
         "groups": status.groups,
         "chunks": status.chunks,

@@ -242,6 +242,8 @@ impl World {
         match effect {
             _ if self.process(pid).is_none() => {}
             VoterEffect::Work(work) => self.submit_work(number, pid, work),
+            // A simulated voter has a disk of its own.
+            VoterEffect::Space { .. } => {}
             VoterEffect::Unseated => self.leave_seat(number),
             VoterEffect::Failed(why) => {
                 self.end_voter(number);

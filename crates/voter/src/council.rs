@@ -31,12 +31,16 @@ pub(crate) enum Council {
     Forward(Bytes),
     /// To the leader: the attached servers that spoke lately.
     Alive(Vec<ServerId>),
+    /// To the leader, on each tick for as long as it is true.
+    ShortOfSpace,
     AskStatus(u64),
 
     /// From the leader, on each tick and when `overloaded` changes.
     Beacon {
         committed: u64,
         overloaded: bool,
+        /// The voters' disks have no room for new chunks' records.
+        full: bool,
     },
     Status(u64, Box<ClusterStatus>),
     /// From the leader, to be passed on to an attached server.
@@ -68,9 +72,10 @@ impl Council {
     pub fn lane(&self) -> Lane {
         match self {
             Council::Raft(message) if !message.is_append() => Lane::Control,
-            Council::Alive { .. } | Council::Beacon { .. } | Council::PageStored { .. } => {
-                Lane::Control
-            }
+            Council::Alive { .. }
+            | Council::ShortOfSpace
+            | Council::Beacon { .. }
+            | Council::PageStored { .. } => Lane::Control,
             _ => Lane::Bulk,
         }
     }

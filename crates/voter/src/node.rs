@@ -19,6 +19,7 @@ use crate::council::{Council, Lane};
 use crate::folder::Slot;
 use crate::gauge::Gauge;
 use crate::guests::Guests;
+use crate::headroom::Headroom;
 use crate::intake::Intake;
 use crate::liveness::REPORT_COVERS;
 use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry, verified_entry};
@@ -55,6 +56,7 @@ pub struct VoterCore {
     founding_proposed_in: Option<u64>,
     gauge: Gauge,
     spaces: Spaces,
+    headroom: Headroom,
     bustle: Bustle,
     outbound: Outbound,
     inbound: Inbound,
@@ -107,6 +109,7 @@ impl VoterCore {
             founding_proposed_in: None,
             gauge: Gauge::default(),
             spaces: Spaces::default(),
+            headroom: Headroom::default(),
             bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
             inbound: Inbound::new(slot.other()),
@@ -189,6 +192,7 @@ impl VoterCore {
                 }
             }
             Done::Page(page) => self.outbound.on_page(page),
+            Done::Measured(usage) => self.headroom.on_measured(now, usage, out),
             Done::Survey(findings) => {
                 if let Some(office) = &mut self.office {
                     office.healer.on_findings(findings, &self.machine);
@@ -232,6 +236,7 @@ impl VoterCore {
             let forward = self.outbound.needs_checkpoints();
             self.machine.checkpoint_if_due(now, || self.replica.position(), forward, out);
         }
+        self.headroom.poll(now, self.machine.records.table(), out);
         self.inbound.poll(now, out);
         while let Some((to, page)) = self.outbound.next_message() {
             self.say(now, to, &page, &mut out.net);
@@ -260,7 +265,11 @@ impl VoterCore {
         if let Some(office) = &mut self.office {
             office.tick(now, &self.machine.ledger, &mut self.replica);
             office.healer.tick(now);
+            let seats = &self.machine.ledger.map().seats;
+            self.headroom.judge(now, self.config.me, seats, &self.replica.peers());
             self.send_beacons(now, net);
+        } else if let Some(leader) = self.other_leader().filter(|_| self.headroom.is_short()) {
+            self.say(now, leader, &Council::ShortOfSpace, net);
         }
         self.report_alive(now, net);
     }
@@ -346,8 +355,9 @@ impl VoterCore {
 
     fn send_beacons(&mut self, now: Time, net: &mut NetOut) {
         let (committed, overloaded) = (self.replica.commit_index(), self.gauge.is_overloaded(true));
+        let full = self.headroom.log_is_full;
         for server in self.other_seats() {
-            self.say(now, server, &Council::Beacon { committed, overloaded }, net);
+            self.say(now, server, &Council::Beacon { committed, overloaded, full }, net);
         }
     }
 
@@ -495,6 +505,7 @@ impl VoterCore {
             losses: self.intake.losses(),
             leader_term: self.replica.leader_in_touch().filter(|_| useful),
             overloaded: self.gauge.is_overloaded(leading),
+            full: self.headroom.log_is_full,
         }
     }
 }

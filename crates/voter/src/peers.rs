@@ -240,7 +240,13 @@ mod tests {
         let (mut peers, map) = connected(net);
         net.stream_ops.clear();
         peers.send(at(1), PEER, &Council::Forward("claims".into()), &map, net);
-        peers.send(at(1), PEER, &Council::Beacon { committed: 1, overloaded: false }, &map, net);
+        peers.send(
+            at(1),
+            PEER,
+            &Council::Beacon { committed: 1, overloaded: false, full: false },
+            &map,
+            net,
+        );
         let [(bulk, StreamOp::Send(_)), (control, StreamOp::Send(_))] = net.stream_ops[..] else {
             panic!("{:?}", net.stream_ops)
         };

@@ -5,9 +5,10 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use chunkcast_consensus::{self as consensus, LogWriter, Position};
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Disk, Table};
 use chunkcast_placement::Checkpoint;
 
+use crate::headroom::DiskUsage;
 use crate::healer::{Findings, Slice};
 use crate::snapshot::{self, Page, PageRead, Step, Stepped};
 use crate::{Out, VoterEffect, machine};
@@ -29,6 +30,7 @@ pub(crate) enum Job {
     Receive(Step),
     ReadPage(PageRead),
     Survey(Slice),
+    Measure(Arc<dyn Table>),
 }
 
 pub struct Worked(pub(crate) io::Result<Done>);
@@ -45,6 +47,7 @@ pub(crate) enum Done {
     Received(Stepped),
     Page(Page),
     Survey(Findings),
+    Measured(DiskUsage),
 }
 
 impl Job {
@@ -60,7 +63,7 @@ impl Work {
             Job::Log(_) => 0,
             // A snapshot relies on the order of its reads among the checkpoints.
             Job::Checkpoint { .. } | Job::ReadPage(_) | Job::Receive(_) => 1,
-            Job::Survey(_) => 2,
+            Job::Survey(_) | Job::Measure(_) => 2,
         }
     }
 }
@@ -83,6 +86,7 @@ impl VoterDisk {
             Job::Receive(step) => step.run(&*self.disk).map(Done::Received),
             Job::ReadPage(read) => read.run().map(Done::Page),
             Job::Survey(slice) => slice.run().map(Done::Survey),
+            Job::Measure(table) => DiskUsage::measure(&*self.disk, &*table).map(Done::Measured),
         })
     }
 }

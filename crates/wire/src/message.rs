@@ -91,6 +91,8 @@ pub struct LeaderStatus {
     pub leader_term: Option<u64>,
     /// The log has more to order than it can. Servers refuse new writes as busy.
     pub overloaded: bool,
+    /// The voters' disks are nearly full. Servers refuse new writes for want of space.
+    pub full: bool,
     /// Rises whenever this voter may have lost a command or skipped an outcome for any other reason
     /// than a new leader. A voter never loses either silently, so nobody repeats them on a timer.
     pub losses: u32,
@@ -206,6 +208,10 @@ pub struct ClusterStatus {
     pub seats: Vec<Seat>,
     /// Servers whose seats are silent or behind. Such a server may be up, with a new disk.
     pub absent_voters: Vec<ServerId>,
+    /// Servers whose voters have nearly filled their disks.
+    pub voters_short_of_space: Vec<ServerId>,
+    /// So many have that new writes are refused.
+    pub log_is_full: bool,
     pub servers: Vec<ServerStatus>,
     pub groups: u32,
     pub chunks: u64,

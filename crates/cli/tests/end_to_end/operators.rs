@@ -162,3 +162,22 @@ fn the_doctor_finds_a_port_without_multicast_and_one_with_a_small_mtu() {
     assert!(multicast.starts_with("multicast: server:6 did not hear 239."), "{multicast}");
     assert!(mtu.contains("do not reach server:5: ") && mtu.contains("mtu = 1400"), "{mtu}");
 }
+
+#[test]
+fn a_voter_moves_to_a_disk_of_its_own_and_keeps_its_seat() {
+    let lab = Lab::up("--servers 5");
+    lab.put("run/1", b"frame");
+    lab.run("dev down .").ok();
+    let home = lab.dir().join("server-0");
+    let settings = std::fs::read_to_string(home.join("server.toml")).unwrap();
+    std::fs::write(home.join("server.toml"), format!("voter_data = 'own'\n{settings}")).unwrap();
+    lab.run("server server-0/server.toml").fails(2, "move that folder");
+
+    std::fs::create_dir(home.join("own")).unwrap();
+    std::fs::rename(home.join("data/voter"), home.join("own/voter")).unwrap();
+    let seat = std::fs::read(home.join("own/voter/seat")).unwrap();
+    lab.run("dev up .").ok();
+    eventually("all five vote", || lab.run("status --json").ok().json()["health"] == "healthy");
+    assert_eq!(std::fs::read(home.join("own/voter/seat")).unwrap(), seat);
+    assert!(!home.join("data/voter").exists());
+}

@@ -246,7 +246,7 @@ impl ServerCore {
             } else {
                 Refusal::Busy
             })
-        } else if self.disks.is_full() {
+        } else if self.disks.is_full() || self.attachment.status().full {
             Some(Refusal::NoSpace)
         } else if self.registrar.session().is_none() {
             Some(Refusal::Unavailable)

@@ -9,7 +9,7 @@ use chunkcast_store::StoreConfig;
 use chunkcast_wire::{Addr, Location, MAX_CHUNK_BYTES, MAX_DISKS, RetirementVerifier, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::ServerError;
+use super::{ServerError, VOTER_FOLDER};
 use crate::ServerConfig;
 
 /// Writes get three quarters of the memory, and the largest chunk must fit in that.
@@ -26,6 +26,9 @@ pub struct ServerFile {
     pub id: ServerId,
     /// The data folder, for chunks and, while the server votes, for the log.
     pub data: PathBuf,
+    /// A folder on a disk of the voter's own, to be used for the log instead of `data`. Chunks then
+    /// neither take the log's space nor hold up its syncs.
+    pub voter_data: Option<PathBuf>,
     /// A folder on each further disk. Losing a disk loses only the copies on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<PathBuf>,
@@ -61,6 +64,7 @@ impl ServerFile {
             cluster,
             id,
             data,
+            voter_data: None,
             more_data: Vec::new(),
             disk_gb: None,
             listen: None,
@@ -82,7 +86,7 @@ impl ServerFile {
         let mut file = ServerFile::parse(&text).map_err(wrong)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let paths = [&mut file.cluster, &mut file.data].into_iter().chain(&mut file.more_data);
-        for path in paths.chain(&mut file.key) {
+        for path in paths.chain(&mut file.voter_data).chain(&mut file.key) {
             *path = folder.join(&*path);
         }
         Ok(file)
@@ -124,6 +128,11 @@ impl ServerFile {
             return Err(ServerError::Unreachable(addr));
         }
         Ok(Location { server: self.id, rack, addr })
+    }
+
+    /// Where the server keeps the log while it votes.
+    pub fn voter_folder(&self) -> PathBuf {
+        self.voter_data.as_ref().unwrap_or(&self.data).join(VOTER_FOLDER)
     }
 
     pub(super) fn store_config(&self, cluster: &ClusterFile) -> StoreConfig {

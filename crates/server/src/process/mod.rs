@@ -17,7 +17,7 @@ use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError, keys,
 };
-use chunkcast_store::{OpenError, Recovered, Store, Workers};
+use chunkcast_store::{OpenError, Recovered, Store, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
 
@@ -60,6 +60,8 @@ pub enum ServerError {
     Key(#[from] keys::KeyError),
     #[error(transparent)]
     Net(#[from] NetError),
+    #[error("the voter's log is still in {}; move that folder to {}, or unset voter_data", from.display(), to.display())]
+    VoterNotMoved { from: PathBuf, to: PathBuf },
     #[error(transparent)]
     Store(#[from] OpenError),
     #[error(transparent)]
@@ -86,7 +88,7 @@ pub fn init(file: &ServerFile) -> Result<(), ServerError> {
     if exists(&file.data.join(CHUNKS_FOLDER))? {
         return Err(ServerError::NotNew(file.data.clone()));
     }
-    let path = file.data.join(VOTER_FOLDER);
+    let path = voter_folder(file)?;
     let disk = RealDisk::open(&path).map_err(|error| ServerError::Folder { path, error })?;
     let ClusterFile { id, multicast, servers, voters, .. } = cluster;
     let genesis = Genesis { cluster: id, multicast, servers, voters };
@@ -109,8 +111,12 @@ pub fn run(
     if credential.role() != role {
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
-    let (stores, recovered) =
-        open_stores(file, &cluster, &open_disk)?.into_iter().map(Option::unzip).unzip();
+    let folder = voter_folder(file)?;
+    let voter_space = VoterSpace::default();
+    let (stores, recovered) = open_stores(file, &cluster, &voter_space, &open_disk)?
+        .into_iter()
+        .map(Option::unzip)
+        .unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
     let endpoint = Endpoint::bind(&cluster, &credential, config)?;
@@ -120,7 +126,8 @@ pub fn run(
         cluster: &cluster,
         credential: &credential,
         location,
-        folder: file.data.join(VOTER_FOLDER),
+        folder,
+        space: if file.voter_data.is_none() { voter_space } else { VoterSpace::default() },
         open_disk: &open_disk,
         events: events.clone(),
         trust_disk: file.trust_disk,
@@ -147,17 +154,32 @@ pub fn run(
     Ok(result?)
 }
 
+/// A log that `voter_data` has left behind would look like a lost disk, and cost the server its seat.
+fn voter_folder(file: &ServerFile) -> Result<PathBuf, ServerError> {
+    let (usual, configured) = (file.data.join(VOTER_FOLDER), file.voter_folder());
+    // A first disk that has failed is no reason to stop a voter that has its own.
+    if usual.is_dir() && !exists(&configured)? {
+        return Err(ServerError::VoterNotMoved { from: usual, to: configured });
+    }
+    Ok(configured)
+}
+
 /// A disk that cannot be read is left out, so long as another can. A mistake in the configuration
 /// is never taken for that: it would start the rebuilding of a whole disk.
 fn open_stores(
     file: &ServerFile,
     cluster: &ClusterFile,
+    voter_space: &VoterSpace,
     open_disk: &dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
     let open = |folder: &PathBuf| {
         let path = folder.join(CHUNKS_FOLDER);
         let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
-        Ok(Store::open(disk, file.store_config(cluster))?)
+        let mut config = file.store_config(cluster);
+        if *folder == file.data {
+            config.voter_space = voter_space.clone();
+        }
+        Ok(Store::open(disk, config)?)
     };
     let (mut stores, mut trouble) = (Vec::new(), None);
     for folder in [&file.data].into_iter().chain(&file.more_data) {

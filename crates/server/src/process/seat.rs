@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use chunkcast_disk::Disk;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_store::VoterSpace;
 use chunkcast_voter::{LANES, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
 use chunkcast_wire::{ClusterMap, Location, SeatId};
 
@@ -23,6 +24,8 @@ pub struct SeatHost<'a> {
     pub credential: &'a Credential,
     pub location: Location,
     pub folder: PathBuf,
+    /// Read by the chunk store on the same disk, if there is one.
+    pub space: VoterSpace,
     pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
     pub events: mpsc::Sender<Event>,
     pub trust_disk: bool,
@@ -68,6 +71,7 @@ impl SeatHost<'_> {
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
         self.seat = None;
+        self.space.set(0, 0);
         if !exists(&self.folder)? {
             return Ok(());
         }
@@ -130,11 +134,14 @@ impl SeatHost<'_> {
                 }
             })?);
         }
-        let events = self.events.clone();
+        let (events, space) = (self.events.clone(), self.space.clone());
         threads.push(spawn("voter", move || {
             let tell = |event| drop(events.send(event));
             let result = driver.run(core, |effect| match effect {
                 VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
+                VoterEffect::Space { used_bytes, reserve_bytes } => {
+                    space.set(used_bytes, reserve_bytes)
+                }
                 VoterEffect::Unseated => tell(Event::LeaveSeatBelow(SeatId(seat.0 + 1))),
                 VoterEffect::Failed(reason) => tell(Event::VoterFailed(seat, reason)),
             });

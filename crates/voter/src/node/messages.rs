@@ -233,7 +233,9 @@ impl VoterCore {
             Council::PageStored { transfer, next } => {
                 self.outbound.on_stored(now, from, transfer, next)
             }
-            Council::Beacon { committed, overloaded } if leads => {
+            Council::ShortOfSpace if seated => self.headroom.on_report(now, from),
+            Council::Beacon { committed, overloaded, full } if leads => {
+                self.headroom.log_is_full = full;
                 self.gauge.on_beacon(committed, overloaded);
             }
             Council::Status(token, status) if leads => self.queries.on_status(token, status, net),
@@ -269,6 +271,8 @@ impl VoterCore {
             term: self.replica.term(),
             seats: ledger.map().seats.clone(),
             absent_voters: absent.map(|peer| peer.server).collect(),
+            voters_short_of_space: self.headroom.short_voters(now, self.config.me),
+            log_is_full: self.headroom.log_is_full,
             servers: servers.collect(),
             groups: ledger.map().groups.len() as u32,
             chunks: counters.chunks,

@@ -244,6 +244,7 @@ impl Cluster {
         for effect in voter.out.effects.drain(..) {
             match effect {
                 VoterEffect::Work(work) => voter.work.push(work),
+                VoterEffect::Space { .. } => {}
                 other => last_word = Some(other),
             }
         }

@@ -16,6 +16,7 @@ pub struct Guest {
     pub advised: Vec<ChunkId>,
     pub follows_advice: bool,
     pub saw_overload: bool,
+    pub log_is_full: bool,
     /// The first event after `Up` on each stream but the attached one.
     pub aside: BTreeMap<StreamId, StreamEvent>,
     net: NetOut,
@@ -41,6 +42,7 @@ impl Guest {
             advised: Vec::new(),
             follows_advice: true,
             saw_overload: false,
+            log_is_full: false,
             aside: BTreeMap::new(),
             net: NetOut::default(),
             stream: None,
@@ -79,6 +81,7 @@ impl Guest {
             Message::Map(update) => assert!(self.map.apply(update)),
             Message::Pong { status, .. } | Message::StatusChanged(status) => {
                 self.saw_overload |= status.overloaded;
+                self.log_is_full = status.full;
                 if status.leader_term.is_some() {
                     self.leave_at = now + Duration::from_secs(1);
                 }

@@ -74,6 +74,34 @@ fn retiring_a_run_that_cannot_be_healed_ends_its_healing() {
 }
 
 #[test]
+fn writes_stop_while_the_log_needs_a_voter_that_is_short_of_space_and_retiring_goes_on() {
+    // With no server to spare, no seat can move.
+    let mut cluster = Cluster::start(5, 9);
+    cluster.write(0..10, &[0, 1, 2]);
+    let is_refused = |cluster: &mut Cluster| {
+        cluster.run(SECOND * 2);
+        let full = cluster.status().log_is_full;
+        assert!((0..4).all(|server| cluster.guests[&server].log_is_full == full));
+        full
+    };
+    (0..2).for_each(|voter| cluster.disks[&voter].set_capacity(100 << 20));
+    assert!(!is_refused(&mut cluster), "three voters have room");
+    assert_eq!(cluster.status().voters_short_of_space, [0, 1].map(ServerId));
+    cluster.stop_voter(4);
+    assert!(is_refused(&mut cluster));
+
+    let run = Retirable::Run(Run::new("run").unwrap());
+    assert_eq!(
+        cluster.ask(0, Request::Retire(SimulatedAdmin.retire(ClusterId(1), run))),
+        Reply::Done
+    );
+    cluster.disks[&0].set_capacity(140 << 20);
+    assert!(is_refused(&mut cluster), "a little more room is not enough");
+    cluster.disks[&0].set_capacity(200 << 20);
+    assert!(!is_refused(&mut cluster));
+}
+
+#[test]
 fn a_damaged_copy_is_released_only_when_the_chunk_is_whole_again() {
     let mut cluster = Cluster::start(6, 3);
     cluster.write(0..1, &[3, 4, 5]);

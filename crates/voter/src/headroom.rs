@@ -1,0 +1,129 @@
+//! Keeps the voters from filling their disks, so that a run can always be retired.
+//!
+//! There are two defences. A voter that shares a disk with chunks asks the chunk store to leave a
+//! reserve free, which follows the size of its table. But the table grows with every commit in the
+//! cluster, even when this server takes no more chunks, so any reserve can run out. The leader
+//! therefore stops new writes when the log could not go on without a voter that is short of space.
+//! Reads, healing and retirements continue in the space that is left.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_consensus::PeerStatus;
+use chunkcast_disk::{Access, Disk, Table};
+use chunkcast_wire::{Seat, ServerId, Time};
+
+use crate::work::Job;
+use crate::{Out, VoterEffect};
+
+/// A voter writes about 40 MB a second at the log's top speed.
+const MEASURE_EVERY: Duration = Duration::from_millis(500);
+/// Room for the log that is kept, a checkpoint and a step of compaction.
+const BASE_RESERVE_BYTES: u64 = 192 << 20;
+/// A voter with less than this free is short of space. It is enough for the writes that are under
+/// way, and for the checkpoint that then clears a retired run.
+const MIN_FREE_BYTES: u64 = 128 << 20;
+/// It stays short until it has this much more, so that writes do not start and stop all the time.
+const HYSTERESIS_BYTES: u64 = 32 << 20;
+/// Voters report on every tick. The leader counts on neither a report nor a voter after this long.
+const REPORT_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DiskUsage {
+    free_bytes: u64,
+    log_bytes: u64,
+    table_bytes: u64,
+}
+
+impl DiskUsage {
+    pub fn measure(disk: &dyn Disk, table: &dyn Table) -> io::Result<DiskUsage> {
+        let mut log_bytes = 0;
+        for name in disk.list()? {
+            log_bytes += match disk.open_read_only(&name, Access::Buffered) {
+                // The log was trimmed just now.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+                file => file?.used_bytes()?,
+            };
+        }
+        Ok(DiskUsage { free_bytes: disk.free_bytes()?, log_bytes, table_bytes: table.used_bytes() })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Headroom {
+    /// Never, while a measurement is out.
+    measure_at: Time,
+    is_short: bool,
+    /// When each other voter last told this one, as its leader, that it is short of space.
+    reports: BTreeMap<ServerId, Time>,
+    /// The leader's verdict, whether that is this voter or another.
+    pub log_is_full: bool,
+}
+
+impl Headroom {
+    pub fn poll(&mut self, now: Time, table: &Arc<dyn Table>, out: &mut Out) {
+        if now >= self.measure_at {
+            self.measure_at = Time::NEVER;
+            Job::Measure(table.clone()).submit(out);
+        }
+    }
+
+    pub fn on_measured(&mut self, now: Time, usage: DiskUsage, out: &mut Out) {
+        self.measure_at = now + MEASURE_EVERY;
+        let needed = MIN_FREE_BYTES + if self.is_short { HYSTERESIS_BYTES } else { 0 };
+        let is_short = usage.free_bytes < needed;
+        if is_short && !self.is_short {
+            tracing::warn!(usage.free_bytes, "the voter's disk is nearly full; retire a run");
+        }
+        self.is_short = is_short;
+        out.effects.push(VoterEffect::Space {
+            used_bytes: usage.log_bytes + usage.table_bytes,
+            // The table can double, or a snapshot can put a second one beside it.
+            reserve_bytes: BASE_RESERVE_BYTES + usage.table_bytes,
+        });
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.is_short
+    }
+
+    pub fn on_report(&mut self, now: Time, from: ServerId) {
+        self.reports.retain(|_, at| now - *at < REPORT_LASTS);
+        self.reports.insert(from, now);
+    }
+
+    /// The voters that are short of space, in order. Only the leader hears of the others.
+    pub fn short_voters(&self, now: Time, me: ServerId) -> Vec<ServerId> {
+        let recent = self.reports.iter().filter(|(_, at)| now - **at < REPORT_LASTS);
+        let mut short = Vec::from_iter(recent.map(|(&server, _)| server));
+        short.extend(self.is_short.then_some(me));
+        short.sort();
+        short
+    }
+
+    /// For the leader. A minority that is short stops nothing, just as a minority that is dead.
+    pub fn judge(&mut self, now: Time, me: ServerId, seats: &[Seat], peers: &[PeerStatus]) {
+        let short = self.short_voters(now, me);
+        let answers = |seat: &Seat| {
+            peers
+                .iter()
+                .find(|peer| peer.seat == seat.id)
+                .is_none_or(|it| it.silent_for < REPORT_LASTS)
+        };
+        let voters = seats.iter().filter(|seat| seat.joining.is_none());
+        let (without_room, with_room): (Vec<&Seat>, Vec<&Seat>) = voters
+            .clone()
+            .filter(|seat| answers(seat))
+            .partition(|seat| short.contains(&seat.server));
+        let is_full = !without_room.is_empty() && with_room.len() * 2 <= voters.count();
+        if is_full && !self.log_is_full {
+            tracing::error!(
+                ?short,
+                "the voters' disks are full, so writes are refused; retire a run"
+            );
+        }
+        self.log_is_full = is_full;
+    }
+}
