@@ -21,8 +21,8 @@ pub(crate) struct Writes {
     changed_after: Option<u64>,
     held: Held,
     out: Option<OutstandingWrite>,
-    /// How long the last write took.
-    latency: Duration,
+    /// How long the last two writes took.
+    latencies: [Duration; 2],
 }
 
 struct OutstandingWrite {
@@ -34,8 +34,15 @@ struct OutstandingWrite {
 impl Writes {
     pub fn new(on_disk: HardState) -> Writes {
         let durable = (on_disk.term, on_disk.vote);
-        let latency = Duration::ZERO;
-        Writes { written: durable, durable, changed_after: None, held: vec![], out: None, latency }
+        let latencies = [Duration::ZERO; 2];
+        Writes {
+            written: durable,
+            durable,
+            changed_after: None,
+            held: vec![],
+            out: None,
+            latencies,
+        }
     }
 
     pub fn log_changed_after(&mut self, index: u64) {
@@ -46,8 +53,9 @@ impl Writes {
         self.durable == (state.term, state.vote)
     }
 
+    /// What the next write is likely to take. One long write is no guide: the disk may have hung.
     pub fn latency(&self) -> Duration {
-        self.latency
+        self.latencies[0].min(self.latencies[1])
     }
 
     fn is_due(&self, state: HardState) -> bool {
@@ -93,7 +101,7 @@ impl Writes {
     pub fn finish(&mut self, now: Time) -> Option<(LogId, Held)> {
         let out = self.out.take()?;
         self.durable = self.written;
-        self.latency = now - out.since;
+        self.latencies = [self.latencies[1], now - out.since];
         Some((out.last, out.held))
     }
 }

@@ -173,7 +173,7 @@ impl Attachment {
         }
         let Some(index) = self.index_of(stream) else { return Heard::Other(event) };
         match event {
-            StreamEvent::Up { peer } if peer != Role::Server(self.links[index].voter) => {
+            StreamEvent::Up { peer, .. } if peer != Role::Server(self.links[index].voter) => {
                 self.disconnect(now, index, net);
             }
             StreamEvent::Up { .. } | StreamEvent::BytesSent(_) => {}
@@ -263,6 +263,8 @@ impl Attachment {
             net.send(self.connection(old).stream, Message::Standby);
             self.links[old].upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
         }
+        // A voter sends no outcomes during `Standby`, so even a return to it is a new route.
+        self.last_route = None;
         self.answers.cancel();
         let connection = self.connection(index);
         connection.ask(now, Message::Activate, net);

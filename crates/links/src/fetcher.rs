@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Backoff, ClusterMap, Holder, Message, NetOut, Record, Reply, Request, ServerId, StreamEvent,
-    StreamId, Time, TimeoutEstimator, timeouts,
+    Backoff, ClusterMap, Holder, Message, NetOut, Record, Refusal, Reply, Request, ServerId,
+    StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -27,6 +27,8 @@ pub struct Fetched {
     pub token: u64,
     pub record: Record,
     pub bytes: Option<Bytes>,
+    /// Some holder refused only because it was busy.
+    pub busy: bool,
 }
 
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
@@ -59,6 +61,7 @@ struct Fetch {
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
     refused: Vec<ServerId>,
+    busy: bool,
     backoff: Backoff,
     ask_again_at: Time,
 }
@@ -115,7 +118,15 @@ impl Fetcher {
         let (open, refused) = Default::default();
         let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
-        let fetch = Fetch { record, untried, open, refused, backoff, ask_again_at: Time::ZERO };
+        let fetch = Fetch {
+            record,
+            untried,
+            open,
+            refused,
+            busy: false,
+            backoff,
+            ask_again_at: Time::ZERO,
+        };
         self.fetches.insert(token, fetch);
         if large { self.queued.push_back(token) } else { self.stalled.push(token) }
     }
@@ -166,6 +177,7 @@ impl Fetcher {
                 && fetch.open.contains(&(number, server))
             {
                 fetch.refused.push(server);
+                fetch.busy |= reply == Reply::Refused(Refusal::Busy);
             }
             return self.on_failed(token, number);
         };
@@ -174,7 +186,7 @@ impl Fetcher {
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
         }
         if let Some(Fetch { record, .. }) = self.fetches.remove(&token) {
-            self.finished.push_back(Fetched { token, record, bytes: Some(bytes) });
+            self.finished.push_back(Fetched { token, record, bytes: Some(bytes), busy: false });
         }
     }
 
@@ -212,9 +224,9 @@ impl Fetcher {
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
             if fetch.open.is_empty() {
-                let record = fetch.record.clone();
+                let (record, busy) = (fetch.record.clone(), fetch.busy);
                 self.fetches.remove(&token);
-                self.finished.push_back(Fetched { token, record, bytes: None });
+                self.finished.push_back(Fetched { token, record, bytes: None, busy });
             }
             return;
         };
@@ -310,7 +322,7 @@ impl Fetcher {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Refusal, StreamOp};
+    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, StreamOp};
 
     use super::*;
     use crate::tests::{map_of, ms};

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use aws_lc_rs::hmac;
-use chunkcast_wire::{ClusterId, KeyId, Role, ServerId};
+use chunkcast_wire::{ClusterId, KeyFingerprint, KeyId, Role, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,14 @@ pub(crate) fn role_in(certificate: &rustls::pki_types::CertificateDer<'_>) -> Op
         "admin" => Some(Role::Admin),
         label => Some(Role::Server(ServerId(label.strip_prefix("server-")?.parse().ok()?))),
     }
+}
+
+/// Names the key that a certificate is for.
+pub(crate) fn fingerprint_of(
+    certificate: &rustls::pki_types::CertificateDer<'_>,
+) -> Option<KeyFingerprint> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    Some(KeyFingerprint::of(&certificate.subject_public_key_info()))
 }
 
 /// The master secret, or a key derived from it.

@@ -2,6 +2,7 @@
 
 mod connection;
 mod framing;
+mod key_budgets;
 mod read_line;
 mod spares;
 
@@ -10,13 +11,14 @@ use std::io;
 use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
-use chunkcast_wire::{Addr, StreamEvent, StreamId, StreamOp, Time};
+use chunkcast_wire::{Addr, Role, StreamEvent, StreamId, StreamOp, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use self::connection::{Break, Connection, SLICE_BYTES};
+use self::key_budgets::{Charge, KeyBudgets};
 use self::read_line::ReadLine;
 use self::spares::Spares;
 use crate::datagram::{CONTROL_TOS, SOCKETS_MAX};
@@ -55,6 +57,7 @@ pub struct Streams {
     to_write: VecDeque<StreamId>,
     scratch: Vec<u8>,
     spares: Spares,
+    budgets: KeyBudgets,
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
     events: VecDeque<(StreamId, StreamEvent)>,
@@ -74,6 +77,8 @@ struct Stream {
     in_line: [bool; 2],
     /// It goes to the head of both lines. See [`NetOut::prioritize`](chunkcast_wire::NetOut::prioritize).
     prioritized: bool,
+    /// Set once the peer is known to be a client.
+    charge: Option<Charge>,
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +123,7 @@ impl Streams {
             to_write: VecDeque::new(),
             scratch: vec![0; SLICE_BYTES],
             spares: Spares::default(),
+            budgets: KeyBudgets::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
             denied: 0,
@@ -170,7 +176,10 @@ impl Streams {
             StreamOp::Send(message) => {
                 let Some(stream) = self.streams.get_mut(&id) else { return };
                 match stream.connection.queue.push(message) {
-                    Ok(()) => self.line_up(id),
+                    Ok(()) => {
+                        self.line_up(id);
+                        self.enforce_budget(id);
+                    }
                     Err(error) => self.fail(id, error.into()),
                 }
             }
@@ -256,23 +265,54 @@ impl Streams {
             Direction::Read => connection.read(&mut self.scratch, &self.spares, &mut emit),
             Direction::Write => connection.write(&mut emit),
         };
-        if !was_up && connection.is_up() {
-            self.handshakes[kind_and_number(id).0].remove(&id);
-        }
+        let just_up = !was_up && connection.is_up();
         let cost = match (direction, &result) {
             (Direction::Read, Ok(1..) | Err(_)) if !was_up => HANDSHAKE_COST,
             (_, Ok(bytes)) => CALL_COST + bytes,
             (_, Err(_)) => CALL_COST,
         };
-        match result {
-            Ok(_) => self.line_up(id),
+        let admitted = if just_up { self.admit(id) } else { Ok(()) };
+        match result.and(admitted) {
+            Ok(()) => {
+                self.line_up(id);
+                self.enforce_budget(id);
+            }
             Err(reason) => self.fail(id, reason),
         }
         Some(cost)
     }
 
+    /// The stream's handshake has ended. If its peer is a client, it counts against that key.
+    fn admit(&mut self, id: StreamId) -> Result<(), Break> {
+        self.handshakes[kind_and_number(id).0].remove(&id);
+        let stream = self.streams.get_mut(&id).expect("it was just served");
+        match stream.connection.peer() {
+            None | Some((Role::Server(_), _)) => {}
+            Some((_, key)) => {
+                stream.charge = Some(self.budgets.admit(key).ok_or(Break::OverBudget)?)
+            }
+        }
+        Ok(())
+    }
+
+    /// If the stream's key holds too much, closes whichever of that key's streams holds the most.
+    /// That need not be this one, as a well-behaved program may share the key.
+    fn enforce_budget(&mut self, id: StreamId) {
+        let Some(Stream { connection, charge: Some(charge), .. }) = self.streams.get_mut(&id)
+        else {
+            return;
+        };
+        let key = charge.key;
+        if self.budgets.update(charge, connection.buffered_bytes()) {
+            let charges = self.streams.iter().filter_map(|(&id, it)| Some((id, it.charge?)));
+            let largest = charges.filter(|(_, it)| it.key == key).max_by_key(|(_, it)| it.bytes);
+            self.fail(largest.map_or(id, |(id, _)| id), Break::OverBudget);
+        }
+    }
+
     fn line_up(&mut self, id: StreamId) {
-        let Some(Stream { connection, in_line, prioritized }) = self.streams.get_mut(&id) else {
+        let Some(Stream { connection, in_line, prioritized, .. }) = self.streams.get_mut(&id)
+        else {
             return;
         };
         let mut enters = |way: Direction| !std::mem::replace(&mut in_line[way as usize], true);
@@ -300,8 +340,10 @@ impl Streams {
         });
         match registered {
             Ok(connection) => {
-                self.streams
-                    .insert(id, Stream { connection, in_line: [false; 2], prioritized: false });
+                self.streams.insert(
+                    id,
+                    Stream { connection, in_line: [false; 2], prioritized: false, charge: None },
+                );
                 self.handshakes[kind_and_number(id).0].insert(id, clock::now() + HANDSHAKE_TIMEOUT);
             }
             Err(reason) => self.fail(id, reason),
@@ -310,11 +352,18 @@ impl Streams {
 
     fn remove(&mut self, id: StreamId) -> Option<Stream> {
         self.handshakes[kind_and_number(id).0].remove(&id);
-        self.streams.remove(&id)
+        let stream = self.streams.remove(&id)?;
+        stream.charge.into_iter().for_each(|charge| self.budgets.release(charge));
+        Some(stream)
     }
 
     fn fail(&mut self, id: StreamId, reason: Break) {
         let was_up = self.remove(id).is_some_and(|stream| stream.connection.is_up());
+        if matches!(reason, Break::OverBudget) {
+            // Nobody will get the replies, so the core need not work on the requests.
+            let is_request = |event: &StreamEvent| matches!(event, StreamEvent::Message(_));
+            self.events.retain(|(stream, event)| *stream != id || !is_request(event));
+        }
         let denied = reason.is_denial();
         self.denied += u64::from(denied);
         match reason {

@@ -275,7 +275,7 @@ impl Network {
                 for message in end.early.take().unwrap_or_default() {
                     self.send(now, id, message);
                 }
-                StreamEvent::Up { peer }
+                StreamEvent::up_with_usual_key(peer)
             }
             (Segment::Message(message), _) => {
                 let sent = chunk_bytes(&message).map(StreamEvent::BytesSent);

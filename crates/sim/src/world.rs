@@ -238,7 +238,7 @@ impl World {
             }
             Event::Incoming(Incoming::Knock(end)) => {
                 if let Some((stream, peer)) = self.network.accept(now, pid, end) {
-                    process.on_stream(now, stream, StreamEvent::Up { peer });
+                    process.on_stream(now, stream, StreamEvent::up_with_usual_key(peer));
                 }
             }
         }

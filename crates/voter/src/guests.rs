@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkcast_placement::{Atlas, Notice};
 use chunkcast_wire::{
-    Chunk, Founding, LeaderStatus, Message, NetOut, Outcome, Role, ServerId, Session, StreamId,
-    Time, timeouts,
+    Chunk, Founding, KeyFingerprint, LeaderStatus, Message, NetOut, Outcome, Role, ServerId,
+    Session, StreamId, Time, timeouts,
 };
 
 const MAX_GUESTS: usize = 16_384;
@@ -15,6 +15,7 @@ const MAP_PUSH_GAP: Duration = Duration::from_millis(50);
 
 struct Guest {
     role: Role,
+    key: KeyFingerprint,
     heard: Time,
     /// The version that it has, once it has attached.
     map_version: Option<u64>,
@@ -42,11 +43,18 @@ pub(crate) struct Guests {
 }
 
 impl Guests {
-    pub fn arrive(&mut self, now: Time, stream: StreamId, role: Role, net: &mut NetOut) {
+    pub fn arrive(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        role: Role,
+        key: KeyFingerprint,
+        net: &mut NetOut,
+    ) {
         if self.streams.len() < MAX_GUESTS {
             self.streams.insert(
                 stream,
-                Guest { role, heard: now, map_version: None, founding: None, active: false },
+                Guest { role, key, heard: now, map_version: None, founding: None, active: false },
             );
         } else {
             net.close(stream);
@@ -67,10 +75,10 @@ impl Guests {
     }
 
     /// Notes a sign of life, and says whose it is.
-    pub fn hear(&mut self, now: Time, stream: StreamId) -> Option<Role> {
+    pub fn hear(&mut self, now: Time, stream: StreamId) -> Option<(Role, KeyFingerprint)> {
         let guest = self.streams.get_mut(&stream)?;
         guest.heard = now;
-        Some(guest.role)
+        Some((guest.role, guest.key))
     }
 
     pub fn attach(

@@ -36,8 +36,6 @@ use crate::{Out, VoterConfig, VoterDisk, VoterEffect, VoterInput};
 const TICK: Duration = timeouts::PEER_PROBE;
 /// Catching up must leave time for heartbeats.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 128 << 10;
-/// Commands wait out an election, but not a partition: their senders have moved on by then.
-const HOLD_COMMANDS_FOR: Duration = Duration::from_secs(1);
 /// Decisions a second, over which the voter goes from answering at once to working in batches.
 const BUSTLING: Range<f64> = 1000.0..8000.0;
 
@@ -228,6 +226,9 @@ impl VoterCore {
                 self.intake.push(&Command::Foreign(server));
             }
         }
+        for asker in std::mem::take(&mut self.queries.statuses_due) {
+            self.answer_status(now, asker, &mut out.net);
+        }
         // A commit may just have made room for the next batch.
         unfinished |= self.pass_on_commands(now, &mut out.net);
 
@@ -409,7 +410,7 @@ impl VoterCore {
                 self.say(now, leader, &Council::Forward(batch), net);
                 self.forwarded_to = Some(leader);
             }
-        } else if now - self.last_reached_leader < HOLD_COMMANDS_FOR {
+        } else if now - self.last_reached_leader < timeouts::HOLD_COMMANDS {
             return false;
         } else {
             self.intake.drop_all();

@@ -1,67 +1,93 @@
 //! Requests that wait: for a majority's word, for the log, or for the leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use chunkcast_placement::{Command, Records, oldest_in_feed};
 use chunkcast_wire::{
-    ClusterStatus, Commit, Cursor, MAX_PAGE_RECORDS, Message, NetOut, Refusal, Reply, Request,
-    Retirement, StreamId, Time,
+    ClusterStatus, Commit, Cursor, FairQueue, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, Message, NetOut,
+    Refusal, Reply, Request, Requester, Retirement, Shares, Time, timeouts,
 };
 
 use crate::intake::Intake;
 use crate::machine::Machine;
 
+/// Bounds the requests of all clients together. One key gets at most half, and one stream a third.
 const MAX_WAITING: usize = 32_768;
+/// The leader's answers are large and share a stream with the log, so a key may await only these.
+const MAX_STATUSES_PER_KEY: usize = 4;
 /// Bounds the time that one turn gives to reads rather than commits.
 const MAX_RECORDS_PER_TURN: usize = 2048;
 /// One answer to a follower looks at about this many commits.
 const MAX_COMMITS_FOLLOWED: u64 = 16_384;
-const ORDER_WITHIN: Duration = Duration::from_secs(2);
-const STATUS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Asker {
-    pub stream: StreamId,
+    pub from: Requester,
     pub number: u64,
 }
 
 impl Asker {
     pub fn reply(self, reply: Reply, net: &mut NetOut) {
-        net.send(self.stream, Message::Reply { number: self.number, reply });
+        net.send(self.from.stream, Message::Reply { number: self.number, reply });
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Queries {
     /// Arrived in this turn. They share one round of confirmation, which starts after all of them.
     fresh: Vec<(Asker, Request)>,
     confirming: BTreeMap<u64, Vec<(Asker, Request)>>,
-    confirmed: VecDeque<(Asker, Request)>,
+    confirmed: FairQueue<(Asker, Request)>,
     /// An admin's orders on their way through the log.
     orders: Vec<(Asker, Command, Time)>,
     statuses: BTreeMap<u64, (Asker, Time)>,
-    /// In `fresh`, `confirming` and `confirmed`.
-    reads: usize,
+    /// Requests for the status whose turn has come, for the caller to answer.
+    pub statuses_due: Vec<Asker>,
+    /// Counts what is in `fresh`, `confirming`, `confirmed` and `orders`.
+    waiting: Shares,
     last_token: u64,
     /// For the leader to verify and propose. Each is also among the `orders`.
     pub retirements: Vec<Retirement>,
 }
 
+impl Default for Queries {
+    fn default() -> Queries {
+        Queries {
+            fresh: Vec::new(),
+            confirming: BTreeMap::new(),
+            confirmed: FairQueue::default(),
+            orders: Vec::new(),
+            statuses: BTreeMap::new(),
+            statuses_due: Vec::new(),
+            waiting: Shares::new(MAX_WAITING),
+            last_token: 0,
+            retirements: Vec::new(),
+        }
+    }
+}
+
+/// How much of a client's share a request takes while it waits. A large one counts as several.
+fn weight(request: &Request) -> usize {
+    match request {
+        Request::Lookup(ids) => ids.len().max(1),
+        Request::List { prefix, .. } | Request::Follow { prefix, .. } => 1 + prefix.len() / 256,
+        _ => 1,
+    }
+}
+
 impl Queries {
-    pub fn is_full(&self) -> bool {
-        self.reads + self.orders.len() + self.statuses.len() >= MAX_WAITING
+    pub fn has_room(&self, asker: Asker) -> bool {
+        self.waiting.has_room(asker.from)
     }
 
     pub fn await_majority(&mut self, asker: Asker, request: Request) {
-        self.reads += 1;
+        self.waiting.add(asker.from, weight(&request));
         self.fresh.push((asker, request));
     }
 
     pub fn skip_majority(&mut self, asker: Asker, request: Request) {
-        self.reads += 1;
-        self.confirmed.push_back((asker, request));
+        self.waiting.add(asker.from, weight(&request));
+        self.confirmed.push(asker.from, (asker, request));
     }
 
     /// The token of a round of confirmation to start, if any request needs one.
@@ -75,12 +101,14 @@ impl Queries {
     }
 
     pub fn on_confirmed(&mut self, token: u64) {
-        self.confirmed.extend(self.confirming.remove(&token).unwrap_or_default());
+        for (asker, request) in self.confirming.remove(&token).unwrap_or_default() {
+            self.confirmed.push(asker.from, (asker, request));
+        }
     }
 
     pub fn on_unconfirmed(&mut self, token: u64, refusal: Refusal, net: &mut NetOut) {
-        for (asker, _) in self.confirming.remove(&token).unwrap_or_default() {
-            self.reads -= 1;
+        for (asker, request) in self.confirming.remove(&token).unwrap_or_default() {
+            self.waiting.remove(asker.from, weight(&request));
             asker.reply(Reply::Refused(refusal), net);
         }
     }
@@ -95,11 +123,16 @@ impl Queries {
     ) -> io::Result<bool> {
         let (ledger, mut cost) = (&machine.ledger, 0);
         while cost < MAX_RECORDS_PER_TURN
-            && let Some((asker, request)) = self.confirmed.pop_front()
+            && let Some((asker, request)) = self.confirmed.pop()
         {
-            self.reads -= 1;
+            self.waiting.remove(asker.from, weight(&request));
             cost += 1;
             let order = match request {
+                Request::Status => {
+                    cost += ledger.map().members.len() + ledger.pending_chunks() / 16;
+                    self.statuses_due.push(asker);
+                    continue;
+                }
                 Request::Drain { server, draining }
                     if ledger.map().members.contains_key(&server) =>
                 {
@@ -120,23 +153,32 @@ impl Queries {
                 Command::Retire(retirement) => self.retirements.push(retirement.clone()),
                 order => intake.push(order),
             }
-            self.orders.push((asker, order, now + ORDER_WITHIN));
+            self.waiting.add(asker.from, 1);
+            self.orders.push((asker, order, now + timeouts::ADMIN_ORDER));
         }
         for (asker, order, deadline) in std::mem::take(&mut self.orders) {
             match is_in_force(machine, &order)? {
                 true => asker.reply(Reply::Done, net),
                 false if now >= deadline => asker.reply(Reply::Refused(Refusal::Busy), net),
-                false => self.orders.push((asker, order, deadline)),
+                false => {
+                    self.orders.push((asker, order, deadline));
+                    continue;
+                }
             }
+            self.waiting.remove(asker.from, 1);
         }
         Ok(!self.confirmed.is_empty())
     }
 
-    /// Returns the token under which to ask the leader.
-    pub fn await_status(&mut self, now: Time, asker: Asker) -> u64 {
+    /// Returns the token under which to ask the leader, unless the key has too many waiting.
+    pub fn await_status(&mut self, now: Time, asker: Asker) -> Option<u64> {
+        let same_key = self.statuses.values().filter(|(it, _)| it.from.key == asker.from.key);
+        if same_key.count() >= MAX_STATUSES_PER_KEY {
+            return None;
+        }
         self.last_token += 1;
-        self.statuses.insert(self.last_token, (asker, now + STATUS_WITHIN));
-        self.last_token
+        self.statuses.insert(self.last_token, (asker, now + timeouts::LEADER_STATUS));
+        Some(self.last_token)
     }
 
     pub fn on_status(&mut self, token: u64, status: Box<ClusterStatus>, net: &mut NetOut) {
@@ -175,6 +217,20 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
             Some(entry) => Reply::Located(Some(entry.record(id))),
             None => not_found(),
         },
+        Request::Lookup(ids) => {
+            let mut found = Vec::new();
+            for id in ids.into_iter().take(MAX_LOOKUP_IDS) {
+                *cost += 1;
+                if !records.is_retired(id.as_str())? {
+                    found.extend(records.find(&id)?.map(|entry| entry.record(id)));
+                }
+            }
+            Reply::Unconfirmed(found)
+        }
+        Request::Map => {
+            *cost += ledger.map().members.len();
+            Reply::Map(ledger.map().whole())
+        }
         // A listing that leaves a chunk out says that there is no such chunk.
         Request::List { .. } if !ledger.knows_every_chunk() => Reply::Refused(Refusal::Unavailable),
         Request::List { prefix, after, limit } => {

@@ -23,7 +23,7 @@ pub(crate) struct RetirementWatchers {
 
 impl RetirementWatchers {
     pub fn watch(&mut self, asker: Asker, from: u64) {
-        self.waiting.insert(asker.stream, (asker, from));
+        self.waiting.insert(asker.from.stream, (asker, from));
         self.idle_through = self.idle_through.min(from);
     }
 

@@ -6,6 +6,7 @@
 mod bustle;
 mod chunk;
 pub mod codec;
+mod fairness;
 mod founding;
 pub mod frame;
 mod map;
@@ -27,6 +28,7 @@ mod vitals;
 
 pub use bustle::*;
 pub use chunk::*;
+pub use fairness::*;
 pub use founding::*;
 pub use map::*;
 pub use message::*;

@@ -10,6 +10,8 @@ use crate::{
 
 /// The most records in one [`Reply::Listed`].
 pub const MAX_PAGE_RECORDS: u32 = 4096;
+/// The most IDs in one [`Request::Lookup`]. At their greatest length they fill half of a message.
+pub const MAX_LOOKUP_IDS: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -118,6 +120,9 @@ pub enum Request {
     /// To a server, from an admin: verify every copy now. Answered when each damaged one is known
     /// to the log.
     Scrub,
+    /// To a server or a voter, from a reader that has no majority: which of these IDs it knows by
+    /// itself to be committed. A server knows only of its own copies.
+    Lookup(Vec<ChunkId>),
     /// To a server: its last known map, for a peer that finds no voter.
     Map,
     /// To a voter, from a server: the retirements from this number on. Answered once there is one.
@@ -148,6 +153,9 @@ pub enum Reply {
     },
     /// The ID's run is retired.
     Retired,
+    /// Answers `Lookup`. A placement may have a later generation, and an ID that is left out may be
+    /// committed all the same.
+    Unconfirmed(Vec<Record>),
     Status(Box<ClusterStatus>),
     Done,
     Bytes(Bytes),

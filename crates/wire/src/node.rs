@@ -95,6 +95,7 @@ pub enum StreamEvent {
     /// The first event at both ends, unless the stream closes first.
     Up {
         peer: Role,
+        key: KeyFingerprint,
     },
     Message(Message),
     /// A [`Reply::Bytes`](crate::Reply::Bytes) of this size has left the send queue.
@@ -103,6 +104,25 @@ pub enum StreamEvent {
     Closed {
         denied: bool,
     },
+}
+
+impl StreamEvent {
+    /// For drivers with no real keys. All peers of one role share a key, as they do by default.
+    pub fn up_with_usual_key(peer: Role) -> StreamEvent {
+        let key = KeyFingerprint::of(&crate::codec::encode(&peer));
+        StreamEvent::Up { peer, key }
+    }
+}
+
+/// Tells one client's key from another's, so that each gets its own share of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyFingerprint(pub u64);
+
+impl KeyFingerprint {
+    pub fn of(public_key: &[u8]) -> KeyFingerprint {
+        let hash = blake3::hash(public_key);
+        KeyFingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -39,6 +39,13 @@ pub const PEER_REDIAL: BackoffPolicy = BackoffPolicy::new(ms(60), ms(120));
 /// How long a voter keeps the streams to a server that has no seat, after it last used them.
 pub const PEER_UNUSED: Duration = ms(5000);
 
+/// How long a voter waits for the leader's status before it gives its own view.
+pub const LEADER_STATUS: Duration = ms(500);
+/// How long a voter waits for an admin's order to take effect before it says `busy`.
+pub const ADMIN_ORDER: Duration = ms(2000);
+/// Commands wait out an election, but not a partition: their senders have moved on by then.
+pub const HOLD_COMMANDS: Duration = ms(1000);
+
 // From a server or a client to the voters.
 
 /// How often a node pings the voter that it uses. For a server this is also its sign of life.
@@ -128,8 +135,31 @@ pub const HOLDER_STUCK: Duration = ms(1500);
 pub const HOLDER_AVOIDED: Duration = ms(2000);
 /// How long a stream to a holder is kept with nothing to do, which saves the next read a handshake.
 pub const IDLE_HOLDER_STREAM: Duration = ms(30_000);
-/// With no leader for this long, a read asks the servers themselves. An election is shorter.
+/// A reader that takes no reply for this long loses its stream, and the server frees its memory.
+pub const STALLED_READER: Duration = ms(20_000);
+/// The same while another stream cannot start a single read for want of that memory.
+pub const STALLED_READER_IN_THE_WAY: Duration = ms(2000);
+
+// From a reader to the servers, when the log cannot be asked.
+
+/// With no leader for this long, a read looks for holders without it. An election is shorter.
 pub const FALLBACK_LOOKUP: Duration = ms(700);
+/// A `get` does the same when a voter that has a leader has not located it for this long.
+pub const SLOW_LOCATE: Duration = ms(1500);
+/// How long the voter's own table is waited for, before every server is asked as well.
+pub const VOTER_LOOKUP: Duration = ms(200);
+/// How often a client sends its next few requests. It bounds the rate in a large cluster.
+pub const LOOKUP_STEP: Duration = ms(20);
+/// The least time between two requests to one server, so that each carries many IDs.
+pub const LOOKUP_GAP: Duration = ms(100);
+/// A server that leaves a request unanswered for this long counts as out of reach. It is long,
+/// because a wrong guess refuses a read that could be served.
+pub const LOOKUP_SILENT: TimeoutBounds =
+    TimeoutBounds { min: ms(2000), initial: ms(2000), max: ms(3000) };
+/// How long a silent stream is kept before another is opened. The reason is that of [`PEER_STUCK`].
+pub const LOOKUP_REDIAL: BackoffPolicy = BackoffPolicy::new(ms(6000), ms(12_000));
+/// How long those streams are kept after the last search.
+pub const IDLE_LOOKUP_STREAM: Duration = ms(10_000);
 
 // From a writer to the servers.
 

@@ -1,7 +1,7 @@
 //! A client's protocol, with no I/O. [`Client`](crate::Client) and the simulator drive it.
 
 mod call;
-mod canvass;
+mod fallback;
 mod put;
 mod question;
 mod read;
@@ -10,15 +10,17 @@ mod roll_call;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_links::{Attachment, Fetched, Fetcher, Heard};
+use chunkcast_links::{Attachment, Fetcher, Heard};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Refusal, Reply, ServerId,
-    Source, StreamEvent, StreamId, Time, timeouts,
+    ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
+    ServerId, Source, StreamEvent, StreamId, Time, timeouts,
 };
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 pub use self::call::*;
-use self::canvass::Sweeps;
+use self::fallback::{FallbackLookup, Looked};
 use self::put::Put;
 use self::question::Errand;
 use self::read::Read;
@@ -40,7 +42,10 @@ pub struct ClientCore {
     attachment: Attachment,
     sender: Sender,
     fetcher: Fetcher,
-    sweeps: Sweeps,
+    fallback: FallbackLookup,
+    /// The calls to which the voter owes a reply.
+    asked_of_voter: BTreeSet<u64>,
+    rng: SmallRng,
     calls: BTreeMap<u64, Open>,
     by_id: BTreeSet<(ChunkId, u64)>,
     /// Calls to look at, and when. Looking at one too often does no harm.
@@ -77,7 +82,9 @@ struct Means<'a> {
     attachment: &'a Attachment,
     sender: &'a mut Sender,
     fetcher: &'a mut Fetcher,
-    sweeps: &'a mut Sweeps,
+    fallback: &'a mut FallbackLookup,
+    asked_of_voter: &'a mut BTreeSet<u64>,
+    rng: &'a mut SmallRng,
     net: &'a mut NetOut,
 }
 
@@ -117,7 +124,9 @@ impl ClientCore {
             attachment: Attachment::new(map, None, seed as u16 as usize, now),
             sender: Sender::new(config.sender),
             fetcher: Fetcher::new(seed),
-            sweeps: Sweeps::default(),
+            fallback: FallbackLookup::new(seed),
+            asked_of_voter: BTreeSet::new(),
+            rng: SmallRng::seed_from_u64(seed),
             calls: BTreeMap::new(),
             by_id: BTreeSet::new(),
             agenda: BTreeSet::new(),
@@ -137,11 +146,28 @@ impl ClientCore {
         Some(&mut open.task)
     }
 
-    fn on_reply(&mut self, now: Time, token: u64, reply: Reply) {
+    fn on_reply(&mut self, token: u64, reply: Reply) {
+        if !matches!(reply, Reply::Unconfirmed(_)) {
+            self.asked_of_voter.remove(&token);
+        }
         match self.stir(token) {
-            Some(Task::Read(read)) => read.on_reply(now, reply),
-            Some(Task::Errand(errand)) => errand.on_reply(now, reply),
+            Some(Task::Read(read)) => read.on_reply(reply),
+            Some(Task::Errand(errand)) => errand.on_reply(reply),
             _ => {}
+        }
+    }
+
+    /// A server has said that it holds these committed chunks.
+    fn on_found(&mut self, server: ServerId, records: Vec<Record>) {
+        self.attachment.note_in_reach(server);
+        for record in records {
+            let id = &record.chunk.id;
+            let about_id = self.by_id.range((id.clone(), 0)..=(id.clone(), u64::MAX));
+            for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
+                if let Some(Task::Read(read)) = self.stir(token) {
+                    read.on_unconfirmed(record.clone());
+                }
+            }
         }
     }
 
@@ -149,10 +175,8 @@ impl ClientCore {
         self.attachment.note_in_reach(server);
         let about_id = self.by_id.range((id.clone(), 0)..=(id, u64::MAX));
         for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
-            match self.stir(token) {
-                Some(Task::Put(put)) => put.on_answer(server, &holding),
-                Some(Task::Read(read)) => read.on_answer(server, &holding),
-                _ => {}
+            if let Some(Task::Put(put)) = self.stir(token) {
+                put.on_answer(server, &holding);
             }
         }
     }
@@ -169,9 +193,9 @@ impl ClientCore {
                 SenderEvent::Shed { .. } => put.on_shed(),
             }
         }
-        while let Some(Fetched { token, record, bytes }) = self.fetcher.next_fetched() {
-            if let Some(Task::Read(read)) = self.stir(token) {
-                read.on_fetched(now, record, bytes);
+        while let Some(fetched) = self.fetcher.next_fetched() {
+            if let Some(Task::Read(read)) = self.stir(fetched.token) {
+                read.on_fetched(fetched);
             }
         }
     }
@@ -188,8 +212,15 @@ impl ClientCore {
             majority_lost,
         };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
-        let (attachment, sweeps) = (&self.attachment, &mut self.sweeps);
-        let means = &mut Means { attachment, sender, fetcher, sweeps, net };
+        let means = &mut Means {
+            attachment: &self.attachment,
+            sender,
+            fetcher,
+            fallback: &mut self.fallback,
+            asked_of_voter: &mut self.asked_of_voter,
+            rng: &mut self.rng,
+            net,
+        };
         let ending = match &mut open.task {
             _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
@@ -214,9 +245,13 @@ impl ClientCore {
         if let Some(id) = task.id() {
             self.by_id.remove(&(id.clone(), token));
         }
+        self.asked_of_voter.remove(&token);
         match task {
             Task::Put(_) => self.sender.finish(now, token, net),
-            Task::Read(_) => self.fetcher.cancel(token),
+            Task::Read(read) => {
+                self.fetcher.cancel(token);
+                read.search().into_iter().for_each(|search| self.fallback.finish(now, search));
+            }
             Task::Errand(errand) => errand.own_stream.into_iter().for_each(|it| net.close(it)),
         }
     }
@@ -233,8 +268,8 @@ impl Core for ClientCore {
         };
         let task = match call {
             Call::Put { chunk, bytes } => Task::Put(Put::new(chunk, bytes)),
-            Call::Get(id) => Task::Read(Read::new(id, true)),
-            Call::Locate(id) => Task::Read(Read::new(id, false)),
+            Call::Get(id) => Task::Read(Read::new(now, id, true)),
+            Call::Locate(id) => Task::Read(Read::new(now, id, false)),
             Call::AskVoter(request) => Task::Errand(Errand::new(None, request)),
             Call::AskVoterLater(pause, request) => {
                 Task::Errand(Errand::new(None, request).not_before(now + pause))
@@ -255,21 +290,26 @@ impl Core for ClientCore {
     ) {
         let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
             Heard::FromVoter(Message::Reply { number, reply }) => {
-                return self.on_reply(now, number, reply);
+                return self.on_reply(number, reply);
             }
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
         };
         let Some(event) = self.fetcher.on_stream(now, stream, event) else { return };
+        let event = match self.fallback.on_stream(now, stream, event) {
+            Looked::Found(server, records) => return self.on_found(server, records),
+            Looked::Handled => return,
+            Looked::Other(event) => event,
+        };
         let owns = |task: &Task| matches!(task, Task::Errand(it) if it.own_stream == Some(stream));
         let Some((&token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
             return;
         };
         match event {
-            StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
+            StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(token, reply),
             StreamEvent::Closed { denied } => {
                 let refusal = if denied { Refusal::Denied } else { Refusal::Unavailable };
-                self.on_reply(now, token, Reply::Refused(refusal));
+                self.on_reply(token, Reply::Refused(refusal));
             }
             _ => {}
         }
@@ -283,7 +323,8 @@ impl Core for ClientCore {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<Finished>) -> Time {
-        let attachment = self.attachment.poll(now, !self.calls.is_empty(), &mut out.net);
+        let was_waiting = !self.asked_of_voter.is_empty();
+        let mut attachment = self.attachment.poll(now, was_waiting, &mut out.net);
         if let Some(map) = self.attachment.take_new_map() {
             self.sender.set_map(map);
         }
@@ -307,11 +348,15 @@ impl Core for ClientCore {
             self.agenda.pop_first();
             self.advance(now, token, out);
         }
+        if !was_waiting && !self.asked_of_voter.is_empty() {
+            attachment = self.attachment.poll(now, true, &mut out.net);
+        }
+        let looking = self.fallback.poll(now, self.attachment.map(), &mut out.net);
         let sending = self.sender.poll(now, &mut out.net);
         let fetching = self.fetcher.poll(now, self.attachment.map(), &mut out.net);
         self.take_news(now);
         let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
         let agenda = self.agenda.first().map_or(Time::NEVER, |&(at, _)| at.max(now));
-        attachment.min(sending).min(fetching).min(review).min(agenda)
+        attachment.min(sending).min(fetching).min(looking).min(review).min(agenda)
     }
 }

@@ -1,46 +1,60 @@
 //! Requests that are repeated until they are answered.
 
-use std::time::Duration;
-
-use chunkcast_wire::{Message, Refusal, Reply, Request, ServerId, StreamId, Time};
+use chunkcast_wire::{
+    Backoff, Message, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
+};
 
 use super::{Answer, Ending, Means, Turn};
 use crate::Error;
 
-const REPEAT_REFUSED_AFTER: Duration = Duration::from_millis(40);
-const REPEAT_UNANSWERED_AFTER: Duration = Duration::from_millis(1500);
-
-/// A request to a voter. Every repeat has the call's token for its number: whichever is answered,
-/// it was sent after the call began, which is all that a fresh answer needs.
+/// A request to a voter. A voter answers every request, so it is repeated only after a refusal or a
+/// change of route, and never because the answer is late.
+///
+/// Every repeat has the call's token for its number: whichever is answered, it was sent after the
+/// call began, which is all that a fresh answer needs.
 pub struct Question {
     request: Request,
-    sent_by_route: Option<u64>,
-    repeat_at: Time,
+    state: State,
+    backoff: Backoff,
+}
+
+enum State {
+    Due(Time),
+    /// On this stream, when the attachment had counted this many changes of route.
+    Sent(StreamId, u64),
+    /// The answer was of no use, and the pause before the next attempt has yet to be drawn.
+    Failed,
 }
 
 impl Question {
     pub fn new(request: Request) -> Question {
-        Question { request, sent_by_route: None, repeat_at: Time::ZERO }
+        let backoff = Backoff::new(timeouts::REQUEST_RETRY);
+        Question { request, state: State::Due(Time::ZERO), backoff }
     }
 
-    pub fn repeat_at(&mut self, at: Time) {
-        self.repeat_at = at;
-    }
-
-    pub fn repeat_soon(&mut self, now: Time) {
-        self.repeat_at = now + REPEAT_REFUSED_AFTER;
+    /// Has the request sent again after a pause.
+    pub fn repeat(&mut self) {
+        self.state = State::Failed;
     }
 
     /// Sends the request on `stream` if it is due. Returns when it next will be.
     pub fn advance(&mut self, turn: &Turn, stream: Option<StreamId>, means: &mut Means) -> Time {
-        let Some(stream) = stream else { return Time::NEVER };
-        let route = Some(means.attachment.route_changes());
-        if turn.now >= self.repeat_at || self.sent_by_route != route {
-            let request = self.request.clone();
-            means.net.send(stream, Message::Request { number: turn.token, request });
-            (self.sent_by_route, self.repeat_at) = (route, turn.now + REPEAT_UNANSWERED_AFTER);
+        if let State::Failed = self.state {
+            self.state = State::Due(turn.now + self.backoff.next_pause(means.rng));
         }
-        self.repeat_at
+        let Some(stream) = stream else { return Time::NEVER };
+        let route_changes = means.attachment.route_changes();
+        match self.state {
+            State::Due(at) if turn.now < at => return at,
+            State::Sent(by, changes) if (by, changes) == (stream, route_changes) => {}
+            _ => {
+                let request = self.request.clone();
+                means.net.send(stream, Message::Request { number: turn.token, request });
+                means.asked_of_voter.insert(turn.token);
+                self.state = State::Sent(stream, route_changes);
+            }
+        }
+        Time::NEVER
     }
 }
 
@@ -69,12 +83,12 @@ impl Errand {
         Errand { not_before, ..self }
     }
 
-    pub fn on_reply(&mut self, now: Time, reply: Reply) {
+    pub fn on_reply(&mut self, reply: Reply) {
         match reply {
             Reply::Refused(Refusal::Busy | Refusal::NoMajority | Refusal::Unavailable)
                 if self.server.is_none() =>
             {
-                self.question.repeat_soon(now);
+                self.question.repeat();
             }
             reply => self.reply = Some(reply),
         }

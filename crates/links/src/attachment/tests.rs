@@ -247,3 +247,15 @@ fn a_new_client_soon_asks_servers_when_the_first_voters_are_dead_or_silent() {
         assert!(rig.until(|rig| rig.servers_asked.contains(&5)) < 500);
     }
 }
+
+#[test]
+fn a_return_to_a_voter_by_way_of_one_without_a_leader_changes_the_route() {
+    let mut rig = Rig::settled();
+    let (first, changes) = (rig.attachment.stream(), rig.attachment.route_changes());
+    rig.voters[0].frozen = true;
+    rig.voters[1..].iter_mut().for_each(|voter| voter.status.leader_term = None);
+    rig.until(|rig| rig.attachment.stream() != first);
+    rig.voters[0].frozen = false;
+    rig.until(|rig| rig.voter_in_use() == Some(0));
+    assert_eq!((rig.attachment.stream(), rig.attachment.route_changes()), (first, changes + 1));
+}

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
 use chunkcast_wire::relay::Preamble;
-use chunkcast_wire::{Addr, Role, StreamEvent};
+use chunkcast_wire::{Addr, KeyFingerprint, Role, StreamEvent};
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
@@ -31,6 +31,8 @@ pub enum Break {
     Frame(#[from] FrameError),
     #[error("the peer's certificate states no role")]
     NoRole,
+    #[error("the peer's key has too many streams, or too much waiting in them")]
+    OverBudget,
 }
 
 impl Break {
@@ -62,6 +64,8 @@ pub struct Connection {
     /// Made when the handshake has told who the peer is.
     deframer: Option<Deframer>,
     pub queue: SendQueue,
+    /// What TLS has taken from the queue and the socket has not taken from TLS.
+    encrypted_bytes: usize,
     /// Epoll reports only changes, so these are set until the socket would block.
     pub readable: bool,
     pub writable: bool,
@@ -99,7 +103,16 @@ impl Connection {
         tls.set_buffer_limit(Some(SLICE_BYTES));
         let (preamble, queue) = (Vec::new(), SendQueue::new(own));
         let (readable, writable) = (false, false);
-        Ok(Connection { socket, tls, preamble, deframer: None, queue, readable, writable })
+        Ok(Connection {
+            socket,
+            tls,
+            preamble,
+            deframer: None,
+            queue,
+            encrypted_bytes: 0,
+            readable,
+            writable,
+        })
     }
 
     pub fn is_up(&self) -> bool {
@@ -134,10 +147,10 @@ impl Connection {
                 return Err(error.into());
             }
             if !self.is_up() && !self.tls.is_handshaking() {
-                let role = self.peer_role().ok_or(Break::NoRole)?;
+                let (role, key) = self.peer().ok_or(Break::NoRole)?;
                 let accepted = matches!(self.tls, rustls::Connection::Client(_));
                 self.deframer = Some(Deframer::new(Allowance { role, accepted }, spares.clone()));
-                emit(StreamEvent::Up { peer: role });
+                emit(StreamEvent::Up { peer: role, key });
             }
             let Some(deframer) = &mut self.deframer else { continue };
             let mut reader = self.tls.reader();
@@ -152,8 +165,16 @@ impl Connection {
         Ok(len)
     }
 
-    fn peer_role(&self) -> Option<Role> {
-        keys::role_in(self.tls.peer_certificates()?.first()?)
+    /// Who is at the other end, once the handshake has told.
+    pub fn peer(&self) -> Option<(Role, KeyFingerprint)> {
+        let certificate = self.tls.peer_certificates()?.first()?;
+        keys::role_in(certificate).zip(keys::fingerprint_of(certificate))
+    }
+
+    /// About what this stream holds in memory, apart from the chunks that the core accounts for.
+    pub fn buffered_bytes(&self) -> usize {
+        let unfinished_frame = self.deframer.as_ref().map_or(0, Deframer::buffered_bytes);
+        self.queue.message_bytes() + self.encrypted_bytes + unfinished_frame
     }
 
     /// Encrypts up to a slice, writes once, and returns how many bytes.
@@ -162,6 +183,7 @@ impl Connection {
             && let Some(front) = self.queue.front()
         {
             let (len, taken) = (front.len(), self.tls.writer().write(front)?);
+            self.encrypted_bytes += taken;
             if let Some(size) = self.queue.advance(taken) {
                 emit(StreamEvent::BytesSent(size));
             }
@@ -174,7 +196,9 @@ impl Connection {
         } else {
             self.socket.write(&self.preamble).inspect(|&len| drop(self.preamble.drain(..len)))
         };
-        written.or_else(|error| retry_later(error, &mut self.writable))
+        let written = written.or_else(|error| retry_later(error, &mut self.writable))?;
+        self.encrypted_bytes = self.encrypted_bytes.saturating_sub(written);
+        Ok(written)
     }
 }
 

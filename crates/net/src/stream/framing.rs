@@ -67,6 +67,10 @@ impl Deframer {
         Deframer { peer, frame: Vec::new(), spares }
     }
 
+    pub fn buffered_bytes(&self) -> usize {
+        self.frame.capacity()
+    }
+
     /// Consumes `input` up to the end of the next message, or all of it.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
         self.fill(HEAD_BYTES, input);
@@ -161,6 +165,10 @@ impl SendQueue {
 
     pub fn is_empty(&self) -> bool {
         self.parts.is_empty()
+    }
+
+    pub fn message_bytes(&self) -> usize {
+        self.message_bytes
     }
 
     pub fn front(&self) -> Option<&[u8]> {

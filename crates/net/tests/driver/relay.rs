@@ -31,8 +31,11 @@ fn multicast_answers_and_streams_cross_two_relays() {
         let stream = net.open(to);
         net.send(stream, Message::Ping);
     });
-    assert_eq!(writer.hear_stream().1, StreamEvent::Up { peer: Role::Server(ServerId(1)) });
-    assert_eq!(servers[1].hear_stream().1, StreamEvent::Up { peer: Role::Writer });
+    assert!(matches!(
+        writer.hear_stream().1,
+        StreamEvent::Up { peer: Role::Server(ServerId(1)), .. }
+    ));
+    assert!(matches!(servers[1].hear_stream().1, StreamEvent::Up { peer: Role::Writer, .. }));
     assert_eq!(servers[1].hear_stream().1, StreamEvent::Message(Message::Ping));
     drop(servers);
     assert_eq!(writer.hear_stream().1, StreamEvent::Closed { denied: false });

@@ -17,9 +17,10 @@ fn connect(client: &Node, role: Role, server: &Node) -> (StreamId, StreamId) {
         net.send(stream, Message::Ping);
         stream
     });
-    assert_eq!(client.hear_stream(), (opened, Up { peer: Role::Server(ServerId(0)) }));
+    let (stream, up) = client.hear_stream();
+    assert!(stream == opened && matches!(up, Up { peer: Role::Server(ServerId(0)), .. }));
     let (accepted, up) = server.hear_stream();
-    assert_eq!(up, Up { peer: role });
+    assert!(matches!(up, Up { peer, .. } if peer == role));
     assert_eq!(server.hear_stream(), (accepted, PING));
     (opened, accepted)
 }
@@ -101,4 +102,28 @@ fn a_stream_to_nobody_closes() {
     let (reader, nobody) = (cluster.client(Role::Reader), cluster.file.servers[0].addr);
     let stream = reader.order(move |net| net.open(nobody));
     assert_eq!(reader.hear_stream(), (stream, Closed { denied: false }));
+}
+
+/// Each stream stays under its own bound of 64 MiB, which is how one reader once took 940 MiB.
+#[test]
+fn replies_that_one_key_does_not_read_are_bounded_over_all_its_streams() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let server = cluster.server(0);
+    let (reader, admin) = (cluster.client(Role::Reader), cluster.client(Role::Admin));
+    let streams = [(); 4].map(|()| connect(&reader, Role::Reader, &server).1);
+    let (opened, other_key) = connect(&admin, Role::Admin, &server);
+    // All is queued in one turn, before any of it can be written.
+    server.order(move |net| {
+        let reply = Message::Council(pattern(12 << 20));
+        for stream in streams.into_iter().chain([other_key]) {
+            (0..3).for_each(|_| net.send(stream, reply.clone()));
+        }
+    });
+    for _ in 0..3 {
+        let (stream, event) = server.hear_stream();
+        assert!(streams.contains(&stream) && event == Closed { denied: false });
+    }
+    for _ in 0..3 {
+        assert!(matches!(admin.hear_stream(), (it, StreamEvent::Message(_)) if it == opened));
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
-use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Run, Source};
+use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source};
 
 use super::reads::Read;
 
@@ -11,6 +11,8 @@ pub enum Purpose {
     /// A step in the life of a copy.
     Copy(Chunk),
     Read(Read),
+    /// One of the IDs in a reader's `Lookup`.
+    Lookup(Requester),
     /// To answer an `Ask`. `otherwise` is the answer if no copy is noted.
     Answer {
         to: Source,

@@ -9,6 +9,7 @@ mod copies;
 mod custody;
 mod health;
 mod jobs;
+mod lookups;
 mod pace;
 mod patrol;
 mod purge;
@@ -22,7 +23,7 @@ mod space_report;
 mod standing;
 mod tally;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -38,13 +39,14 @@ use chunkcast_wire::{
 use self::copies::{Copies, Want};
 use self::custody::UnexplainedReport;
 use self::jobs::{Jobs, Purpose};
+use self::lookups::Lookups;
 use self::patrol::{Errand, Patrol, Rates};
 use self::purge::Purge;
 use self::reads::ReadQueue;
 use self::rebuilder::Rebuilder;
 use self::registrar::Registrar;
 use self::retirements::Retirements;
-use self::serving::ScrubRequest;
+use self::serving::{Connection, ScrubRequest};
 use self::shelves::Shelves;
 use self::space_report::SpaceReport;
 use self::standing::Standings;
@@ -128,7 +130,9 @@ pub struct ServerCore {
     unexplained_report: UnexplainedReport,
     reads: ReadQueue,
     jobs: Jobs,
-    admins: BTreeSet<StreamId>,
+    lookups: Lookups,
+    /// The streams that readers, admins and other servers have opened.
+    connections: BTreeMap<StreamId, Connection>,
     scrub_requests: Vec<ScrubRequest>,
     open_answers: usize,
     /// When a copy that a reader found missing may next be looked up.
@@ -197,7 +201,8 @@ impl ServerCore {
             purge: Purge::default(),
             reads: ReadQueue::new(read_bytes),
             jobs,
-            admins: BTreeSet::new(),
+            lookups: Lookups::default(),
+            connections: BTreeMap::new(),
             scrub_requests: Vec::new(),
             open_answers: 0,
             locate_missing_at: now,
@@ -334,6 +339,12 @@ impl ServerCore {
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
+            (Purpose::Lookup(from), result) => {
+                let found = if let Ok(Done::Found(found)) = result { found } else { None };
+                if let Some(reply) = self.lookups.on_done(from, found) {
+                    net.send(from.stream, reply);
+                }
+            }
             (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
                 self.answer(to, id, Holding::Noted(record), net);
             }
@@ -406,7 +417,7 @@ impl ServerCore {
         self.take_disk_news(now, &mut out.net);
         self.copies.on_tick(now, &mut self.jobs);
         self.purge.on_tick();
-        if let Some(stream) = self.reads.stuck_stream(now) {
+        while let Some(stream) = self.reads.stalled_stream(now) {
             self.dismiss(stream, &mut out.net);
         }
         let map = self.attachment.map();

@@ -1,40 +1,45 @@
 //! Sharing out the memory that serves reads.
+//!
+//! A read holds memory from when the disk is asked until its reply has left the send queue, so a
+//! reader that stops reading keeps what it has. Three rules stop that from blocking others. A stream
+//! and a key may each use only a part of the memory. A stream that holds nothing may always start
+//! one read from a reserve, which no single key can use up. And if even that is not enough, the
+//! stream that has been stalled for longest is closed.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use chunkcast_wire::{Chunk, StreamId, Time};
+use chunkcast_wire::{
+    Chunk, FairQueue, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts,
+};
 
-/// The most reads that wait, from all readers together. More are refused as busy.
-const MAX_WAITING: usize = 4096;
+/// Bounds the reads that wait, from all readers together. More are refused as busy.
+const MAX_WAITING: usize = 12_288;
 /// What a read is charged at least, which bounds the number of small ones.
 const MIN_CHARGE_BYTES: usize = 64 << 10;
-/// One stream may use this part of the memory, so that one frozen reader does not stop the rest.
-const STREAM_SHARE: usize = 4;
-/// A reader that takes nothing for this long loses its stream.
-const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Read {
-    pub stream: StreamId,
+    pub from: Requester,
     pub number: u64,
     pub chunk: Chunk,
 }
 
-/// A read holds memory from when the disk is asked until its reply has left the send queue.
 pub struct ReadQueue {
     memory_bytes: usize,
-    charged: usize,
-    waiting: VecDeque<Read>,
-    streams: BTreeMap<StreamId, Account>,
+    waiting: FairQueue<Read>,
+    waiting_shares: Shares,
+    /// The bytes that started reads hold.
+    charged: Shares,
+    accounts: BTreeMap<StreamId, Account>,
 }
 
-#[derive(Default)]
+/// A stream that holds memory.
 struct Account {
-    charged: usize,
-    /// The part of that which the disk has yet to return. It outlasts the stream.
+    from: Requester,
+    /// The bytes that the disk has yet to return. They outlast the stream.
     reading: usize,
     closed: bool,
+    /// When the stream last got or finished a reply.
     moved_at: Time,
 }
 
@@ -43,102 +48,167 @@ fn charge(size: usize) -> usize {
 }
 
 impl ReadQueue {
+    /// Reads normally use `memory_bytes`. Stalled readers can raise that to twice as much, plus two
+    /// chunks of the largest size.
     pub fn new(memory_bytes: usize) -> ReadQueue {
-        ReadQueue { memory_bytes, charged: 0, waiting: VecDeque::new(), streams: BTreeMap::new() }
+        ReadQueue {
+            memory_bytes,
+            waiting: FairQueue::default(),
+            waiting_shares: Shares::new(MAX_WAITING),
+            charged: Shares::new(memory_bytes),
+            accounts: BTreeMap::new(),
+        }
     }
 
-    /// False if too many wait.
+    /// False if the reader has too many waiting.
     pub fn push(&mut self, read: Read) -> bool {
-        let room = self.waiting.len() < MAX_WAITING;
-        self.waiting.extend(room.then_some(read));
+        let room = self.waiting_shares.has_room(read.from);
+        if room {
+            self.waiting_shares.add(read.from, 1);
+            self.waiting.push(read.from, read);
+        }
         room
     }
 
-    /// The oldest read that may start. A chunk larger than the memory is read alone.
+    /// The next read in turn that has memory.
     pub fn start_next(&mut self, now: Time) -> Option<Read> {
-        let share = self.memory_bytes / STREAM_SHARE;
-        let has_room =
-            |read: &Read| self.streams.get(&read.stream).is_none_or(|it| it.charged < share);
-        let index = self.waiting.iter().position(has_room)?;
-        let cost = charge(self.waiting[index].chunk.size as usize);
-        if self.charged > 0 && self.charged + cost > self.memory_bytes {
-            return None;
-        }
-        let read = self.waiting.remove(index)?;
-        self.charged += cost;
-        let new = Account { moved_at: now, ..Account::default() };
-        let account = self.streams.entry(read.stream).or_insert(new);
-        (account.charged, account.reading) = (account.charged + cost, account.reading + cost);
+        let read = self.waiting.pop_if(|read| may_start(read, &self.charged, self.memory_bytes))?;
+        let (from, cost) = (read.from, charge(read.chunk.size as usize));
+        self.waiting_shares.remove(from, 1);
+        self.charged.add(from, cost);
+        let new = Account { from, reading: 0, closed: false, moved_at: now };
+        self.accounts.entry(from.stream).or_insert(new).reading += cost;
         Some(read)
     }
 
     /// The disk has finished a read of `size` bytes. Returns whether its stream is still open.
     pub fn on_read(&mut self, now: Time, stream: StreamId, size: usize) -> bool {
-        let Some(account) = self.streams.get_mut(&stream) else { return false };
+        let Some(account) = self.accounts.get_mut(&stream) else { return false };
+        if account.reading == self.charged.of_stream(stream) {
+            // Until now the stream had nothing to take, so the wait was not the reader's fault.
+            account.moved_at = now;
+        }
         account.reading -= charge(size);
         let open = !account.closed;
         if !open {
-            self.release(now, stream, size);
+            self.free(stream, charge(size));
         }
         open
     }
 
     /// A read of `size` bytes was sent or refused.
     pub fn release(&mut self, now: Time, stream: StreamId, size: usize) {
-        let Some(account) = self.streams.get_mut(&stream) else { return };
-        let cost = charge(size).min(account.charged);
-        self.charged -= cost;
-        (account.charged, account.moved_at) = (account.charged - cost, now);
-        if account.charged == 0 {
-            self.streams.remove(&stream);
+        if let Some(account) = self.accounts.get_mut(&stream).filter(|account| !account.closed) {
+            account.moved_at = now;
+            self.free(stream, charge(size));
+        }
+    }
+
+    fn free(&mut self, stream: StreamId, bytes: usize) {
+        self.charged.remove(self.accounts[&stream].from, bytes);
+        if self.charged.of_stream(stream) == 0 {
+            self.accounts.remove(&stream);
         }
     }
 
     pub fn on_closed(&mut self, stream: StreamId) {
-        self.waiting.retain(|read| read.stream != stream);
-        let Some(account) = self.streams.remove(&stream) else { return };
-        self.charged -= account.charged - account.reading;
-        if account.reading > 0 {
-            self.streams
-                .insert(stream, Account { charged: account.reading, closed: true, ..account });
+        for read in self.waiting.remove_stream(stream) {
+            self.waiting_shares.remove(read.from, 1);
+        }
+        if let Some(account) = self.accounts.get_mut(&stream) {
+            account.closed = true;
+            let unsent = self.charged.of_stream(stream) - account.reading;
+            self.free(stream, unsent);
         }
     }
 
-    pub fn stuck_stream(&self, now: Time) -> Option<StreamId> {
-        let stuck =
-            self.streams.iter().find(|(_, it)| !it.closed && now - it.moved_at >= STUCK_AFTER);
-        stuck.map(|(&stream, _)| stream)
+    /// A stream that should be closed, because it holds memory and takes nothing.
+    pub fn stalled_stream(&self, now: Time) -> Option<StreamId> {
+        let is_shut_out = |read: &Read| {
+            self.charged.of_stream(read.from.stream) == 0
+                && !may_start(read, &self.charged, self.memory_bytes)
+        };
+        let limit = match self.waiting.heads().any(is_shut_out) {
+            true => timeouts::STALLED_READER_IN_THE_WAY,
+            false => timeouts::STALLED_READER,
+        };
+        let has_unsent = |it: &&Account| self.charged.of_stream(it.from.stream) > it.reading;
+        let oldest = self.accounts.values().filter(has_unsent).min_by_key(|it| it.moved_at)?;
+        (now - oldest.moved_at >= limit).then_some(oldest.from.stream)
     }
+}
+
+fn may_start(read: &Read, charged: &Shares, memory: usize) -> bool {
+    let (of_stream, of_key) = (charged.of_stream(read.from.stream), charged.of_key(read.from.key));
+    if of_stream == 0 {
+        // One key's last read may be of the largest size, and must still leave some reserve.
+        return of_key < memory * 3 / 2 && charged.total() < 2 * memory + MAX_CHUNK_BYTES;
+    }
+    let fits = charged.total() + charge(read.chunk.size as usize) <= memory;
+    fits && of_stream < memory / 4 && of_key < memory * 3 / 4
 }
 
 #[cfg(test)]
 mod tests {
+    use chunkcast_wire::KeyFingerprint;
+
     use super::*;
     use crate::core::tests::chunk;
 
-    #[test]
-    fn closing_a_stream_frees_no_memory_that_the_disk_is_still_filling() {
-        let read = |stream| Read { stream: StreamId::Accepted(stream), number: 0, chunk: chunk(1) };
-        let mut queue = ReadQueue::new(MIN_CHARGE_BYTES);
-        [1, 2].into_iter().for_each(|stream| assert!(queue.push(read(stream))));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1)));
-        queue.on_closed(StreamId::Accepted(1));
-        assert_eq!(queue.start_next(Time::ZERO), None);
-        assert!(!queue.on_read(Time::ZERO, StreamId::Accepted(1), 0));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(2)));
+    const MEMORY: usize = 64 << 20;
+
+    fn read(key: u64, stream: u64, size: usize) -> Read {
+        let from = Requester { key: KeyFingerprint(key), stream: StreamId::Accepted(stream) };
+        Read { from, number: 0, chunk: Chunk { size: size as u32, ..chunk(1) } }
+    }
+
+    /// Key 1 asks for all that it can on so many streams, and then takes none of it.
+    fn stalled(streams: u64, size: usize) -> ReadQueue {
+        let mut queue = ReadQueue::new(MEMORY);
+        for stream in 0..streams {
+            while queue.push(read(1, stream, size)) {}
+        }
+        while let Some(read) = queue.start_next(Time::ZERO) {
+            queue.on_read(Time::ZERO, read.from.stream, size);
+        }
+        queue
     }
 
     #[test]
-    fn a_reader_that_takes_nothing_does_not_hold_up_another() {
-        let read = |stream| Read { stream: StreamId::Accepted(stream), number: 0, chunk: chunk(1) };
-        let mut queue = ReadQueue::new(STREAM_SHARE * MIN_CHARGE_BYTES);
-        [1, 1, 2].into_iter().for_each(|stream| assert!(queue.push(read(stream))));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1)));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(2)));
+    fn closing_a_stream_frees_no_memory_that_the_disk_is_still_filling() {
+        let mut queue = ReadQueue::new(MIN_CHARGE_BYTES / 2);
+        [1, 2].into_iter().for_each(|stream| assert!(queue.push(read(1, stream, 0))));
+        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 1, 0)));
+        queue.on_closed(StreamId::Accepted(1));
         assert_eq!(queue.start_next(Time::ZERO), None);
-        queue.release(Time::ZERO, StreamId::Accepted(2), 0);
-        assert_eq!(queue.stuck_stream(Time::ZERO + STUCK_AFTER), Some(StreamId::Accepted(1)));
-        queue.release(Time::ZERO, StreamId::Accepted(1), 0);
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1)));
+        assert!(!queue.on_read(Time::ZERO, StreamId::Accepted(1), 0));
+        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 2, 0)));
+    }
+
+    #[test]
+    fn four_stalled_streams_do_not_hold_up_a_fifth_of_the_same_key() {
+        let mut queue = stalled(4, 4 << 20);
+        assert!(queue.push(read(1, 99, 4 << 20)));
+        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 99, 4 << 20)));
+    }
+
+    #[test]
+    fn no_number_of_stalled_streams_holds_up_another_key() {
+        for size in [1, 4 << 20, 40 << 20, MAX_CHUNK_BYTES] {
+            let mut queue = stalled(5000, size);
+            assert!(queue.charged.total() < MEMORY * 3 / 2 + MAX_CHUNK_BYTES);
+            assert!(queue.push(read(2, 9999, MAX_CHUNK_BYTES)));
+            assert_eq!(queue.start_next(Time::ZERO), Some(read(2, 9999, MAX_CHUNK_BYTES)));
+        }
+    }
+
+    #[test]
+    fn a_stalled_stream_is_closed_sooner_if_it_shuts_another_out() {
+        let is_closed_after = |streams, span| {
+            stalled(streams, MAX_CHUNK_BYTES).stalled_stream(Time::ZERO + span).is_some()
+        };
+        assert!(!is_closed_after(1, timeouts::STALLED_READER_IN_THE_WAY));
+        assert!(is_closed_after(1, timeouts::STALLED_READER));
+        assert!(is_closed_after(3, timeouts::STALLED_READER_IN_THE_WAY));
     }
 }

@@ -118,7 +118,7 @@ impl Rebuilder {
         net: &mut NetOut,
     ) -> Time {
         let mut wake = self.fetcher.poll(now, map, net);
-        while let Some(Fetched { token, record, bytes }) = self.fetcher.next_fetched() {
+        while let Some(Fetched { token, record, bytes, .. }) = self.fetcher.next_fetched() {
             self.fetching.remove(&token);
             match bytes {
                 Some(bytes) => {

@@ -3,8 +3,9 @@
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, Control, Holder, Holding, Message, NetOut, Record, Refusal, Reply, Request,
-    Role, Source, StreamEvent, StreamId, Time, timeouts,
+    Chunk, ChunkId, Control, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message, NetOut,
+    Record, Refusal, Reply, Request, Requester, Role, Source, StreamEvent, StreamId, Time,
+    timeouts,
 };
 
 use super::ServerCore;
@@ -30,6 +31,13 @@ pub struct ScrubRequest {
     errand: Errand,
 }
 
+pub struct Connection {
+    role: Role,
+    key: KeyFingerprint,
+    /// A map is large and a request for it is not, so each stream gets only one.
+    has_map: bool,
+}
+
 impl ServerCore {
     pub(super) fn on_visitor(
         &mut self,
@@ -39,7 +47,9 @@ impl ServerCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer } => self.admins.extend((peer == Role::Admin).then_some(stream)),
+            StreamEvent::Up { peer, key } => {
+                self.connections.insert(stream, Connection { role: peer, key, has_map: false });
+            }
             StreamEvent::Message(Message::Request { number, request }) => {
                 if let Some(reply) = self.on_request(now, stream, number, request) {
                     net.send(stream, Message::Reply { number, reply });
@@ -56,7 +66,7 @@ impl ServerCore {
 
     pub(super) fn dismiss(&mut self, stream: StreamId, net: &mut NetOut) {
         net.close(stream);
-        self.admins.remove(&stream);
+        self.connections.remove(&stream);
         self.reads.on_closed(stream);
         self.scrub_requests.retain(|request| request.stream != stream);
     }
@@ -70,10 +80,24 @@ impl ServerCore {
         request: Request,
     ) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
+        let connection = self.connections.get_mut(&stream)?;
+        let (from, is_admin) =
+            (Requester { key: connection.key, stream }, connection.role == Role::Admin);
         match request {
-            Request::Read(chunk) => {
-                (!self.reads.push(Read { stream, number, chunk })).then_some(busy)
+            Request::Read(chunk) if chunk.size as usize > MAX_CHUNK_BYTES => {
+                Some(Reply::Refused(Refusal::Unavailable))
             }
+            Request::Read(chunk) => {
+                (!self.reads.push(Read { from, number, chunk })).then_some(busy)
+            }
+            Request::Lookup(ids) if self.lookups.start(from, number, ids.len()) => {
+                for id in ids {
+                    self.jobs.submit(Job::Lookup(id), Purpose::Lookup(from));
+                }
+                None
+            }
+            Request::Lookup(_) => Some(busy),
+            Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
             Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
             Request::Scrub | Request::Discard
@@ -85,7 +109,7 @@ impl ServerCore {
             Request::Discard if self.registrar.session().is_none() => {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
-            Request::Scrub | Request::Discard if self.admins.contains(&stream) => {
+            Request::Scrub | Request::Discard if is_admin => {
                 let errand =
                     if request == Request::Scrub { Errand::Urgent } else { Errand::Discard };
                 let walk = self.patrol.request(errand);
@@ -106,7 +130,7 @@ impl ServerCore {
     pub(super) fn on_read(
         &mut self,
         now: Time,
-        Read { stream, number, chunk }: Read,
+        Read { from: Requester { stream, .. }, number, chunk }: Read,
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {

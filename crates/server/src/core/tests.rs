@@ -88,6 +88,8 @@ impl Rig {
     fn read(&mut self, index: usize) {
         let request = Message::Request { number: 0, request: Request::Read(chunk(index)) };
         let stream = StreamId::Accepted(index as u64 % 8);
+        let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Reader);
+        self.core.on_stream(self.now, stream, up, &mut self.out);
         self.core.on_stream(self.now, stream, StreamEvent::Message(request), &mut self.out);
     }
 

@@ -1,5 +1,7 @@
 //! A server with one committed copy, against a peer that says whatever it likes.
 
+use std::collections::BTreeSet;
+
 use chunkcast_store::{Copy, Identity, Standing};
 use chunkcast_wire::{
     Admission, ClusterId, Incarnations, LeaderStatus, MapUpdate, Mark, Outcome, Request, Retirable,
@@ -49,7 +51,7 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
             let answers = match op {
                 StreamOp::Open(addr) if addr.ip() == location(THIEF.0).addr.ip() => {
                     to_thief.insert(stream);
-                    let up = StreamEvent::Up { peer: Role::Server(THIEF) };
+                    let up = StreamEvent::up_with_usual_key(Role::Server(THIEF));
                     core.on_stream(now, stream, up, &mut out);
                     continue;
                 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    ClusterStatus, Healing, Message, NetOut, Refusal, Reply, Request, Role, ServerId, ServerStatus,
-    StreamEvent, StreamId, Time,
+    ClusterStatus, Healing, Message, NetOut, Refusal, Reply, Request, Requester, Role, ServerId,
+    ServerStatus, StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -28,7 +28,7 @@ impl VoterCore {
     ) {
         let Some((server, lane)) = self.peers.owner(stream) else { return };
         match event {
-            StreamEvent::Up { peer } if peer != Role::Server(server) => {
+            StreamEvent::Up { peer, .. } if peer != Role::Server(server) => {
                 tracing::warn!(%server, ?peer, "somebody else answers at a voter's address");
                 net.close(stream);
                 self.peers.on_closed(now, server, lane);
@@ -57,15 +57,15 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer } => self.guests.arrive(now, stream, peer, net),
+            StreamEvent::Up { peer, key } => self.guests.arrive(now, stream, peer, key, net),
             StreamEvent::Closed { .. } => {
                 self.guests.leave(stream);
                 self.watchers.on_closed(stream);
             }
             StreamEvent::BytesSent(_) => {}
             StreamEvent::Message(message) => {
-                if let Some(role) = self.guests.hear(now, stream)
-                    && !self.on_message(now, stream, role, message, net)
+                if let Some((role, key)) = self.guests.hear(now, stream)
+                    && !self.on_message(now, Requester { key, stream }, role, message, net)
                 {
                     tracing::warn!(?role, "closed a stream whose peer said what it may not");
                     self.guests.expel(stream, net);
@@ -78,11 +78,12 @@ impl VoterCore {
     fn on_message(
         &mut self,
         now: Time,
-        stream: StreamId,
+        from: Requester,
         role: Role,
         message: Message,
         net: &mut NetOut,
     ) -> bool {
+        let stream = from.stream;
         if let (Message::Attach { .. } | Message::Activate, Role::Writer | Role::Admin) =
             (&message, role)
         {
@@ -107,7 +108,7 @@ impl VoterCore {
                 }
             }
             (Message::Request { number, request }, _) => {
-                self.on_request(now, Asker { stream, number }, role, request, net);
+                self.on_request(Asker { from, number }, role, request, net);
             }
             (Message::Register(request), Role::Server(server))
                 if request.location.server == server =>
@@ -132,22 +133,15 @@ impl VoterCore {
         true
     }
 
-    fn on_request(
-        &mut self,
-        now: Time,
-        asker: Asker,
-        role: Role,
-        request: Request,
-        net: &mut NetOut,
-    ) {
+    fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
             Request::Drain { .. } | Request::Retire(_) if role != Role::Admin => Refusal::Denied,
-            Request::Retire(ref it) if !self.config.verifier.verify(it) => Refusal::Denied,
             Request::Retirements { from } if matches!(role, Role::Server(_)) => {
                 return self.watchers.watch(asker, from);
             }
+            _ if !self.queries.has_room(asker) => Refusal::Busy,
+            Request::Retire(ref it) if !self.config.verifier.verify(it) => Refusal::Denied,
             Request::Retirements { .. } => Refusal::Denied,
-            _ if self.queries.is_full() => Refusal::Busy,
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);
             }
@@ -158,18 +152,15 @@ impl VoterCore {
             | Request::Retire(_) => {
                 return self.queries.await_majority(asker, request);
             }
-            Request::Status => {
-                let leader =
-                    self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
-                let Some(leader) = leader else {
-                    return asker.reply(Reply::Status(self.status(now)), net);
-                };
-                let token = self.queries.await_status(now, asker);
-                return self.say(now, leader, &Council::AskStatus(token), net);
+            // A voter that may be on an old disk answers nothing until it has caught up.
+            Request::Lookup(_) if !self.can_serve() || self.replica.is_recovering() => {
+                return asker.reply(Reply::Unconfirmed(Vec::new()), net);
             }
-            Request::Map if self.can_serve() => {
-                return asker.reply(Reply::Map(self.machine.ledger.map().whole()), net);
+            // These need no majority, but are large, so they too wait for their turn.
+            Request::Status | Request::Lookup(_) => {
+                return self.queries.skip_majority(asker, request);
             }
+            Request::Map if self.can_serve() => return self.queries.skip_majority(asker, request),
             Request::Map
             | Request::Read(_)
             | Request::Scrub
@@ -177,6 +168,16 @@ impl VoterCore {
             | Request::Vitals => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);
+    }
+
+    /// Passes a request for the status on to the leader, or answers it if there is no other.
+    pub(super) fn answer_status(&mut self, now: Time, asker: Asker, net: &mut NetOut) {
+        let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
+        let Some(leader) = leader else { return asker.reply(Reply::Status(self.status(now)), net) };
+        match self.queries.await_status(now, asker) {
+            Some(token) => self.say(now, leader, &Council::AskStatus(token), net),
+            None => asker.reply(Reply::Refused(Refusal::Busy), net),
+        }
     }
 
     fn on_council(

@@ -166,7 +166,7 @@ impl Cluster {
                         self.in_flight.push_back((
                             from.0.0,
                             to,
-                            StreamEvent::Up { peer: Self::role(from.0) },
+                            StreamEvent::up_with_usual_key(Self::role(from.0)),
                         ));
                     }
                 }

@@ -67,6 +67,11 @@ impl Guest {
         stream
     }
 
+    pub fn flood(&mut self, to: Addr, message: Message, times: usize) {
+        let stream = self.net.open(to);
+        (0..times).for_each(|_| self.net.send(stream, message.clone()));
+    }
+
     pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
         match event {
             StreamEvent::Up { .. } => {}

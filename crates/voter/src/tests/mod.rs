@@ -135,3 +135,30 @@ fn a_leader_hands_over_faster_than_an_election() {
     cluster.hand_over(old);
     assert!(cluster.until("a new leader", |c| c.leader() != old) < Duration::from_millis(50));
 }
+
+#[test]
+fn a_flood_of_listings_from_one_key_holds_up_neither_another_key_nor_the_log() {
+    let mut cluster = Cluster::start(9, 9);
+    cluster.write(0..2100, &[5, 6, 7]);
+    let leader = cluster.leader();
+    let request = Request::List { prefix: String::new(), after: None, limit: u32::MAX };
+    let list = Message::Request { number: 0, request };
+    cluster.guest(8).flood(cluster::location(leader).voter_addr(), list, 40_000);
+    cluster.run(Duration::from_millis(20));
+
+    let asked_at = cluster.now;
+    assert!(matches!(cluster.ask(leader, Request::Locate(chunk(0).id)), Reply::Located(Some(_))));
+    cluster.write(2100..2101, &[5, 6, 7]);
+    assert!(cluster.now - asked_at < Duration::from_millis(30));
+}
+
+#[test]
+fn a_voter_without_a_majority_still_tells_what_it_knows_to_be_committed() {
+    let mut cluster = Cluster::start(9, 10);
+    cluster.write(0..1, &[5, 6, 7]);
+    cluster.run(SECOND);
+    cluster.cut.extend([0, 8]);
+    cluster.run(SECOND * 2);
+    let reply = cluster.ask_as(8, 0, Request::Lookup(vec![chunk(1).id, chunk(0).id]));
+    assert!(matches!(&reply, Reply::Unconfirmed(it) if it.len() == 1 && it[0].chunk == chunk(0)));
+}
