@@ -437,3 +437,10 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** with five full voters and five empty servers, the table used up the fixed reserve of 128 MiB on all voters at once.
 - **Fix:** the reserve follows the table, and writes stop before the last 128 MiB;
   `writes_stop_while_the_log_needs_a_voter_that_is_short_of_space_and_retiring_goes_on`.
+
+## A forgotten `init` left a dead cluster, and the tools blamed the network
+
+- **Showed:** by following docs/deploy.md as a newcomer would. The servers logged only "serving", and `doctor` checked nothing, since it first waited for a voter.
+- **Fix:** a server's vitals, which need no voter, say whether its own voter runs and whether it has ever met a leader. The log, `status` and `doctor`
+  name a forgotten `init`, a folder of another user's and a wrong MTU. `init` is advised only if no server has ever met a leader, because after
+  lost disks it would be the wrong remedy. The tests are in `first_day.rs`.

@@ -2,6 +2,7 @@
 
 mod disks;
 mod network;
+mod setup;
 
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -73,8 +74,16 @@ impl Doctor {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let file = connection.file()?;
         let mut examiner = Examiner::connect(connection, &file)?;
-        let map = examiner.map(self.patience.timeout)?;
+        let from_voter = examiner.map(self.patience.timeout).ok();
+        let map = from_voter.clone().unwrap_or_else(|| file.seed_map());
         let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
+        if from_voter.is_none() {
+            let found = "no voter sent the cluster's map, so only the servers in the cluster file \
+                         were tried, and multicast was not";
+            let remedy =
+                "Mend what is named above. Clients need TCP to each voter's port plus one.";
+            findings.push(Finding::failed("map", found.into(), remedy));
+        }
         findings.extend(disks::of_servers(&vitals));
         findings.extend(disks::space(&vitals));
         findings.extend(self.data.iter().map(|folder| disks::of_folder(folder)));
@@ -87,6 +96,17 @@ impl Doctor {
         ensure!(failed.is_empty(), "these checks failed: {failed}");
         printed
     }
+}
+
+/// For `status`: names on standard error any slip in the setup that a quick look finds.
+pub fn note_slips(connection: &Connection) {
+    let look = || {
+        let file = connection.file()?;
+        anyhow::Ok(network::examine_briskly(&mut Examiner::connect(connection, &file)?, &file))
+    };
+    // If even that fails, `status` has met the same trouble, and reports it.
+    let findings = look().unwrap_or_default();
+    findings.iter().filter(|it| it.grade == Grade::Failed).for_each(output::note);
 }
 
 /// `a, b and 7 more`, or nothing if there are none.

@@ -38,6 +38,7 @@ To try it on this machine:
 
   chunkcast dev up /tmp/lab
   export CHUNKCAST_CLUSTER=/tmp/lab/cluster.toml
+  head -c 4000000 /dev/urandom > frame.raw
   chunkcast put run1/0 frame.raw
   chunkcast get run1/0 -o copy.raw
   chunkcast dev down /tmp/lab

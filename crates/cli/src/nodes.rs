@@ -1,5 +1,6 @@
 //! `init`, `server` and `relay`: one node each, from a configuration file.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
@@ -42,6 +43,19 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let file = ServerFile::load(self.config.path())?;
         chunkcast_server::init(&file)?;
+        let user = rustix::process::geteuid().as_raw();
+        if let Some(owner) = std::fs::metadata(&file.data)
+            .ok()
+            .map(|it| it.uid())
+            .filter(|&it| it != user && it != 0)
+        {
+            output::note(format_args!(
+                "Warning: the data folder belongs to user {owner}, who cannot write the files that \
+                 `init` has made as user {user}. If the server runs as its owner, first run \
+                 `chown -R {owner} {}`.",
+                file.data.display()
+            ));
+        }
         let path = self.config.path().display();
         output::note(format_args!("{} is ready; start it with `chunkcast server {path}`", file.id));
         Ok(())

@@ -39,6 +39,10 @@ pub struct Configure {
     /// How long a server may be away before its copies are rebuilt
     #[arg(long, value_name = "SECONDS", default_value_t = 600.0)]
     repair_after: f64,
+    /// Have each server answer /metrics, /live and /ready on this port, to all who can reach it.
+    /// Further servers of one machine take the ports that follow
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=60_000))]
+    metrics_port: Option<u16>,
 }
 
 impl Configure {
@@ -60,10 +64,18 @@ impl Configure {
         std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
         file.save(&path)?;
         create_keys(&ClusterFile::load(&path)?)?;
-        for Location { server, .. } in file.servers {
+        let mut servers_on = BTreeMap::<_, u16>::new();
+        for Location { server, addr, .. } in file.servers {
             let name = format!("server-{}", server.0);
-            ServerFile::new("cluster.toml".into(), server, self.data.join(&name))
-                .save(self.dir.join(name + ".toml"))?;
+            let earlier = servers_on.entry(*addr.ip()).or_default();
+            let metrics =
+                self.metrics_port.map(|port| (*addr.ip(), port.saturating_add(*earlier)).into());
+            *earlier += 1;
+            ServerFile {
+                metrics,
+                ..ServerFile::new("cluster.toml".into(), server, self.data.join(&name))
+            }
+            .save(self.dir.join(name + ".toml"))?;
         }
         output::note(format_args!(
             "Wrote the cluster's files in {dir}. Next:\n\

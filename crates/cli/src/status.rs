@@ -38,7 +38,13 @@ impl Status {
         if let Some(addr) = self.listen {
             return page::serve(connection, addr);
         }
-        let status = block_on(connection.connect(self.patience.timeout)?.status())?;
+        let status = block_on(connection.connect(self.patience.timeout)?.status());
+        // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
+        let is_broken = status.as_ref().map_or_else(Error::is_transient, |it| it.leader.is_none());
+        if is_broken || (status.is_ok() && !json) {
+            crate::doctor::note_slips(connection);
+        }
+        let status = status?;
         let printed = if json {
             output::json(&to_json(&status))
         } else {

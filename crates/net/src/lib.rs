@@ -10,6 +10,7 @@ mod datagram;
 mod driver;
 mod endpoint;
 pub mod keys;
+mod route;
 mod stream;
 
 use chunkcast_sys as sys;

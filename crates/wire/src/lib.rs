@@ -42,7 +42,7 @@ pub use space::Space;
 pub use time::*;
 pub use timing::*;
 pub use transfer::*;
-pub use vitals::{Ingest, Vitals, Waits};
+pub use vitals::{Ingest, Vitals, VoterState, Waits};
 
 /// How many servers keep each chunk.
 pub const REPLICAS: usize = 3;

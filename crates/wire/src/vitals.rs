@@ -15,6 +15,9 @@ pub struct Vitals {
     pub catching_up: bool,
     pub leader_term: Option<u64>,
     pub has_seat: bool,
+    pub voter: VoterState,
+    /// Whether it has ever heard from a leader, before or since its last start.
+    pub knows_founding: bool,
     /// `None` in the moment before its disks are first measured.
     pub space: Option<Space>,
     pub working_disks: u64,
@@ -25,6 +28,18 @@ pub struct Vitals {
     pub copies_in_progress: u64,
     pub damage_found: u64,
     pub ingest: Ingest,
+}
+
+/// What has become of the voter in a server's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VoterState {
+    /// Its folder holds no voter, which is right for most servers.
+    #[default]
+    Absent,
+    Running,
+    /// The server's user may not use the voter's files.
+    Forbidden,
+    Failed,
 }
 
 /// Counts since the server started.

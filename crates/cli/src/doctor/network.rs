@@ -1,17 +1,18 @@
 //! Each check asks only the servers that passed the one before, so that one fault gives one finding.
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, UdpSocket};
 use std::time::Duration;
 
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
-use chunkcast_wire::{Addr, ClusterMap, Lane, REPLICAS, Refusal, ServerId, Vitals};
+use chunkcast_wire::{ClusterMap, Lane, REPLICAS, Refusal, ServerId, Vitals};
 
-use super::{Finding, some_of};
+use super::{Finding, setup, some_of};
 use crate::examiner::{Answers, Examiner, Persistence, Target};
 
 /// A network that loses a tenth of its packets still passes.
 const THOROUGH: Persistence = Persistence { tries: 10, wait: Duration::from_millis(250) };
+/// For `status`, which people wait for.
+const BRISK: Persistence = Persistence { tries: 10, wait: Duration::from_millis(50) };
 const USUAL_MTUS: [usize; 5] = [9000, 4000, 1500, 1400, 1280];
 const SMALL: usize = 0;
 
@@ -20,18 +21,21 @@ pub fn examine(
     file: &ClusterFile,
     map: &ClusterMap,
 ) -> (Vec<Finding>, Vec<Vitals>) {
-    // A fenced server is known to be gone, and its copies have been rebuilt.
-    let members = map.members.values().filter(|it| !it.fenced).map(|it| it.location);
-    let mut targets: Vec<_> =
-        members.map(|at| Target { to: at.addr, members: [at.server].into() }).collect();
+    let mut targets = servers_of(map);
     let direct = examiner.ask(&targets, SMALL, THOROUGH);
     let vitals: Vec<_> = direct.vitals.values().copied().collect();
     let mut findings = vec![servers(&direct)];
     if vitals.is_empty() {
         return (findings, vitals);
     }
-    findings.push(voters(&vitals));
-    if !matches!(file.fabric, Fabric::Unicast {}) {
+    // A slip in the setup explains a missing majority, and has the better remedy.
+    let slips = setup::examine(file, &vitals);
+    if slips.is_empty() {
+        findings.push(voters(&vitals));
+    }
+    findings.extend(slips);
+    // Groups come with the map, so without a voter there are none to try.
+    if !matches!(file.fabric, Fabric::Unicast {}) && map.version > 0 {
         let mut groups = groups(map);
         leave_out(&mut groups, &direct);
         let heard = examiner.ask(&groups, SMALL, THOROUGH);
@@ -40,8 +44,28 @@ pub fn examine(
         targets.extend(groups);
     }
     leave_out(&mut targets, &direct);
-    findings.extend([mtu(examiner, file, &targets), buffers(&vitals)]);
+    findings.extend([mtu(examiner, file, &targets, THOROUGH), buffers(&vitals)]);
     (findings, vitals)
+}
+
+/// The few checks that `status` makes: for slips in the setup, and for a wrong MTU.
+pub fn examine_briskly(examiner: &mut Examiner, file: &ClusterFile) -> Vec<Finding> {
+    let mut targets = servers_of(&file.seed_map());
+    let direct = examiner.ask(&targets, SMALL, BRISK);
+    leave_out(&mut targets, &direct);
+    let mut findings = setup::examine(file, &Vec::from_iter(direct.vitals.values().copied()));
+    findings.push(if direct.vitals.is_empty() {
+        servers(&direct)
+    } else {
+        mtu(examiner, file, &targets, BRISK)
+    });
+    findings
+}
+
+/// A fenced server is left out: it is known to be gone, and its copies have been rebuilt.
+fn servers_of(map: &ClusterMap) -> Vec<Target> {
+    let members = map.members.values().filter(|it| !it.fenced).map(|it| it.location);
+    members.map(|at| Target { to: at.addr, members: [at.server].into() }).collect()
 }
 
 fn groups(map: &ClusterMap) -> Vec<Target> {
@@ -103,43 +127,36 @@ fn multicast(map: &ClusterMap, heard: &Answers) -> Finding {
     Finding::failed("multicast", format!("{names} did not hear {addresses}"), remedy)
 }
 
-fn mtu(examiner: &mut Examiner, file: &ClusterFile, targets: &[Target]) -> Finding {
+fn mtu(
+    examiner: &mut Examiner,
+    file: &ClusterFile,
+    targets: &[Target],
+    how: Persistence,
+) -> Finding {
     let mtu = usize::from(file.mtu);
-    let full = examiner.ask(targets, mtu, THOROUGH);
+    let full = examiner.ask(targets, mtu, how);
     let (raise, lower) = ("Raise the MTU of every port on the way", "in cluster.toml everywhere");
     if let Some(names) = some_of(silent(&full)) {
         let mut smaller = USUAL_MTUS.into_iter().filter(|&usual| usual < mtu);
-        let remedy =
-            match smaller.find(|&it| examiner.ask(&full.silent, it, THOROUGH).silent.is_empty()) {
-                Some(passes) => format!("{raise}, or set mtu = {passes} {lower}."),
-                None => format!("{raise}."),
-            };
+        let remedy = match smaller.find(|&it| examiner.ask(&full.silent, it, how).silent.is_empty())
+        {
+            Some(passes) => format!("{raise}, or set mtu = {passes} {lower}."),
+            None => format!("{raise}."),
+        };
         return Finding::failed(
             "mtu",
             format!("packets of {mtu} bytes do not reach {names}"),
             remedy,
         );
     }
-    // The kernel cuts a lone datagram into fragments that arrive, but refuses a writer's batches.
-    let hops: Vec<Addr> = match &file.fabric {
-        Fabric::Relay { addresses } => addresses.clone(),
-        _ => targets.iter().map(|it| it.to).filter(|to| !to.ip().is_multicast()).collect(),
-    };
-    match hops.into_iter().filter_map(|to| Some((route_mtu(to)?, to))).min() {
-        Some((least, to)) if least < mtu => Finding::failed(
+    match file.narrow_route() {
+        Some((to, least)) => Finding::failed(
             "mtu",
             format!("the route to {} takes {least} bytes, not {mtu}", to.ip()),
             format!("{raise}, this machine's too, or set mtu = {least} {lower}."),
         ),
         _ => Finding::ok("mtu", format!("packets of {mtu} bytes arrive")),
     }
-}
-
-/// What the kernel knows, from the device and from routers' complaints. It sends nothing.
-fn route_mtu(to: Addr) -> Option<usize> {
-    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    socket.connect(to).ok()?;
-    Some(rustix::net::sockopt::ip_mtu(&socket).ok()? as usize)
 }
 
 fn buffers(vitals: &[Vitals]) -> Finding {

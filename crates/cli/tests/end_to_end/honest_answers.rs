@@ -53,6 +53,8 @@ fn with_servers_down_nothing_is_called_stored_or_verified() {
     lab.kill("server:2");
     lab.await_status("the server was missed", |status| status["servers"][2]["up"] == false);
 
+    // The file has a record, but only two copies.
+    assert!((4..=6).contains(&lab.run("put run in --timeout 2").code));
     assert!(lab.run("scrub").exits(4).stderr.contains("not verified: server:2"));
     assert_eq!(exit_code_unread(&lab, "doctor"), Some(1));
 }

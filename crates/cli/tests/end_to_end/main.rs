@@ -5,6 +5,7 @@ mod bad_input;
 mod benchmarks;
 mod by_hand;
 mod faults;
+mod first_day;
 mod honest_answers;
 mod lab;
 mod operators;

@@ -181,3 +181,20 @@ fn a_voter_moves_to_a_disk_of_its_own_and_keeps_its_seat() {
     assert_eq!(std::fs::read(home.join("own/voter/seat")).unwrap(), seat);
     assert!(!home.join("data/voter").exists());
 }
+
+#[test]
+fn a_relay_serves_metrics() {
+    let dir = tempfile::tempdir().unwrap();
+    let ip = format!("127.{}.{}.3", rand::random_range(1..255), rand::random_range(1..255));
+    let file = format!("listen = '{ip}:7400'\nmetrics = '{ip}:7402'");
+    std::fs::write(dir.path().join("relay.toml"), file).unwrap();
+    let mut relay = crate::lab::command(dir.path(), "relay relay.toml");
+    let mut relay = relay.stderr(Stdio::piped()).spawn().unwrap();
+    let is_up = |line: std::io::Result<String>| line.unwrap().contains("the relay is up");
+    assert!(BufReader::new(relay.stderr.take().unwrap()).lines().any(is_up));
+    let mut stream = TcpStream::connect(format!("{ip}:7402")).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    let sheet = std::io::read_to_string(stream);
+    relay.kill().and_then(|()| relay.wait()).unwrap();
+    assert!(sheet.unwrap().contains("chunkcast_relay_delivered_bytes_total 0"));
+}

@@ -15,6 +15,8 @@ pub struct RelayFile {
     pub listen: Addr,
     /// For a [`Controller`](super::Controller), over TCP. Whoever reaches it can cut the network.
     pub control: Option<Addr>,
+    /// Where to answer `/metrics` and `/live`, in plain HTTP.
+    pub metrics: Option<Addr>,
     /// How many relays share the work, this one included.
     pub relays: usize,
     /// How many threads receive, how many send, and how many proxy. 0 suits the machine.
@@ -28,6 +30,7 @@ impl Default for RelayFile {
         RelayFile {
             listen: Addr::new([127, 0, 0, 1].into(), 7400),
             control: None,
+            metrics: None,
             relays: 1,
             threads: 0,
             seed: 1,

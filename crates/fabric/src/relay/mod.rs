@@ -15,6 +15,7 @@ mod file;
 mod hub;
 mod inlet;
 mod keeper;
+mod metrics;
 mod outlet;
 mod proxy;
 mod roster;
@@ -57,6 +58,13 @@ impl Relay {
     /// Serves until the process ends, or one of the relay's threads fails.
     pub fn run(file: &RelayFile) -> io::Result<()> {
         let relay = Relay::start(file)?;
+        if let Some(addr) = file.metrics {
+            let listener = TcpListener::bind(addr).map_err(|error| cannot_listen(addr, error))?;
+            let hub = relay.hub.clone();
+            thread::Builder::new()
+                .name("metrics".into())
+                .spawn(move || metrics::serve(&hub, listener))?;
+        }
         tracing::info!(addr = %relay.addr, "the relay is up");
         relay.failures.1.recv().map_or(Ok(()), Err)
     }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use chunkcast_transfer::Ticket;
-use chunkcast_wire::{Body, Control, Data, Ingest, Stage, Time, Transmit, Vitals};
+use chunkcast_wire::{Body, Control, Data, Ingest, Stage, Time, Transmit, Vitals, VoterState};
 
 use super::{MAX_COPIES_IN_PROGRESS, ServerCore};
 
 #[derive(Default)]
 pub struct Tally {
     ingest: Ingest,
+    voter: VoterState,
     /// When each undecided chunk was complete, and whether it has been stored since.
     open: BTreeMap<Ticket, (Time, bool)>,
 }
@@ -53,6 +54,11 @@ impl Tally {
 }
 
 impl ServerCore {
+    /// The voter runs outside the core, so the process says how it is.
+    pub fn set_voter_state(&mut self, state: VoterState) {
+        self.tally.voter = state;
+    }
+
     pub fn vitals(&self, now: Time) -> Vitals {
         let server = self.config.location.server;
         Vitals {
@@ -61,6 +67,8 @@ impl ServerCore {
             catching_up: self.registrar.lapses_to_make_good().is_some(),
             leader_term: self.attachment.status().leader_term,
             has_seat: self.attachment.map().seats.iter().any(|seat| seat.server == server),
+            voter: self.tally.voter,
+            knows_founding: self.standings.founding().is_some(),
             space: self.disks.space(),
             working_disks: self.disks.working() as u64,
             socket_bytes: self.config.socket_bytes as u64,

@@ -19,7 +19,7 @@ use chunkcast_net::{
 };
 use chunkcast_store::{OpenError, Recovered, Store, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
-use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId};
+use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
 
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
@@ -68,6 +68,17 @@ pub enum ServerError {
     Voter(#[from] chunkcast_voter::OpenError),
 }
 
+impl ServerError {
+    fn is_permission_denied(&self) -> bool {
+        let (ServerError::Folder { error, .. }
+        | ServerError::Voter(chunkcast_voter::OpenError::Io(error))) = self
+        else {
+            return false;
+        };
+        error.kind() == io::ErrorKind::PermissionDenied
+    }
+}
+
 /// What the calling thread of [`run`] waits for. The core sends a few a second at most.
 enum Event {
     TakeSeat(SeatId, ClusterMap),
@@ -113,10 +124,9 @@ pub fn run(
     }
     let folder = voter_folder(file)?;
     let voter_space = VoterSpace::default();
-    let (stores, recovered) = open_stores(file, &cluster, &voter_space, &open_disk)?
-        .into_iter()
-        .map(Option::unzip)
-        .unzip();
+    let stores = open_stores(file, &cluster, &voter_space, &open_disk)?;
+    let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
+    let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
     let endpoint = Endpoint::bind(&cluster, &credential, config)?;
@@ -133,15 +143,18 @@ pub fn run(
         trust_disk: file.trust_disk,
         seat: None,
         voter: None,
+        state: Default::default(),
     };
-    complain(host.resume());
+    let resumed = host.resume();
+    host.report(resumed);
+    warn_of_slips(file, &cluster, is_new && host.state.get() == VoterState::Absent);
 
     let config = file.config(location, credential.verifier(), endpoint.socket_bytes());
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
-    let core = Monitored::start(file, core, driver.handle())?;
+    let core = Monitored::start(file, core, driver.handle(), host.state.clone())?;
     let serving = serve(driver, core, stores, events.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
     spawn("stop", move || drop(stop.recv().map(|()| events.send(Event::Stop(Ok(()))))))?;
@@ -263,19 +276,25 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
         };
         match event {
             Some(Event::Stop(result)) => return result,
-            Some(Event::TakeSeat(seat, map)) => complain(host.take(seat, &map)),
+            Some(Event::TakeSeat(seat, map)) => {
+                let taken = host.take(seat, &map);
+                host.report(taken);
+            }
             Some(Event::LeaveSeatBelow(seat)) if host.seat.is_some_and(|own| own < seat) => {
                 tracing::info!("the log has removed this server's seat");
-                complain(host.leave());
+                let left = host.leave();
+                host.report(left);
             }
             Some(Event::VoterFailed(seat, reason)) if host.seat == Some(seat) => {
                 tracing::error!("the voter has stopped, and will be tried again: {reason}");
                 host.halt();
+                host.state.set(VoterState::Failed);
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
             Some(_) => {}
             None => {
-                complain(host.resume());
+                let resumed = host.resume();
+                host.report(resumed);
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
         }
@@ -287,9 +306,23 @@ fn exists(path: &Path) -> Result<bool, ServerError> {
     path.try_exists().map_err(|error| ServerError::Folder { path: path.into(), error })
 }
 
-fn complain(result: Result<(), ServerError>) {
-    if let Err(error) = result {
-        tracing::error!("this server cannot vote now: {error}");
+/// Two slips of a cluster's first day that would otherwise look like a broken network.
+fn warn_of_slips(file: &ServerFile, cluster: &ClusterFile, is_blank: bool) {
+    if is_blank && cluster.voters.contains(&file.id) {
+        tracing::warn!(
+            "this founding voter has an empty folder. If its disk was replaced, all is well. If the \
+             cluster is new and has never stored anything, stop the server, move {} aside, run \
+             `chunkcast init`, and start it again",
+            file.data.display()
+        );
+    }
+    if let Some((to, mtu)) = cluster.narrow_route() {
+        tracing::error!(
+            "the route to {} takes packets of {mtu} bytes, not {}, so large writes will stall. Raise \
+             the MTU of every port on the way, or set mtu = {mtu} in cluster.toml everywhere",
+            to.ip(),
+            cluster.mtu
+        );
     }
 }
 

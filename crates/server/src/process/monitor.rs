@@ -14,6 +14,7 @@ use chunkcast_wire::{
     Control, Core, Data, NetOut, Outbox, Refusal, Source, StreamEvent, StreamId, Time, Vitals,
 };
 
+use super::seat::SharedVoterState;
 use super::{ServerError, ServerFile, spawn};
 use crate::{JobDone, ServerCore, ServerEffect};
 
@@ -28,6 +29,7 @@ pub struct Monitored {
     core: ServerCore,
     board: Board,
     pin_at: Time,
+    voter: SharedVoterState,
 }
 
 impl Monitored {
@@ -36,6 +38,7 @@ impl Monitored {
         file: &ServerFile,
         core: ServerCore,
         driver: Handle<JobDone>,
+        voter: SharedVoterState,
     ) -> Result<Monitored, ServerError> {
         let now = chunkcast_net::now();
         let board = Arc::new(Mutex::new((now, core.vitals(now))));
@@ -43,7 +46,7 @@ impl Monitored {
             let folders = [&file.data].into_iter().chain(&file.more_data).cloned().collect();
             Monitor { board: board.clone(), driver, folders }.listen(addr)?;
         }
-        Ok(Monitored { core, board, pin_at: now })
+        Ok(Monitored { core, board, pin_at: now, voter })
     }
 }
 
@@ -78,6 +81,7 @@ impl Core for Monitored {
         if now >= self.pin_at
             && let Ok(mut board) = self.board.try_lock()
         {
+            self.core.set_voter_state(self.voter.get());
             (*board, self.pin_at) = ((now, self.core.vitals(now)), now + PIN_EVERY);
         }
         wake

@@ -1,7 +1,7 @@
 //! Running a voter inside the server's process, for as long as the server has a seat.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fs, io};
@@ -10,7 +10,7 @@ use chunkcast_disk::Disk;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{LANES, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
-use chunkcast_wire::{ClusterMap, Location, SeatId};
+use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::{Event, ServerError, exists, spawn};
 
@@ -31,6 +31,21 @@ pub struct SeatHost<'a> {
     pub trust_disk: bool,
     pub seat: Option<SeatId>,
     pub voter: Option<Voter>,
+    pub state: SharedVoterState,
+}
+
+/// How the voter is, for the server's vitals.
+#[derive(Clone, Default)]
+pub struct SharedVoterState(Arc<Mutex<VoterState>>);
+
+impl SharedVoterState {
+    pub fn get(&self) -> VoterState {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set(&self, state: VoterState) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = state;
+    }
 }
 
 pub struct Voter {
@@ -51,6 +66,26 @@ impl SeatHost<'_> {
             self.trust_disk = false;
         }
         Ok(())
+    }
+
+    /// Logs the outcome of starting or leaving a voter, and shows it in the server's vitals.
+    pub fn report(&self, outcome: Result<(), ServerError>) {
+        self.state.set(match outcome {
+            Ok(()) if self.voter.is_some() => VoterState::Running,
+            Ok(()) => VoterState::Absent,
+            Err(error) if error.is_permission_denied() => {
+                let folder = self.folder.display();
+                tracing::error!(
+                    "this server cannot vote: {error}. If another user ran `init`, give {folder} to \
+                     this one with `chown -R`, and restart the server"
+                );
+                VoterState::Forbidden
+            }
+            Err(error) => {
+                tracing::error!("this server cannot vote now: {error}");
+                VoterState::Failed
+            }
+        });
     }
 
     /// Whether there is a seat whose voter has failed or could not start.
