@@ -28,6 +28,8 @@ pub(crate) struct Timing {
     pub long_grace: Duration,
     /// 1 s until a read fails, a snapshot is asked for again, or a floor is measured again.
     pub patience: Duration,
+    /// 2 s that a leader waits for one write to its own disk, before it passes on the lead.
+    pub stalled_disk: Duration,
     /// 10 s of silence, and the log is no longer kept for a peer.
     pub absence: Duration,
 }
@@ -50,6 +52,7 @@ impl Timing {
             grace: heartbeat * 12,
             long_grace: heartbeat * 40,
             patience: heartbeat * 20,
+            stalled_disk: heartbeat * 40,
             absence: heartbeat * 200,
         }
     }

@@ -58,6 +58,11 @@ impl Writes {
         self.latencies[0].min(self.latencies[1])
     }
 
+    /// For how long the write that is out has been so.
+    pub fn waited(&self, now: Time) -> Duration {
+        self.out.as_ref().map_or(Duration::ZERO, |out| now - out.since)
+    }
+
     fn is_due(&self, state: HardState) -> bool {
         self.changed_after.is_some() || self.written != (state.term, state.vote)
     }

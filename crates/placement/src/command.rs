@@ -2,8 +2,8 @@
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, Outcome, Registration, Retirement, Run, ServerId,
-    Session,
+    Admission, Chunk, ChunkId, Claims, Founding, Outcome, Registration, Retirable, Retirement, Run,
+    ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,13 @@ pub enum Command {
     Unexplained {
         server: ServerId,
         copies: u64,
+    },
+    /// The leader has not heard from this server for so long, or with 0, has heard from it again.
+    /// It only lets the next leader go on counting, and does nothing if there is a newer session.
+    Silent {
+        server: ServerId,
+        session: Session,
+        millis: u64,
     },
 }
 
@@ -93,6 +100,8 @@ pub enum Notice {
         server: ServerId,
         chunk: Chunk,
     },
+    /// For the healer: these chunks are retired, and need no more copies.
+    Retired(Retirable),
     /// For the healer: a record changed, or was born needing work.
     Changed {
         id: ChunkId,

@@ -5,6 +5,7 @@ mod retiring;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
@@ -45,6 +46,8 @@ pub struct Ledger {
     /// Whether a record ever needed work for a reason that `upheavals` does not count.
     ever_flagged: bool,
     custody: Custody,
+    /// For how long each silent server that is not yet fenced has been silent, in milliseconds.
+    silences: BTreeMap<ServerId, u64>,
 }
 
 impl Ledger {
@@ -61,6 +64,7 @@ impl Ledger {
             upheavals: 0,
             ever_flagged: false,
             custody: Custody::default(),
+            silences: BTreeMap::new(),
         }
     }
 
@@ -77,6 +81,7 @@ impl Ledger {
             upheavals: old.upheavals,
             ever_flagged: old.ever_flagged,
             custody: Custody { unnumbered, ..Custody::default() },
+            silences: BTreeMap::new(),
         }
     }
 
@@ -116,6 +121,16 @@ impl Ledger {
     /// A server's newest session, and whether it is still open.
     pub fn session(&self, server: ServerId) -> (Session, bool) {
         self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
+    }
+
+    /// The silences that leaders have recorded with [`Command::Silent`].
+    pub fn silences(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.silences.iter().map(|(&server, &millis)| (server, Duration::from_millis(millis)))
+    }
+
+    /// The recorded silence of one server. It is zero if there is none.
+    pub fn silence(&self, server: ServerId) -> Duration {
+        Duration::from_millis(self.silences.get(&server).copied().unwrap_or(0))
     }
 
     /// Counts the events that may change the [`Condition`] of records without touching them.
@@ -159,7 +174,15 @@ impl Ledger {
                     && self.session(server).0 == session
                 {
                     self.set_member(Member { fenced: true, ..member });
+                    self.silences.remove(&server);
                     self.lapse(server, notices);
+                }
+            }
+            Command::Silent { server, session, millis } => {
+                let unfenced = self.map().members.get(&server).is_some_and(|it| !it.fenced);
+                if unfenced && self.session(server).0 == session {
+                    self.silences.insert(server, millis);
+                    self.silences.retain(|_, millis| *millis > 0);
                 }
             }
             Command::Expire { through } => {
@@ -225,6 +248,7 @@ impl Ledger {
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
             incarnations = account.admit(incarnations, &request.disks);
             self.accounts.insert(server, account);
+            self.silences.remove(&server);
             self.custody.foreign.remove(&server);
             self.pending.take(|claim| claim.holder.server == server);
             let (location, draining) = (request.location, old.is_some_and(|old| old.draining));

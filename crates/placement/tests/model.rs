@@ -235,7 +235,7 @@ impl World {
                 let released = !matches!(outcome, Outcome::Pending | Outcome::Holder { .. });
                 released.then_some((server, Told::Released { session, number }))
             }
-            Notice::Changed { .. } | Notice::Replaced { .. } => None,
+            Notice::Changed { .. } | Notice::Replaced { .. } | Notice::Retired(_) => None,
         }
     }
 

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use chunkcast_consensus::PeerMessage;
-use chunkcast_wire::{Addr, ClusterStatus, Message, Record, Retirement, ServerId, Space, codec};
+use chunkcast_wire::{
+    Addr, ClusterStatus, Message, Record, Retirement, SeatId, ServerId, Space, codec,
+};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 2;
@@ -66,6 +68,8 @@ pub(crate) enum Council {
     Spaces(Vec<(ServerId, Space)>),
     /// From the leader, to be passed on to writers.
     FullServers(Vec<ServerId>),
+    /// To the leader, repeated: rot was found in the table of the sender, which has this seat.
+    TableDamaged(SeatId),
 }
 
 impl Council {

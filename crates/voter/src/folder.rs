@@ -95,6 +95,9 @@ impl Slot {
 
     pub fn clear(self, disk: &dyn Disk) -> io::Result<()> {
         disk.remove_table(self.table())?;
+        if disk.list()?.iter().any(|name| name == self.damage_marker()) {
+            disk.remove(self.damage_marker())?;
+        }
         disk.sync_names()
     }
 
@@ -102,6 +105,11 @@ impl Slot {
         disk.sync_names()?;
         disk.rename(self.other().marker(), self.marker())?;
         disk.sync_names()
+    }
+
+    /// An empty file that says that rot was found in this table.
+    pub fn damage_marker(self) -> &'static str {
+        if self == Slot::A { "placements-a-damaged" } else { "placements-b-damaged" }
     }
 
     fn table(self) -> &'static str {

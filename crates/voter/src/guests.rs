@@ -167,7 +167,7 @@ impl Guests {
                     self.replaced.entry(server).or_default().push(chunk);
                 }
             }
-            Notice::Changed { .. } => {}
+            Notice::Changed { .. } | Notice::Retired(_) => {}
         }
     }
 

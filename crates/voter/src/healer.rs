@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use backlog::Backlog;
 use chunkcast_placement::{Condition, Records};
-use chunkcast_wire::{ChunkId, Healing, Record, ServerId, Time};
+use chunkcast_wire::{ChunkId, Healing, Record, Retirable, ServerId, Time};
 use errands::{Choice, Errands};
 use survey::Survey;
 pub(crate) use survey::{Findings, Slice};
@@ -65,6 +65,13 @@ impl Healer {
     pub fn on_changed(&mut self, now: Time, id: ChunkId, condition: Condition) {
         self.errands.finish(now, &id);
         self.backlog.set(id, condition);
+    }
+
+    /// Only these chunks are forgotten. A new survey for each retirement would never end in a
+    /// cluster that retires as fast as it writes.
+    pub fn on_retired(&mut self, target: &Retirable) {
+        self.errands.cancel(target);
+        self.backlog.forget(target);
     }
 
     pub fn on_findings(&mut self, findings: Findings, machine: &Machine) {

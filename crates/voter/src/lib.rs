@@ -22,6 +22,7 @@ mod office;
 mod peers;
 mod queries;
 mod retirements;
+mod scrubber;
 mod seating;
 mod snapshot;
 mod spaces;

@@ -1,10 +1,14 @@
 //! The leader's view of which servers are alive, from the voters that they are attached to.
 //!
 //! It decides only when to propose a fence. A wrong guess costs a rebuild, never a wrong answer.
+//!
+//! The wait for a dead server is ten minutes by default, and leaders may change more often than that.
+//! So each leader records the silences that it has counted in the log, and the next goes on from there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use chunkcast_placement::Ledger;
 use chunkcast_wire::{ServerId, Time};
 
 /// A voter reports the servers that it heard from within this time.
@@ -16,6 +20,9 @@ const TIME_TO_MOVE: Duration = Duration::from_secs(3);
 pub(crate) struct Liveness {
     /// No silence counts from before this: when the leader began to listen without a break.
     since: Time,
+    /// The silences that earlier leaders counted, for servers that this one has not heard from.
+    /// `None` until this leader has applied all that they committed.
+    inherited: Option<BTreeMap<ServerId, Duration>>,
     /// When each server was last reported, and by which voter.
     sightings: BTreeMap<ServerId, (Time, ServerId)>,
     /// When each voter last reported.
@@ -27,7 +34,18 @@ pub(crate) struct Liveness {
 impl Liveness {
     pub fn new(now: Time) -> Liveness {
         let (sightings, reports, admissions) = Default::default();
-        Liveness { since: now, sightings, reports, admissions }
+        Liveness { since: now, inherited: None, sightings, reports, admissions }
+    }
+
+    /// Takes over the silences in the log, once. Call it only when the ledger is current.
+    pub fn inherit(&mut self, ledger: &Ledger) {
+        self.inherited.get_or_insert_with(|| ledger.silences().collect());
+    }
+
+    /// Whether this leader has listened for long enough to have heard from a server that is back.
+    /// Until then it must not fence one for a silence that others counted.
+    pub fn has_listened(&self, now: Time, repair_after: Duration) -> bool {
+        now - self.since >= TIME_TO_MOVE.min(repair_after)
     }
 
     pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
@@ -55,7 +73,13 @@ impl Liveness {
             if orphaned && now - at > UP_WITHIN { at + TIME_TO_MOVE } else { at }
         });
         let admitted = self.admissions.get(&server).copied();
-        now - sighted.into_iter().chain(admitted).fold(self.since, Time::max)
+        match sighted.into_iter().chain(admitted).max() {
+            Some(heard) => now - heard.max(self.since),
+            None => {
+                let inherited = self.inherited.as_ref().and_then(|it| it.get(&server));
+                (now - self.since) + inherited.copied().unwrap_or_default()
+            }
+        }
     }
 }
 

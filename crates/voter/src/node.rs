@@ -27,6 +27,7 @@ use crate::office::Office;
 use crate::peers::Peers;
 use crate::queries::Queries;
 use crate::retirements::RetirementWatchers;
+use crate::scrubber::{self, Scrubber};
 use crate::snapshot::{Inbound, Outbound, Progress};
 use crate::spaces::Spaces;
 use crate::work::{Done, Job};
@@ -58,6 +59,7 @@ pub struct VoterCore {
     bustle: Bustle,
     outbound: Outbound,
     inbound: Inbound,
+    scrubber: Scrubber,
     office: Option<Office>,
     /// The term in which this voter last told a leader who is alive.
     reported_in: Option<u64>,
@@ -111,6 +113,7 @@ impl VoterCore {
             bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
             inbound: Inbound::new(slot.other()),
+            scrubber: Scrubber::open(&*disk, slot, now)?,
             office: None,
             reported_in: None,
             last_reached_leader: now,
@@ -142,6 +145,9 @@ impl VoterCore {
     }
 
     fn fail(&mut self, error: io::Error, out: &mut Out) {
+        if scrubber::is_damage(&error) {
+            Job::MarkDamaged.submit(out);
+        }
         self.stop(VoterEffect::Failed(format!("the voter cannot use its folder: {error}")), out);
     }
 
@@ -182,6 +188,7 @@ impl VoterCore {
                     tracing::info!(position.index, "installed a snapshot");
                     (self.has_state, self.office) = (true, None);
                     self.replica.installed(now, position);
+                    self.scrubber.on_new_table();
                     // The outcomes of the entries that the snapshot covers are never sent.
                     self.intake.report_loss();
                 }
@@ -191,6 +198,7 @@ impl VoterCore {
             }
             Done::Page(page) => self.outbound.on_page(page),
             Done::Measured(usage) => self.headroom.on_measured(now, usage, out),
+            Done::Scrubbed(scrubbed) => self.scrubber.on_scrubbed(now, scrubbed),
             Done::Survey(findings) => {
                 if let Some(office) = &mut self.office {
                     office.healer.on_findings(findings, &self.machine);
@@ -234,6 +242,7 @@ impl VoterCore {
 
         if !self.inbound.is_installing() {
             wake = wake.min(self.heal(now, out)?);
+            self.scrubber.poll(now, self.machine.records.table(), out);
             let forward = self.outbound.needs_checkpoints();
             self.machine.checkpoint_if_due(now, || self.replica.position(), forward, out);
         }
@@ -324,10 +333,17 @@ impl VoterCore {
 
     fn report_alive(&mut self, now: Time, net: &mut NetOut) {
         let alive = self.guests.servers_heard_within(now, REPORT_COVERS);
+        let damaged = self.scrubber.is_damaged().then(|| self.seat());
         if let Some(office) = &mut self.office {
             office.liveness.on_report(now, self.config.me, &alive);
+            if let Some(seat) = damaged {
+                office.seating.on_damaged(seat);
+            }
         } else if let Some(leader) = self.other_leader() {
             self.say(now, leader, &Council::Alive(alive), net);
+            if let Some(seat) = damaged {
+                self.say(now, leader, &Council::TableDamaged(seat), net);
+            }
         }
         self.share_spaces(now, net);
     }
@@ -434,6 +450,7 @@ impl VoterCore {
                     (Notice::Changed { id, condition }, Some(office)) => {
                         office.healer.on_changed(now, id, condition);
                     }
+                    (Notice::Retired(target), Some(office)) => office.healer.on_retired(&target),
                     (notice, office) => {
                         if let (Notice::Admitted { server, .. }, Some(office)) = (&notice, office) {
                             office.liveness.on_admitted(now, *server);

@@ -1,4 +1,4 @@
-//! What a voter does only while it leads. None of it is saved: each leader starts afresh.
+//! What a voter does only while it leads. Each leader starts afresh, from what the log says.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,12 +15,15 @@ use crate::seating::{Move, Seating};
 const EXPIRE_AFTER: Duration = Duration::from_secs(10);
 /// After a longer gap between ticks the leader was not listening, and blames nobody for silence.
 const PAUSED_AFTER: Duration = Duration::from_millis(750);
+/// A silence is recorded in the log each time that it has grown by this much. An election forgets
+/// at most that, and a dead server costs the log one small command in that time.
+const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Office {
     pub term: u64,
     pub liveness: Liveness,
     pub healer: Healer,
-    seating: Seating,
+    pub seating: Seating,
     repair_after: Duration,
     last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
@@ -57,9 +60,10 @@ impl Office {
         if !self.is_current(ledger) || replica.leader_in_touch().is_none() {
             return;
         }
+        self.liveness.inherit(ledger);
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
-        let commands = self.fences(now, ledger).chain(expiry);
+        let commands = self.fences_and_silences(now, ledger).chain(expiry);
         commands.for_each(|command| command.append_to(&mut batch));
         if !batch.is_empty() {
             let _ = replica.propose(batch_entry(&batch));
@@ -72,19 +76,26 @@ impl Office {
                     Err(reason) => tracing::debug!(?change, %reason, "the seats cannot change yet"),
                 }
             }
-            Some(Move::HandOver) => drop(replica.hand_over(now)),
+            Some(Move::HandOver) => drop(replica.hand_over_except(now, &self.seating.damaged())),
             None => {}
         }
     }
 
-    fn fences(&self, now: Time, ledger: &Ledger) -> impl Iterator<Item = Command> {
+    fn fences_and_silences(&self, now: Time, ledger: &Ledger) -> impl Iterator<Item = Command> {
+        let may_fence = self.liveness.has_listened(now, self.repair_after);
         let unfenced = ledger.map().members.iter().filter(|(_, member)| !member.fenced);
-        unfenced
-            .filter(move |(server, _)| self.liveness.silence(now, **server) >= self.repair_after)
-            .map(|(&server, _)| {
+        unfenced.filter_map(move |(&server, _)| {
+            let session = ledger.session(server).0;
+            let (silence, recorded) = (self.liveness.silence(now, server), ledger.silence(server));
+            if may_fence && silence >= self.repair_after {
                 tracing::warn!(%server, "fencing a silent server");
-                Command::Fence { server, session: ledger.session(server).0 }
-            })
+                Some(Command::Fence { server, session })
+            } else if silence >= recorded + RECORD_SILENCE_EVERY {
+                Some(Command::Silent { server, session, millis: silence.as_millis() as u64 })
+            } else {
+                (silence < recorded).then_some(Command::Silent { server, session, millis: 0 })
+            }
+        })
     }
 
     fn expiry(&mut self, now: Time, ledger: &Ledger) -> Option<Command> {

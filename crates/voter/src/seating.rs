@@ -3,12 +3,12 @@
 //! One step at a time: add a learner, promote it once it has caught up, then remove the seat that
 //! it replaces. Each step follows from the committed seats alone, so a new leader carries on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_consensus::{PeerStatus, SeatChange};
 use chunkcast_placement::Ledger;
-use chunkcast_wire::{Incarnation, Seat, SeatId, ServerId, Time, VOTERS};
+use chunkcast_wire::{Incarnation, Member, Seat, SeatId, ServerId, Time, VOTERS};
 
 /// A seat this silent, on a server with a new disk, is not coming back.
 const WIPED_AFTER: Duration = Duration::from_secs(1);
@@ -21,11 +21,14 @@ const MIN_LEARNER_PATIENCE: Duration = Duration::from_secs(5);
 /// the time for a snapshot at a fraction of the usual pace.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(30);
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
+/// A seat that works is moved only to a server that has been a better home for this long. Each move
+/// costs a snapshot, so a rack that keeps coming and going must not draw one each time.
+const STEADY_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
     Change(SeatChange, Option<Incarnation>),
-    /// The leader's own seat has to go.
+    /// The leader's own seat has to go, or its table is no fit source for a snapshot.
     HandOver,
 }
 
@@ -33,6 +36,8 @@ pub(crate) enum Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Gone,
+    /// It still votes, but rot was found in its table.
+    Damaged,
     Draining,
     Fit,
 }
@@ -52,11 +57,31 @@ pub(crate) struct Seating {
     known: BTreeMap<SeatId, Watch>,
     /// How often each server failed to take a seat, so that others are tried first.
     failures: BTreeMap<ServerId, u32>,
+    damaged: BTreeSet<SeatId>,
+    /// Since when each server that could take a seat has been able to, without a break.
+    able_since: BTreeMap<ServerId, Time>,
 }
 
 impl Seating {
     pub fn new(me: SeatId, repair_after: Duration) -> Seating {
-        Seating { me, repair_after, known: BTreeMap::new(), failures: BTreeMap::new() }
+        Seating {
+            me,
+            repair_after,
+            known: BTreeMap::new(),
+            failures: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            able_since: BTreeMap::new(),
+        }
+    }
+
+    pub fn on_damaged(&mut self, seat: SeatId) {
+        if self.damaged.insert(seat) {
+            tracing::warn!(seat = seat.0, "a voter's table is damaged; replacing its seat");
+        }
+    }
+
+    pub fn damaged(&self) -> Vec<SeatId> {
+        self.damaged.iter().copied().collect()
     }
 
     pub fn next_move(
@@ -68,6 +93,18 @@ impl Seating {
     ) -> Option<Move> {
         let map = ledger.map();
         self.known.retain(|id, _| map.seats.iter().any(|seat| seat.id == *id));
+        self.damaged.retain(|id| map.seats.iter().any(|seat| seat.id == *id));
+        let healthy = map.members.values().filter(|member| {
+            let server = member.location.server;
+            // A voter's folder is on its server's first disk.
+            member.takes_writes()
+                && member.incarnations.first() != 0
+                && ledger.session(server).1
+                && is_up(server)
+        });
+        let able = healthy.clone().map(|member| member.location.server);
+        self.able_since =
+            able.map(|it| (it, self.able_since.get(&it).copied().unwrap_or(now))).collect();
         let peer = |seat: Seat| peers.iter().find(|peer| peer.seat == seat.id);
         let seats: Vec<_> = map
             .seats
@@ -75,6 +112,14 @@ impl Seating {
             .map(|&seat| (self.judge(now, ledger, seat, peer(seat), is_up(seat.server)), seat))
             .collect();
         let remove = |seat: Seat| Move::Change(SeatChange::Remove(seat.id), None);
+        let could_lead = |&(fitness, seat): &(Fitness, Seat)| {
+            fitness > Fitness::Damaged
+                && seat.joining.is_none()
+                && peer(seat).is_some_and(|peer| peer.caught_up)
+        };
+        if self.damaged.contains(&self.me) && seats.iter().any(could_lead) {
+            return Some(Move::HandOver);
+        }
 
         if let Some(&(fitness, learner)) = seats.iter().find(|(_, seat)| seat.joining.is_some()) {
             if fitness != Fitness::Fit {
@@ -92,34 +137,51 @@ impl Seating {
         if seats.len() > VOTERS {
             let &(_, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
-                (fitness, !lags, seat.id == self.me, std::cmp::Reverse(rack_mates(seat.server)))
+                (fitness, !lags, std::cmp::Reverse(rack_mates(seat.server)), seat.id == self.me)
             })?;
             return Some(if worst.id == self.me { Move::HandOver } else { remove(worst) });
         }
-        if fit().count() == VOTERS {
-            return None;
-        }
-        let healthy = map.members.values().filter(|member| {
-            let server = member.location.server;
-            // A voter's folder is on its server's first disk.
-            member.takes_writes()
-                && member.incarnations.first() != 0
-                && ledger.session(server).1
-                && is_up(server)
-        });
         let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
         let free = healthy.clone().filter(|member| seat_of(member.location.server).is_none());
-        if let Some(member) = free.min_by_key(|member| {
-            let server = member.location.server;
-            (self.failures.get(&server).copied().unwrap_or(0), rack_mates(server))
-        }) {
+        let failures = |server| self.failures.get(&server).copied().unwrap_or(0);
+        let add = |member: &Member| {
             let change =
                 SeatChange::AddLearner(ledger.atlas().unused_seat(), member.location.server);
-            return Some(Move::Change(change, Some(member.incarnations.first())));
+            Move::Change(change, Some(member.incarnations.first()))
+        };
+        let all_caught_up = peers.iter().all(|peer| peer.caught_up);
+        if fit().count() == VOTERS {
+            // Seats that were filled while a rack was away share racks. A sixth seat in an emptier
+            // rack makes one of those the next to be removed.
+            let most_crowded = fit().map(|(_, seat)| rack_mates(seat.server)).max()?;
+            let better = free.filter(|member| {
+                let server = member.location.server;
+                all_caught_up
+                    && rack_mates(server) + 1 < most_crowded
+                    && failures(server) == 0
+                    && now - self.able_since[&server] >= STEADY_AFTER
+            });
+            return better.min_by_key(|member| rack_mates(member.location.server)).map(add);
+        }
+        let best = free.min_by_key(|member| {
+            let server = member.location.server;
+            (failures(server), rack_mates(server))
+        });
+        if let Some(member) = best {
+            return Some(add(member));
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
+        // A damaged seat still votes, so it does so only while all the others are there.
         let mut seated = healthy.filter_map(|member| seat_of(member.location.server));
-        seated.find(|(fitness, _)| *fitness == Fitness::Gone).map(|&(_, seat)| remove(seat))
+        let may_go = |&&(fitness, seat): &&(Fitness, Seat)| match fitness {
+            Fitness::Gone => true,
+            Fitness::Damaged => {
+                let mut others = peers.iter().filter(|peer| peer.seat != seat.id);
+                !self.damaged.contains(&self.me) && others.all(|peer| peer.caught_up)
+            }
+            _ => false,
+        };
+        seated.find(may_go).map(|&(_, seat)| remove(seat))
     }
 
     fn judge(
@@ -146,6 +208,11 @@ impl Seating {
         if now - *last_caught_up >= self.repair_after + CATCH_UP_WITHIN + copying {
             return Fitness::Gone;
         }
+        // The fence shows that the server has been away for `repair_after`, whichever leaders
+        // counted that time. This leader need not count it again for the seat.
+        if member.fenced && now - *last_caught_up >= WIPED_AFTER {
+            return Fitness::Gone;
+        }
         let silence = peer.map_or(Duration::ZERO, |peer| peer.silent_for);
         // A rolled back disk changes the incarnation too, but its voter answers again.
         if *incarnation == 0 || silence < WIPED_AFTER / 4 {
@@ -168,6 +235,7 @@ impl Seating {
         };
         match member.draining {
             _ if silence >= patience => Fitness::Gone,
+            _ if self.damaged.contains(&seat.id) => Fitness::Damaged,
             true => Fitness::Draining,
             false => Fitness::Fit,
         }

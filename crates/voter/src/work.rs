@@ -10,6 +10,7 @@ use chunkcast_placement::Checkpoint;
 
 use crate::headroom::DiskUsage;
 use crate::healer::{Findings, Slice};
+use crate::scrubber::{self, ScrubSlice, Scrubbed};
 use crate::snapshot::{self, Page, PageRead, Step, Stepped};
 use crate::{Out, VoterEffect, machine};
 
@@ -31,6 +32,9 @@ pub(crate) enum Job {
     ReadPage(PageRead),
     Survey(Slice),
     Measure(Arc<dyn Table>),
+    Scrub(ScrubSlice),
+    /// Record that the table is damaged. It is the last work of a voter that stops for that reason.
+    MarkDamaged,
 }
 
 pub struct Worked(pub(crate) io::Result<Done>);
@@ -48,6 +52,7 @@ pub(crate) enum Done {
     Page(Page),
     Survey(Findings),
     Measured(DiskUsage),
+    Scrubbed(Scrubbed),
 }
 
 impl Job {
@@ -63,7 +68,7 @@ impl Work {
             Job::Log(_) => 0,
             // A snapshot relies on the order of its reads among the checkpoints.
             Job::Checkpoint { .. } | Job::ReadPage(_) | Job::Receive(_) => 1,
-            Job::Survey(_) | Job::Measure(_) => 2,
+            Job::Survey(_) | Job::Measure(_) | Job::Scrub(_) | Job::MarkDamaged => 2,
         }
     }
 }
@@ -83,10 +88,18 @@ impl VoterDisk {
             Job::Checkpoint { checkpoint, position, forward } => {
                 save(checkpoint, position, forward)
             }
-            Job::Receive(step) => step.run(&*self.disk).map(Done::Received),
+            // Whatever is wrong with a snapshot, it is no damage to the table in use.
+            Job::Receive(step) => {
+                step.run(&*self.disk).map(Done::Received).map_err(io::Error::other)
+            }
             Job::ReadPage(read) => read.run().map(Done::Page),
             Job::Survey(slice) => slice.run().map(Done::Survey),
             Job::Measure(table) => DiskUsage::measure(&*self.disk, &*table).map(Done::Measured),
+            Job::Scrub(slice) => slice.run(&*self.disk).map(Done::Scrubbed),
+            Job::MarkDamaged => {
+                scrubber::mark_damaged(&*self.disk);
+                Ok(Done::Scrubbed(Scrubbed::Damaged))
+            }
         })
     }
 }

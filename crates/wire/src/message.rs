@@ -214,7 +214,7 @@ pub struct ClusterStatus {
     pub leader: Option<ServerId>,
     pub term: u64,
     pub seats: Vec<Seat>,
-    /// Servers whose seats are silent or behind. Such a server may be up, with a new disk.
+    /// Servers whose seats are silent, behind or damaged. Such a server may be up, with a new disk.
     pub absent_voters: Vec<ServerId>,
     /// Servers whose voters have nearly filled their disks.
     pub voters_short_of_space: Vec<ServerId>,

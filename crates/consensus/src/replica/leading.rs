@@ -125,12 +125,18 @@ impl Replica {
 
     /// Starts to pass the lead to the voter that is furthest along. Returns whether there is one.
     pub fn hand_over(&mut self, now: Time) -> bool {
-        self.clock.advance(now);
-        self.start_hand_over()
+        self.hand_over_except(now, &[])
     }
 
-    fn start_hand_over(&mut self) -> bool {
-        let fit = self.seats.voters.keys().copied().filter(|seat| self.is_caught_up(*seat));
+    /// The same, but to none of the seats in `unfit`.
+    pub fn hand_over_except(&mut self, now: Time, unfit: &[SeatId]) -> bool {
+        self.clock.advance(now);
+        self.start_hand_over(unfit)
+    }
+
+    fn start_hand_over(&mut self, unfit: &[SeatId]) -> bool {
+        let voters = self.seats.voters.keys().copied();
+        let fit = voters.filter(|seat| self.is_caught_up(*seat) && !unfit.contains(seat));
         let heir = fit.max_by_key(|seat| self.matched(*seat));
         let deadline = self.now() + self.timing.grace;
         let (Some(heir), Some(leading)) = (heir, &mut self.leading) else { return false };
@@ -224,11 +230,20 @@ impl Replica {
             (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
         self.settle();
         self.answer_reads(confirmed);
-        if self.is_backlogged() {
+        if self.is_backlogged() || self.disk_has_stalled() {
             // Its own disk is what holds the log up, and another's may not.
-            self.start_hand_over();
+            self.start_hand_over(&[]);
         }
         wake
+    }
+
+    /// Whether this leader's disk is stuck on a write, while a majority of the others have stored
+    /// more. The log goes on committing without it, so nothing else would end its term. But it saves
+    /// no checkpoint, and healing and snapshots wait for those. If all disks are slow, the others
+    /// are not ahead, and the lead stays where it is.
+    fn disk_has_stalled(&self) -> bool {
+        self.writes.waited(self.now()) >= self.timing.stalled_disk
+            && self.commit_index() > self.raft.raft_log.persisted
     }
 
     fn answer_reads(&mut self, confirmed: u64) {

@@ -87,8 +87,8 @@ impl Ledger {
     ) -> io::Result<()> {
         let released = self.pending.take_under(target);
         notices.extend(released.iter().map(|claim| tell(claim, Outcome::Retired)));
-        // This is no upheaval, which would set off a survey of all records. The healer looks each
-        // chunk up before it advises on it, and so forgets these by itself.
+        // This is no upheaval, which would set off a survey of all records.
+        notices.push(Notice::Retired(target.clone()));
         let removed = records.remove(target)?;
         self.counters.chunks -= removed.chunks;
         self.counters.bytes -= removed.bytes;

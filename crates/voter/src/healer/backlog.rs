@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_placement::Condition;
-use chunkcast_wire::{ChunkId, ServerId, Time};
+use chunkcast_wire::{ChunkId, Retirable, ServerId, Time};
 
 /// For each condition. More are only counted, and found again by a later survey.
 const MAX_TRACKED: u64 = if cfg!(test) { 64 } else { 1 << 18 };
@@ -71,6 +71,17 @@ impl Backlog {
         self.tracked[class] += 1;
         self.items.insert(id.clone(), Item { class, history: History::default(), turn: None });
         self.requeue(Time::ZERO, &id);
+    }
+
+    /// Drops the chunks that are retired. Those that were only counted go at the next refill.
+    pub fn forget(&mut self, target: &Retirable) {
+        let first = match target {
+            Retirable::Run(run) => run.first_id(),
+            Retirable::Chunk(id) => id.clone(),
+        };
+        let ids = self.items.range(first..).map(|(id, _)| id);
+        let retired: Vec<_> = ids.take_while(|id| target.covers(id.as_str())).cloned().collect();
+        retired.into_iter().for_each(|id| self.set(id, Condition::Settled));
     }
 
     pub fn next_due(&self) -> Option<Time> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_placement::{Entry, Standing};
-use chunkcast_wire::{ChunkId, ClusterMap, Location, ServerId, Time};
+use chunkcast_wire::{ChunkId, ClusterMap, Location, Retirable, ServerId, Time};
 
 use super::backlog::History;
 
@@ -107,6 +107,14 @@ impl Errands {
         if let Some(errand) = self.open.remove(id) {
             let load = self.unload(&errand);
             (load.last_success, load.avoid_until) = (now, Time::ZERO);
+        }
+    }
+
+    /// Ends the errands for retired chunks. Their servers will never finish them, through no fault.
+    pub fn cancel(&mut self, target: &Retirable) {
+        let cancelled = self.open.extract_if(.., |id, _| target.covers(id.as_str()));
+        for (_, errand) in cancelled.collect::<Vec<_>>() {
+            self.unload(&errand);
         }
     }
 

@@ -1,5 +1,6 @@
 //! What arrives on streams, and who may say what.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_placement::Command;
@@ -228,6 +229,11 @@ impl VoterCore {
                     .for_each(|(server, space)| self.spaces.on_report(server, space));
             }
             Council::FullServers(full) if leads => self.on_full_servers(full, net),
+            Council::TableDamaged(seat) if self.replica.seats().server(seat) == Some(from) => {
+                if let Some(office) = &mut self.office {
+                    office.seating.on_damaged(seat);
+                }
+            }
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }
@@ -267,11 +273,14 @@ impl VoterCore {
         let office = self.office.as_ref().filter(|_| in_touch);
         let peers = self.replica.peers().into_iter();
         let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= ABSENT_AFTER);
+        let damaged = office.map(|office| office.seating.damaged()).unwrap_or_default();
+        let damaged = damaged.into_iter().filter_map(|seat| self.replica.seats().server(seat));
+        let absent: BTreeSet<ServerId> = absent.map(|peer| peer.server).chain(damaged).collect();
         Box::new(ClusterStatus {
             leader: self.replica.leader().filter(|_| in_touch),
             term: self.replica.term(),
             seats: ledger.map().seats.clone(),
-            absent_voters: absent.map(|peer| peer.server).collect(),
+            absent_voters: absent.into_iter().collect(),
             voters_short_of_space: self.headroom.short_voters(now, self.config.me),
             log_is_full: self.headroom.log_is_full,
             servers: servers.collect(),

@@ -37,6 +37,9 @@ pub struct Cluster {
     pub unseated: Vec<u16>,
     /// These machines' voters get to write to their tables only twice a second.
     pub slow_tables: BTreeSet<u16>,
+    /// These machines' voters finish no disk work at all.
+    pub hung_disks: BTreeSet<u16>,
+    pub repair_after: Duration,
     /// For the voters that are opened from now on.
     pub max_retain_bytes: u64,
     seed: u64,
@@ -57,6 +60,10 @@ pub fn location(server: u16) -> Location {
 impl Cluster {
     /// Returns when every server has a session.
     pub fn start(servers: u16, seed: u64) -> Cluster {
+        Cluster::start_with(servers, seed, REPAIR_AFTER)
+    }
+
+    pub fn start_with(servers: u16, seed: u64, repair_after: Duration) -> Cluster {
         let genesis = Genesis {
             cluster: CLUSTER,
             multicast: "239.1.0.0:7000".parse().unwrap(),
@@ -74,6 +81,8 @@ impl Cluster {
             paused,
             unseated,
             slow_tables: BTreeSet::new(),
+            hung_disks: BTreeSet::new(),
+            repair_after,
             max_retain_bytes: Config::new(CLUSTER, 0).max_retain_bytes,
             seed,
             ends,
@@ -106,7 +115,7 @@ impl Cluster {
             me,
             verifier: SimulatedAdmin.verifier(CLUSTER),
             seed,
-            repair_after: REPAIR_AFTER,
+            repair_after: self.repair_after,
             trust_disk: false,
         };
         // With so short a log, most voters that were away need a snapshot.
@@ -232,7 +241,8 @@ impl Cluster {
         let Some(voter) = self.voters.get_mut(&machine) else { return };
         let is_slow = self.slow_tables.contains(&machine)
             && !(self.now - Time::ZERO).as_millis().is_multiple_of(500);
-        let due = voter.work.extract_if(.., |work| work.lane() == 0 || !is_slow);
+        let is_hung = self.hung_disks.contains(&machine);
+        let due = voter.work.extract_if(.., |work| !is_hung && (work.lane() == 0 || !is_slow));
         for work in Vec::from_iter(due) {
             voter.core.on_input(self.now, VoterInput::Worked(voter.disk.run(work)), &mut voter.out);
             voter.wake = self.now;

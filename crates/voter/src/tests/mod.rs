@@ -4,6 +4,7 @@ mod authority;
 mod chaos;
 mod cluster;
 mod guest;
+mod own_disks;
 mod snapshots;
 mod upkeep;
 

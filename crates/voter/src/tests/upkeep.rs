@@ -7,16 +7,16 @@ use chunkcast_wire::*;
 use super::SECOND;
 use super::cluster::{Cluster, REPAIR_AFTER, chunk};
 
-fn fenced(status: &ClusterStatus) -> Vec<u16> {
+pub fn fenced(status: &ClusterStatus) -> Vec<u16> {
     let members = status.servers.iter().map(|server| server.member);
     members.filter(|member| member.fenced).map(|member| member.location.server.0).collect()
 }
 
-fn healed(status: &ClusterStatus) -> bool {
+pub fn healed(status: &ClusterStatus) -> bool {
     status.healing.surveyed && status.healing.short == [0; 3] && status.healing.to_move == 0
 }
 
-fn has_five_seats_without(status: &ClusterStatus, gone: &[u16]) -> bool {
+pub fn has_five_seats_without(status: &ClusterStatus, gone: &[u16]) -> bool {
     let good = |seat: &Seat| seat.joining.is_none() && !gone.contains(&seat.server.0);
     status.seats.len() == 5 && status.seats.iter().all(good)
 }
@@ -208,4 +208,60 @@ fn the_seats_grow_to_five_and_leave_a_draining_leader() {
     cluster.until_status("the move", |s| has_five_seats_without(s, &[leader]) && healed(s));
     assert_eq!(held_by(&cluster.list((leader + 1) % 3), leader), 0);
     cluster.until("it is unseated", |c| c.unseated == [leader]);
+}
+
+#[test]
+fn the_clock_of_a_dead_server_and_of_its_seat_survives_elections_and_restarts() {
+    let mut cluster = Cluster::start_with(9, 8, SECOND * 30);
+    let dead = (cluster.leader() + 1) % 5;
+    cluster.kill(dead);
+    let died = cluster.now;
+    for round in 0.. {
+        cluster.run(SECOND * 5);
+        if has_five_seats_without(&cluster.status(), &[dead]) {
+            break;
+        }
+        assert!(cluster.now - died < SECOND * 60, "the count started again");
+        let leader = cluster.leader();
+        if round == 2 {
+            let voters: Vec<u16> = cluster.voters.keys().copied().collect();
+            voters.iter().for_each(|&voter| cluster.stop_voter(voter));
+            voters.iter().for_each(|&voter| cluster.open_voter(voter));
+        } else {
+            cluster.hand_over(leader);
+        }
+    }
+    assert!(cluster.now - died >= SECOND * 30);
+    assert_eq!(fenced(&cluster.status()), [dead]);
+}
+
+#[test]
+fn a_server_that_was_heard_again_starts_its_next_silence_from_nothing() {
+    let mut cluster = Cluster::start_with(9, 9, SECOND * 10);
+    for _ in 0..3 {
+        cluster.cut.insert(8);
+        let leader = cluster.leader();
+        cluster.hand_over(leader);
+        cluster.run(SECOND * 6);
+        cluster.cut.clear();
+        cluster.run(SECOND * 2);
+    }
+    assert_eq!(cluster.guests[&8].session, Some(1));
+}
+
+#[test]
+fn seats_spread_over_racks_again_when_the_racks_are_back() {
+    let racks = |status: &ClusterStatus| {
+        status.seats.iter().map(|seat| seat.server.0 % 6).collect::<BTreeSet<_>>().len()
+    };
+    let mut cluster = Cluster::start(12, 10);
+    let away = [3, 4, 5, 9, 10, 11];
+    cluster.cut.extend(away);
+    cluster.until_status("new seats", |status| has_five_seats_without(status, &away));
+    assert_eq!(racks(&cluster.status()), 3);
+    cluster.cut.clear();
+    cluster.until_status("five racks", |it| has_five_seats_without(it, &[]) && racks(it) == 5);
+    let seats = cluster.status().seats;
+    cluster.run(SECOND * 40);
+    assert_eq!(cluster.status().seats, seats, "the seats come to rest");
 }

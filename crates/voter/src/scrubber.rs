@@ -1,0 +1,166 @@
+//! Finding rot in this voter's table of placements, and remembering it.
+//!
+//! Most records are never read again, so rot would gather unseen until no voter could finish a survey
+//! or send a snapshot. Each voter therefore reads its whole table, slowly and for ever.
+//!
+//! A voter whose table is damaged does not throw anything away: its log is intact, and its vote may be
+//! needed. It leaves a marker file beside the table and tells the leader, which replaces the seat.
+
+use std::io;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_disk::{Access, Disk, Table};
+use chunkcast_wire::Time;
+
+use crate::Out;
+use crate::folder::Slot;
+use crate::work::Job;
+
+/// With one slice a second, a shift's 288 million records are read in about five hours.
+const SLICE_ROWS: usize = 16_384;
+const PAUSE_BETWEEN_SLICES: Duration = Duration::from_secs(1);
+/// Also the pause after the voter starts, when it has more urgent things to read.
+const PAUSE_BETWEEN_PASSES: Duration = Duration::from_secs(60);
+
+/// Holds the key at which the pass goes on, so that restarts cannot keep it from the table's end. It
+/// is neither synced nor checksummed, because any bytes at all are a fair place to go on from.
+const CURSOR_FILE: &str = "scrub-cursor";
+const MAX_CURSOR_BYTES: u64 = 512;
+
+pub(crate) struct Scrubber {
+    /// `Time::NEVER` while a slice is being read.
+    next_slice: Time,
+    is_damaged: bool,
+}
+
+pub(crate) struct ScrubSlice(Arc<dyn Table>);
+
+pub(crate) enum Scrubbed {
+    MoreToRead,
+    PassEnded,
+    Damaged,
+}
+
+impl Scrubber {
+    pub fn open(disk: &dyn Disk, slot: Slot, now: Time) -> io::Result<Scrubber> {
+        let is_damaged = disk.list()?.iter().any(|name| name == slot.damage_marker());
+        Ok(Scrubber { next_slice: now + PAUSE_BETWEEN_PASSES, is_damaged })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// A snapshot has taken the place of the table.
+    pub fn on_new_table(&mut self) {
+        self.is_damaged = false;
+    }
+
+    pub fn poll(&mut self, now: Time, table: &Arc<dyn Table>, out: &mut Out) {
+        if now >= self.next_slice && !self.is_damaged {
+            self.next_slice = Time::NEVER;
+            Job::Scrub(ScrubSlice(table.clone())).submit(out);
+        }
+    }
+
+    pub fn on_scrubbed(&mut self, now: Time, scrubbed: Scrubbed) {
+        self.is_damaged |= matches!(scrubbed, Scrubbed::Damaged);
+        self.next_slice = match scrubbed {
+            Scrubbed::MoreToRead => now + PAUSE_BETWEEN_SLICES,
+            Scrubbed::PassEnded | Scrubbed::Damaged => now + PAUSE_BETWEEN_PASSES,
+        };
+    }
+}
+
+impl ScrubSlice {
+    /// The table verifies its checksums as it reads, so the rows themselves need no look.
+    pub fn run(self, disk: &dyn Disk) -> io::Result<Scrubbed> {
+        let from = read_cursor(disk)?;
+        let (mut rows, mut next) = (0, Vec::new());
+        let read = self.0.scan(&from, &mut |key, _| {
+            rows += 1;
+            if rows <= SLICE_ROWS {
+                return ControlFlow::Continue(());
+            }
+            next = key.to_vec();
+            ControlFlow::Break(())
+        });
+        match read {
+            Err(error) if is_damage(&error) => {
+                tracing::error!(
+                    "the voter's table is damaged, so its seat will be replaced: {error}"
+                );
+                mark_damaged(disk);
+                return Ok(Scrubbed::Damaged);
+            }
+            other => other?,
+        }
+        if next != from
+            && let Err(error) = write_cursor(disk, &next)
+        {
+            tracing::warn!("cannot save how far the voter's table is scrubbed: {error}");
+        }
+        Ok(if next.is_empty() { Scrubbed::PassEnded } else { Scrubbed::MoreToRead })
+    }
+}
+
+/// Whether an error from the table means that what it read was wrong, rather than unreadable now.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
+}
+
+/// Leaves the marker for the table in use. If that fails, the rot is simply found again.
+pub(crate) fn mark_damaged(disk: &dyn Disk) {
+    let mark = || {
+        let Some(slot) = Slot::in_use(disk)? else { return Ok(()) };
+        disk.open(slot.damage_marker(), Access::Buffered)?.sync()?;
+        disk.sync_names()
+    };
+    if let Err(error) = mark() {
+        tracing::error!("cannot record that the voter's table is damaged: {error}");
+    }
+}
+
+fn read_cursor(disk: &dyn Disk) -> io::Result<Vec<u8>> {
+    if !disk.list()?.iter().any(|name| name == CURSOR_FILE) {
+        return Ok(Vec::new());
+    }
+    let file = disk.open(CURSOR_FILE, Access::Buffered)?;
+    let mut key = vec![0; file.size()?.min(MAX_CURSOR_BYTES) as usize];
+    file.read_at(0, &mut key)?;
+    Ok(key)
+}
+
+fn write_cursor(disk: &dyn Disk, key: &[u8]) -> io::Result<()> {
+    if disk.list()?.iter().any(|name| name == CURSOR_FILE) {
+        disk.remove(CURSOR_FILE)?;
+    }
+    match key {
+        [] => Ok(()),
+        _ => disk.open(CURSOR_FILE, Access::Buffered)?.write_at(0, &[key]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_pass_goes_on_from_where_the_last_process_left_it() {
+        let sim = SimDisk::new(1);
+        let rows =
+            (0..2 * SLICE_ROWS as u32 + 1).map(|n| (n.to_be_bytes().to_vec(), Some(vec![1])));
+        Slot::A.open(&*sim.shared()).unwrap().commit(rows.collect()).unwrap();
+        let pass_ended_after_restart = |_| {
+            sim.kill();
+            sim.revive();
+            let slice = ScrubSlice(Slot::A.open(&*sim.shared()).unwrap());
+            matches!(slice.run(&*sim.shared()).unwrap(), Scrubbed::PassEnded)
+        };
+        assert_eq!([0; 4].map(pass_ended_after_restart), [false, false, true, false]);
+    }
+}
