@@ -5,11 +5,11 @@ mod page;
 pub mod space;
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use chunkcast_client::{ClusterStatus, Error, ServerId};
-use chunkcast_testbed::{aftermath, block_on};
+use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
+use chunkcast_testbed::block_on;
 use chunkcast_wire::{Healing, ServerStatus};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -211,7 +211,7 @@ pub struct Drain {
     /// Let it take new copies again
     #[arg(long)]
     undo: bool,
-    /// Return only when every copy has moved, and its seat among the voters
+    /// Return only when every copy has moved, and its seat among the voters, however long that takes
     #[arg(long, conflicts_with = "undo")]
     wait: bool,
     #[command(flatten)]
@@ -230,9 +230,54 @@ impl Drain {
                 "{server} is draining; `status` shows what is left."
             ));
         }
-        aftermath::await_drained(&client, server)?;
-        confirm_drained(&block_on(client.status())?, server)?;
+        await_drained(&client, server)?;
         output::line(format_args!("{server} is drained, and can be stopped."))
+    }
+}
+
+/// Waits with no limit: a drain can stand still for hours for want of space or of a majority, and go
+/// on by itself afterwards. Meanwhile it says on standard error what it is waiting for.
+fn await_drained(client: &Client, server: ServerId) -> Result<()> {
+    const ASK_EVERY: Duration = Duration::from_millis(200);
+    const REPORT_EVERY: Duration = Duration::from_secs(10);
+    let mut reported_at = Instant::now();
+    loop {
+        let left = match block_on(client.status()) {
+            Ok(status) => match left_to_drain(&status, server) {
+                Some(left) => left,
+                None => return confirm_drained(&status, server),
+            },
+            Err(error @ (Error::Denied | Error::Stopped)) => return Err(error.into()),
+            Err(error) => error.to_string(),
+        };
+        if reported_at.elapsed() >= REPORT_EVERY {
+            reported_at = Instant::now();
+            eprintln!("Waiting for {server} to drain: {left}.");
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
+/// In words. `None` if there is nothing more to wait for, which [`confirm_drained`] then judges.
+fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
+    let Healing { surveyed, short: [_, one, two], to_move, .. } = status.healing;
+    let member = status.servers.iter().find(|it| it.member.location.server == server);
+    if status.leader.is_none() {
+        Some("there is no leader".into())
+    } else if !member.is_some_and(|it| it.member.draining) {
+        None
+    } else if !surveyed {
+        Some("the leader is counting its copies".into())
+    } else if to_move + one + two > 0 {
+        Some(format!(
+            "{to_move} chunks are left to move and {} to rebuild; if that stays so, add servers or \
+             retire runs",
+            one + two
+        ))
+    } else if status.seats.iter().any(|seat| seat.server == server) {
+        Some("it still votes; if that stays so, add a server that can take its seat".into())
+    } else {
+        None
     }
 }
 

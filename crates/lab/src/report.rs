@@ -118,6 +118,9 @@ pub struct Report {
     pub elections: Option<u64>,
     /// While lost copies were being rebuilt during the load, taking each to be of the mean size.
     pub rebuild_mb_s: Option<f64>,
+    /// The most chunks that had one copy left, and how many of them a second got another.
+    pub last_copies_max: Option<u64>,
+    pub last_copies_per_s: Option<f64>,
     pub cpu_s_per_gb: Option<f64>,
     /// Used by writers and servers, for each acknowledgement.
     pub cpu_us_per_write: Option<f64>,
@@ -187,6 +190,8 @@ impl Report {
             decisions_per_batch: measured.decisions_per_batch,
             messages_per_decision: measured.messages_per_decision,
             elections: measured.elections,
+            last_copies_max: measured.rebuilds.last_copies_max(),
+            last_copies_per_s: measured.rebuilds.last_copies_per_s(),
             rebuild_mb_s: (measured.rebuilds.copies_per_s()).and_then(|per_s| {
                 ratio(per_s * bytes(frames()) as f64 / 1e6, frames().len() as f64)
             }),

@@ -56,6 +56,7 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         | Job::Retire(_)
         | Job::SaveIdentity(_)
         | Job::SaveMap(_)
+        | Job::SaveScrubCursor(_)
         | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::Lookup(_) | Job::List { .. } | Job::Measure => (LOOKUPS, 0),

@@ -69,6 +69,7 @@ impl HollowStore {
         let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
         let (identity, map) = (self.identity, self.map.clone());
         Recovered {
+            scrub_cursor: None,
             identity,
             mark: self.mark(),
             map,
@@ -152,6 +153,8 @@ impl HollowStore {
                 self.standing = standing;
                 Ok(Done::Saved)
             }
+            // A hollow store has no bytes to verify, so it need not remember how far that got.
+            Job::SaveScrubCursor(_) => Ok(Done::Saved),
             Job::SaveMap(map) => {
                 self.map = Some(map);
                 Ok(Done::Saved)

@@ -40,6 +40,8 @@ pub enum Job {
     SaveIdentity(Identity),
     /// Durably replaces the server's encoded map. Ends in [`Done::Saved`].
     SaveMap(Bytes),
+    /// Durably records the last copy that the server has verified. Ends in [`Done::Saved`].
+    SaveScrubCursor(Chunk),
     /// Durably archives `retirements`, which are numbered from `first`, and replaces the standing.
     /// Ends in [`Done::Saved`].
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
@@ -104,6 +106,7 @@ pub struct Recovered {
     /// At least every mark that a job ever returned from this history of the disk.
     pub mark: Mark,
     pub map: Option<Bytes>,
+    pub scrub_cursor: Option<Chunk>,
     pub standing: Standing,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,

@@ -16,6 +16,7 @@ const VERSION: u32 = 2;
 /// so that an old build refuses the folder instead of taking new journal pages for damage.
 const OLDEST_VERSION: u32 = 1;
 const LABEL_FILE: &str = "label";
+pub(crate) const SCRUB_CURSOR_FILE: &str = "scrub-cursor";
 pub(crate) const MAP_FILE: &str = "map";
 const MAX_FILE_BYTES: u64 = 64 << 20;
 

@@ -46,12 +46,11 @@ pub fn scrub(client: &Client, servers: &[u16]) -> Result<()> {
 }
 
 /// What is left to do, in words. A change of these words is progress.
-fn unfinished(status: Option<&ClusterStatus>, claims_too: bool) -> Option<String> {
+fn unfinished(status: Option<&ClusterStatus>) -> Option<String> {
     let Some(status) = status.filter(|status| status.leader.is_some()) else {
         return Some("there is no leader".into());
     };
-    let (healing, pending_claims) =
-        (status.healing, if claims_too { status.pending_claims } else { 0 });
+    let (healing, pending_claims) = (status.healing, status.pending_claims);
     let ([none, one, two], to_move) = (healing.short, healing.to_move);
     // A chunk with no copy left cannot heal. The checker judges whether it had to be lost.
     let whole = healing.surveyed && one + two + to_move + pending_claims == 0;
@@ -64,19 +63,24 @@ fn unfinished(status: Option<&ClusterStatus>, claims_too: bool) -> Option<String
     })
 }
 
-/// Returns once no chunk is short of copies or waits to be moved, and `server` has no seat. Writes
-/// may go on meanwhile.
-pub fn await_drained(client: &Client, server: ServerId) -> Result<()> {
-    await_quiet(client, |status| {
-        let votes = status.is_some_and(|it| it.seats.iter().any(|seat| seat.server == server));
-        let seat = || format!("{server} still votes; add a server that can take its seat");
-        unfinished(status, false).or_else(|| votes.then(seat))
-    })
-}
-
 /// Returns once no chunk is short of copies, and every abandoned claim has expired.
 pub fn await_healing(client: &Client) -> Result<()> {
-    await_quiet(client, |status| unfinished(status, true))
+    let (mut last, mut since) = (None, Instant::now());
+    loop {
+        let status = status(client);
+        let left = unfinished(status.as_ref());
+        let now = Some((left.clone(), status.map(|status| status.healing.rebuilt)));
+        if now != last {
+            (last, since) = (now, Instant::now());
+        }
+        match left {
+            None if since.elapsed() >= QUIET => return Ok(()),
+            Some(left) if since.elapsed() >= STANDSTILL_PATIENCE => {
+                bail!("healing stood still for {STANDSTILL_PATIENCE:?}: {left}")
+            }
+            _ => interrupt::sleep(POLL_EVERY)?,
+        }
+    }
 }
 
 /// Returns once each of `servers` has no copy left to claim or free. The log cannot tell that, as it
@@ -103,28 +107,6 @@ pub fn await_releases(client: &Client, servers: &[u16]) -> Result<()> {
         interrupt::sleep(POLL_EVERY)?;
     }
     Ok(())
-}
-
-fn await_quiet(
-    client: &Client,
-    unfinished: impl Fn(Option<&ClusterStatus>) -> Option<String>,
-) -> Result<()> {
-    let (mut last, mut since) = (None, Instant::now());
-    loop {
-        let status = status(client);
-        let left = unfinished(status.as_ref());
-        let now = Some((left.clone(), status.map(|status| status.healing.rebuilt)));
-        if now != last {
-            (last, since) = (now, Instant::now());
-        }
-        match left {
-            None if since.elapsed() >= QUIET => return Ok(()),
-            Some(left) if since.elapsed() >= STANDSTILL_PATIENCE => {
-                bail!("healing stood still for {STANDSTILL_PATIENCE:?}: {left}")
-            }
-            _ => interrupt::sleep(POLL_EVERY)?,
-        }
-    }
 }
 
 /// Reads each of `ids` once, as the conductor. Several clients spread the work of TLS.

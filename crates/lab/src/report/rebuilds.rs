@@ -7,6 +7,12 @@ use crate::{Nanos, seconds};
 pub struct Rebuilds {
     before: Option<(Nanos, u64)>,
     last_rise: Option<(Nanos, u64)>,
+    /// The last look before any chunk had only one copy left.
+    all_safe_until: Nanos,
+    /// The most chunks that had only one copy at a time.
+    most_endangered: u64,
+    /// The last look, and how many there still were. It stops at the first look that finds none.
+    endangered: (Nanos, u64),
 }
 
 impl Rebuilds {
@@ -16,6 +22,28 @@ impl Rebuilds {
             Some((_, known)) if count < known || self.last_rise.is_some() => {}
             _ => self.before = Some((at, count)),
         }
+    }
+
+    /// Takes the leader's count of the chunks that have one copy left.
+    pub fn observe_last_copies(&mut self, at: Nanos, count: u64) {
+        if count > 0 || self.endangered.1 > 0 {
+            self.most_endangered = self.most_endangered.max(count);
+            self.endangered = (at, count);
+        } else if self.most_endangered == 0 {
+            self.all_safe_until = at;
+        }
+    }
+
+    /// How fast such chunks got a second copy. It errs low: those that were rebuilt before the count
+    /// was highest are left out, and the time is rounded up at both ends.
+    pub(super) fn last_copies_per_s(&self) -> Option<f64> {
+        let (until, left) = self.endangered;
+        let took = seconds(until.checked_sub(self.all_safe_until)?);
+        super::ratio((self.most_endangered - left) as f64, took)
+    }
+
+    pub(super) fn last_copies_max(&self) -> Option<u64> {
+        Some(self.most_endangered).filter(|&most| most > 0)
     }
 
     pub(super) fn copies_per_s(&self) -> Option<f64> {
@@ -36,5 +64,14 @@ mod tests {
             rebuilds.observe(second * SECOND, count);
         }
         assert_eq!(rebuilds.copies_per_s(), Some(10.0));
+    }
+
+    #[test]
+    fn last_copies_count_from_the_look_before_the_first_to_the_look_after_the_last() {
+        let mut rebuilds = Rebuilds::default();
+        for (second, count) in (0..).zip([0, 0, 0, 40, 90, 0, 0, 0]) {
+            rebuilds.observe_last_copies(second * SECOND, count);
+        }
+        assert_eq!(rebuilds.last_copies_per_s(), Some(30.0));
     }
 }

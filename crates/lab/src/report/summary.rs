@@ -113,7 +113,14 @@ impl Report {
         let batches = real(self.decisions_per_batch, "decisions a batch");
         let messages = real(self.messages_per_decision, "messages a decision");
         row(rows, "Log", [batches, messages, count(self.elections, "elections")]);
-        row(rows, "Healing", [real(self.rebuild_mb_s, "MB/s rebuilt")]);
+        row(
+            rows,
+            "Healing",
+            [
+                real(self.rebuild_mb_s, "MB/s rebuilt"),
+                real(self.last_copies_per_s, "last copies doubled a second"),
+            ],
+        );
         let memory =
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
         let per_write = real(self.cpu_us_per_write, "µs per write");

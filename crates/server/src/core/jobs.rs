@@ -25,6 +25,7 @@ pub enum Purpose {
         chunk: Chunk,
     },
     Patrol,
+    ScrubCursor,
     Purge(Run),
     Retirement,
     Standing(DiskNumber),

@@ -197,7 +197,7 @@ impl ServerCore {
             receiver,
             copies,
             rebuilder: Rebuilder::new(me, seed),
-            patrol: Patrol::new(now),
+            patrol: Patrol::new(now, opened().find_map(|(_, it)| it.scrub_cursor.clone())),
             purge: Purge::default(),
             reads: ReadQueue::new(read_bytes),
             jobs,
@@ -355,6 +355,7 @@ impl ServerCore {
                 self.on_verified(to, chunk, result.is_ok(), net)
             }
             (Purpose::Patrol, Ok(Done::Listed(copies))) => self.patrol.on_listed(Some(copies)),
+            (Purpose::ScrubCursor, _) => self.patrol.on_cursor_saved(now),
             (Purpose::Patrol, _) => self.patrol.on_listed(None),
             (Purpose::Identity(disk), result) => {
                 self.registrar.on_saved(now, disk, result.is_ok());

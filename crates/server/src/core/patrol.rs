@@ -1,4 +1,8 @@
 //! Walking over every copy on the disk: to find rot, or to claim them all again after a lapse.
+//!
+//! A walk is a circle through the IDs. Whatever its errand, it begins where the last walk got to, and
+//! that place is saved on the disk. A routine scrub takes days, and if restarts or more urgent walks
+//! sent it back to the first ID, the last IDs might never be verified.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,7 +18,8 @@ const PAGE_COPIES: usize = 256;
 const MAX_OPEN: usize = 64;
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 const REST_BETWEEN_ROUTINE_WALKS: Duration = Duration::from_secs(60);
-const REST_WHILE_DRAINING: Duration = Duration::from_secs(2);
+/// A restart repeats at most this much of a walk.
+const SAVE_CURSOR_EVERY: Duration = Duration::from_secs(10);
 
 /// Why the disk is walked. A later variant does all that an earlier one does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,10 +58,19 @@ pub struct Patrol {
     is_draining: bool,
     pace: Pace,
     walks_begun: u64,
+    /// The last copy that any walk came to.
+    cursor: Option<Chunk>,
+    saved_cursor: Option<Chunk>,
+    /// `Time::NEVER` while the cursor is being saved.
+    save_at: Time,
 }
 
 struct Walk {
     errand: Errand,
+    /// The walk begins after this copy, and ends with it. `None` is the end of the IDs.
+    origin: Option<Chunk>,
+    /// Whether it has passed the last ID, and gone on from the first.
+    wrapped: bool,
     after: Option<Chunk>,
     page: VecDeque<Chunk>,
     listed_all: bool,
@@ -64,7 +78,7 @@ struct Walk {
 }
 
 impl Patrol {
-    pub fn new(now: Time) -> Patrol {
+    pub fn new(now: Time, cursor: Option<Chunk>) -> Patrol {
         Patrol {
             walk: None,
             listing: false,
@@ -73,6 +87,9 @@ impl Patrol {
             is_draining: false,
             pace: Pace::default(),
             walks_begun: 0,
+            saved_cursor: cursor.clone(),
+            cursor,
+            save_at: now + SAVE_CURSOR_EVERY,
         }
     }
 
@@ -87,23 +104,27 @@ impl Patrol {
         self.walks_begun + 1
     }
 
-    /// Nobody tells a server that one of its copies has moved, so it keeps asking while it drains,
-    /// and once more when the drain is called off.
+    /// The log tells a draining server of each copy that has moved, but that word can be lost. So
+    /// its routine walks claim every copy, and the log releases those that it missed.
     pub fn set_draining(&mut self, is_draining: bool) {
-        if std::mem::replace(&mut self.is_draining, is_draining) != is_draining {
-            self.request(Errand::Release);
-        }
+        self.is_draining = is_draining;
     }
 
     /// `None` if the list could not be read.
     pub fn on_listed(&mut self, copies: Option<Vec<Copy>>) {
         self.listing = false;
-        let Some((walk, copies)) = self.walk.as_mut().zip(copies) else {
+        let Some((walk, mut copies)) = self.walk.as_mut().zip(copies) else {
             self.walk = None;
             return;
         };
-        walk.listed_all = copies.is_empty();
         walk.after = copies.last().map(|copy| copy.chunk.clone());
+        if walk.wrapped {
+            walk.listed_all = walk.after.is_none() || walk.after >= walk.origin;
+            copies.retain(|copy| Some(&copy.chunk) <= walk.origin.as_ref());
+        } else if copies.is_empty() {
+            walk.wrapped = true;
+            walk.listed_all = walk.origin.is_none();
+        }
         // A copy with no note has just been verified. After a lapse it is claimed again all the same,
         // because the verdict that it is about to note may be from before the lapse.
         let reclaiming = matches!(walk.errand, Errand::Reclaim { .. });
@@ -115,14 +136,16 @@ impl Patrol {
     pub fn take_finished(&mut self, now: Time, copies: &Copies) -> Option<(Errand, u64)> {
         let walk = self.walk.as_mut()?;
         walk.open.retain(|chunk| copies.in_progress(chunk));
-        let walk = self.walk.take_if(|walk| walk.listed_all && walk.open.is_empty())?;
-        let rest = if self.is_draining { REST_WHILE_DRAINING } else { REST_BETWEEN_ROUTINE_WALKS };
-        self.routine_at = now + rest;
+        let walk = self
+            .walk
+            .take_if(|walk| walk.listed_all && walk.page.is_empty() && walk.open.is_empty())?;
+        self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         Some((walk.errand, self.walks_begun))
     }
 
     /// Returns when the rate allows more.
     pub fn poll(&mut self, now: Time, rates: Rates, copies: &mut Copies, jobs: &mut Jobs) -> Time {
+        self.save_cursor_if_due(now, jobs);
         if self.listing {
             return Time::NEVER;
         }
@@ -140,6 +163,7 @@ impl Patrol {
             };
             self.pace.charge(now, chunk.size, rate);
             walk.open.push(chunk.clone());
+            self.cursor = Some(chunk.clone());
             copies.want(chunk, want, jobs);
         }
         if walk.page.is_empty() && !walk.listed_all {
@@ -150,6 +174,22 @@ impl Patrol {
             );
         }
         if walk.has_room() && !walk.page.is_empty() { self.pace.ready_at() } else { Time::NEVER }
+    }
+
+    fn save_cursor_if_due(&mut self, now: Time, jobs: &mut Jobs) {
+        if now >= self.save_at
+            && self.cursor != self.saved_cursor
+            && let Some(cursor) = &self.cursor
+        {
+            self.save_at = Time::NEVER;
+            self.saved_cursor = Some(cursor.clone());
+            jobs.submit(Job::SaveScrubCursor(cursor.clone()), Purpose::ScrubCursor);
+        }
+    }
+
+    /// If the save failed, a restart only repeats more of the walk.
+    pub fn on_cursor_saved(&mut self, now: Time) {
+        self.save_at = now + SAVE_CURSOR_EVERY;
     }
 
     fn begin_if_due(&mut self, now: Time, copies: &mut Copies) {
@@ -169,7 +209,15 @@ impl Patrol {
         self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         self.pace = Pace::default();
         let (page, open) = (VecDeque::new(), Vec::new());
-        self.walk = Some(Walk { errand, after: None, page, listed_all: false, open });
+        self.walk = Some(Walk {
+            errand,
+            origin: self.cursor.clone(),
+            wrapped: false,
+            after: self.cursor.clone(),
+            page,
+            listed_all: false,
+            open,
+        });
     }
 }
 
@@ -182,16 +230,76 @@ impl Walk {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use chunkcast_store::Done;
 
     use super::*;
+    use crate::core::pace::MIN_CHARGE_BYTES;
     use crate::core::tests::{chunk, placement};
+
+    /// Walks a disk of 1,000 copies, and returns the copies verified and the last cursor saved.
+    fn walk(patrol: &mut Patrol, seconds: u64) -> (Vec<Chunk>, Option<Chunk>) {
+        let on_disk: BTreeSet<Chunk> = (0..1000).map(chunk).collect();
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        let bytes_per_s = 10 * u64::from(MIN_CHARGE_BYTES);
+        let rates = Rates { routine_bytes_per_s: bytes_per_s, urgent_bytes_per_s: bytes_per_s };
+        let (mut verified, mut saved) = (Vec::new(), None);
+        for step in 0..seconds * 100 {
+            let now = Time::ZERO + Duration::from_millis(step * 10);
+            patrol.take_finished(now, copies);
+            patrol.poll(now, rates, copies, jobs);
+            for (_, _, job) in jobs.drain_new().collect::<Vec<_>>() {
+                match job {
+                    Job::List { after, limit } => {
+                        let later = on_disk.iter().filter(|&chunk| Some(chunk) > after.as_ref());
+                        let copy =
+                            |chunk: &Chunk| Copy { chunk: chunk.clone(), noted: Some(placement()) };
+                        patrol.on_listed(Some(later.take(limit).map(copy).collect()));
+                    }
+                    Job::Verify(chunk) => {
+                        verified.push(chunk.clone());
+                        copies.on_done(chunk, 0, Ok(Done::Saved), jobs);
+                    }
+                    Job::SaveScrubCursor(cursor) => {
+                        saved = Some(cursor);
+                        patrol.on_cursor_saved(now);
+                    }
+                    other => panic!("{other:?}"),
+                }
+            }
+        }
+        (verified, saved)
+    }
+
+    #[test]
+    fn a_server_that_keeps_restarting_still_verifies_every_copy() {
+        let (mut seen, mut cursor) = (BTreeSet::new(), None);
+        for _ in 0..5 {
+            let (verified, saved) = walk(&mut Patrol::new(Time::ZERO, cursor), 95);
+            assert!(verified.len() < 400, "no one process gets far");
+            seen.extend(verified);
+            cursor = saved;
+        }
+        assert_eq!(seen.len(), 1000);
+    }
+
+    #[test]
+    fn a_walk_from_any_cursor_meets_each_copy_once() {
+        for cursor in [None, Some(0), Some(500), Some(999), Some(5000)] {
+            let mut patrol = Patrol::new(Time::ZERO, cursor.map(chunk));
+            patrol.request(Errand::Urgent);
+            let (verified, _) = walk(&mut patrol, 120);
+            assert_eq!((verified.len(), BTreeSet::from_iter(verified).len()), (1000, 1000));
+            assert_eq!(patrol.errand(), None);
+        }
+    }
 
     #[test]
     fn a_walk_ends_only_when_its_last_copy_is_verified() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
         let rates = Rates { routine_bytes_per_s: 1, urgent_bytes_per_s: u64::MAX };
-        let (mut patrol, now) = (Patrol::new(Time::ZERO), Time::ZERO);
+        let (mut patrol, now) = (Patrol::new(Time::ZERO, None), Time::ZERO);
         let number = patrol.request(Errand::Urgent);
         patrol.poll(now, rates, copies, jobs);
         patrol.on_listed(Some(vec![Copy { chunk: chunk(1), noted: Some(placement()) }]));

@@ -99,8 +99,14 @@ impl Shelves {
         if is_read(&job) {
             untried.splice(..0, self.read_only.iter().copied());
         }
-        let at_once =
-            matches!(job, Job::Free(_) | Job::Retire(_) | Job::List { .. } | Job::SaveMap(_));
+        let at_once = matches!(
+            job,
+            Job::Free(_)
+                | Job::Retire(_)
+                | Job::List { .. }
+                | Job::SaveMap(_)
+                | Job::SaveScrubCursor(_)
+        );
         let count = if at_once { untried.len() } else { 1 };
         self.errands.insert(tag, Errand { job, untried, awaited: 0, best: None });
         self.go_on(tag, count);

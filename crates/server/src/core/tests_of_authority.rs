@@ -96,7 +96,10 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
                 }
                 Job::Verify(_) => Done::Kept { mark: Mark::default() },
                 Job::Measure => Done::Saved,
-                Job::SaveIdentity(_) | Job::SaveMap(_) | Job::SaveStanding { .. } => Done::Saved,
+                Job::SaveIdentity(_)
+                | Job::SaveMap(_)
+                | Job::SaveScrubCursor(_)
+                | Job::SaveStanding { .. } => Done::Saved,
                 _ => {
                     seen.deleted = true;
                     Done::Saved

@@ -18,7 +18,7 @@ pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
-use crate::label::{self, MAP_FILE};
+use crate::label::{self, MAP_FILE, SCRUB_CURSOR_FILE};
 use crate::segments::Segments;
 use crate::standing::SavedStanding;
 use crate::{Copy, Done, Failure, Job, Meter, Standing, StoreConfig};
@@ -61,6 +61,7 @@ pub(crate) enum Errand {
     Lookup(ChunkId),
     List { after: Option<Chunk>, limit: usize },
     SaveMap(Bytes),
+    SaveScrubCursor(Chunk),
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
     Measure,
 }
@@ -78,6 +79,7 @@ impl From<Job> for Task {
             Job::Read(chunk) => Task::Errand(Errand::Read(chunk)),
             Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
             Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
+            Job::SaveScrubCursor(chunk) => Task::Errand(Errand::SaveScrubCursor(chunk)),
             Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
             Job::SaveStanding { standing, first, retirements } => {
                 Task::Errand(Errand::SaveStanding { standing, first, retirements })
@@ -154,6 +156,16 @@ impl Store {
                 self.request_maintenance();
                 self.check_writable()?;
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
+            }
+            Errand::SaveScrubCursor(chunk) => {
+                self.check_writable()?;
+                label::replace(
+                    &*self.disk,
+                    SCRUB_CURSOR_FILE,
+                    &chunkcast_wire::codec::encode(&chunk),
+                )
+                .map_err(|e| self.fail_unless_full(e))?;
+                Ok(Done::Saved)
             }
             Errand::SaveMap(map) => {
                 self.check_writable()?;

@@ -11,7 +11,7 @@ use chunkcast_disk::{Disk, Table};
 use super::{Change, Store};
 use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
-use crate::label::{self, Label, MAP_FILE};
+use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
 use crate::segments::{self, Segments};
 use crate::standing::SavedStanding;
 use crate::{Identity, Meter, OpenError, Recovered, StoreConfig};
@@ -126,10 +126,14 @@ impl Store {
             }
             map
         });
+        // If this file is damaged, the scrub starts from the first ID.
+        let scrub_cursor = label::read(&*store.disk, SCRUB_CURSOR_FILE)?
+            .and_then(|file| chunkcast_wire::codec::decode(label::unseal(&file)?).ok());
         let recovered = Recovered {
             identity: store.index.head().identity,
             mark: store.mark(),
             map,
+            scrub_cursor,
             standing: crate::lock(&store.standing).standing,
             undecided: store.index.undecided()?,
             read_only: false,
