@@ -34,6 +34,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Keeping 288 million records](placement-table.md)
 - [Driving raft-rs without its Ready loop](driving-raft.md)
 - [A voter on an old disk](old-disks.md)
+- [When a voter's own disk hangs, rots or fills](voters-own-disks.md)
 - [Finding what a dead server held](healing-and-fencing.md)
 - [Retiring a run, and following one](retire-and-follow.md)
 - [Signed retirements, without limit](signed-retirements.md)

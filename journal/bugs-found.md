@@ -444,3 +444,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** a server's vitals, which need no voter, say whether its own voter runs and whether it has ever met a leader. The log, `status` and `doctor`
   name a forgotten `init`, a folder of another user's and a wrong MTU. `init` is advised only if no server has ever met a leader, because after
   lost disks it would be the wrong remedy. The tests are in `first_day.rs`.
+## Healing stopped behind a hung leader, a rotten table, or frequent elections
+
+- **Showed:** by hand, with an fsync that never returns, and with one flipped bit in a voter's table. `status` said healthy in the second case.
+- **Cause and fix:** see [the voters' own disks](voters-own-disks.md). The tests are in `voter/src/tests/own_disks.rs` and `upkeep.rs`.

@@ -241,15 +241,19 @@ fn await_drained(client: &Client, server: ServerId) -> Result<()> {
     const ASK_EVERY: Duration = Duration::from_millis(200);
     const REPORT_EVERY: Duration = Duration::from_secs(10);
     let mut reported_at = Instant::now();
+    // The voter that confirmed the drain may have applied it a moment before the leader did.
+    let mut is_first_look = true;
     loop {
         let left = match block_on(client.status()) {
             Ok(status) => match left_to_drain(&status, server) {
                 Some(left) => left,
+                None if is_first_look => "it has only just begun".into(),
                 None => return confirm_drained(&status, server),
             },
             Err(error @ (Error::Denied | Error::Stopped)) => return Err(error.into()),
             Err(error) => error.to_string(),
         };
+        is_first_look = false;
         if reported_at.elapsed() >= REPORT_EVERY {
             reported_at = Instant::now();
             eprintln!("Waiting for {server} to drain: {left}.");

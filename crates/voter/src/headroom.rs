@@ -56,6 +56,7 @@ pub(crate) struct Headroom {
     /// Never, while a measurement is out.
     measure_at: Time,
     is_short: bool,
+    table_bytes: u64,
     /// When each other voter last told this one, as its leader, that it is short of space.
     reports: BTreeMap<ServerId, Time>,
     /// The leader's verdict, whether that is this voter or another.
@@ -78,6 +79,7 @@ impl Headroom {
             tracing::warn!(usage.free_bytes, "the voter's disk is nearly full; retire a run");
         }
         self.is_short = is_short;
+        self.table_bytes = usage.table_bytes;
         out.effects.push(VoterEffect::Space {
             used_bytes: usage.log_bytes + usage.table_bytes,
             // The table can double, or a snapshot can put a second one beside it.
@@ -87,6 +89,11 @@ impl Headroom {
 
     pub fn is_short(&self) -> bool {
         self.is_short
+    }
+
+    /// The free space that a server needs to take a new seat: a table like this one, and its reserve.
+    pub fn bytes_for_a_seat(&self) -> u64 {
+        BASE_RESERVE_BYTES + 2 * self.table_bytes
     }
 
     pub fn on_report(&mut self, now: Time, from: ServerId) {

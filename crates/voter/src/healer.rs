@@ -119,7 +119,7 @@ impl Healer {
         &mut self,
         now: Time,
         machine: &Machine,
-        is_up: impl Fn(ServerId) -> bool,
+        can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
         let mut advice = Advice::new();
         if now < self.next_round() {
@@ -128,7 +128,7 @@ impl Healer {
         self.next_round = now + ROUND_EVERY;
         let (ledger, map) = (&machine.ledger, machine.ledger.map());
         let usable = map.members.iter().filter(|(server, member)| {
-            member.takes_writes() && ledger.session(**server).1 && is_up(**server)
+            member.takes_writes() && ledger.session(**server).1 && can_rebuild(**server)
         });
         let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
         let mut misses = 0;

@@ -273,7 +273,11 @@ impl VoterCore {
             asker.reply(Reply::Status(self.status(now)), net);
         }
         if let Some(office) = &mut self.office {
-            office.tick(now, &self.machine.ledger, &mut self.replica);
+            let needed = self.headroom.bytes_for_a_seat();
+            let has_room =
+                |server| self.spaces.get(server).is_none_or(|it| it.free_bytes >= needed);
+            let short = self.headroom.short_voters(now, self.config.me);
+            office.tick(now, &self.machine.ledger, &mut self.replica, &has_room, &short);
             office.healer.tick(now);
             let seats = &self.machine.ledger.map().seats;
             self.headroom.judge(now, self.config.me, seats, &self.replica.peers());
@@ -498,7 +502,9 @@ impl VoterCore {
         };
         office.healer.survey(now, &mut self.machine, out);
         let route = |server| office.liveness.route(now, server);
-        for (server, records) in office.healer.advise(now, &self.machine, |s| route(s).is_some())? {
+        let is_full = |server| self.spaces.get(server).is_some_and(|space| space.is_full());
+        let can_rebuild = |server| route(server).is_some() && !is_full(server);
+        for (server, records) in office.healer.advise(now, &self.machine, can_rebuild)? {
             match route(server).filter(|&voter| voter != self.config.me) {
                 None => self.guests.tell(server, Message::Rebuild(records), &mut out.net),
                 Some(voter) => {

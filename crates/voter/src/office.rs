@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use chunkcast_consensus::Replica;
 use chunkcast_placement::{Command, Ledger};
-use chunkcast_wire::Time;
+use chunkcast_wire::{ServerId, Time};
 
 use crate::healer::Healer;
 use crate::liveness::Liveness;
 use crate::machine::{batch_entry, seating_entry};
-use crate::seating::{Move, Seating};
+use crate::seating::{Move, Seating, Servers};
 
 const EXPIRE_AFTER: Duration = Duration::from_secs(10);
 /// After a longer gap between ticks the leader was not listening, and blames nobody for silence.
@@ -49,7 +49,14 @@ impl Office {
     }
 
     /// A proposal that is refused or lost is made again on a later tick.
-    pub fn tick(&mut self, now: Time, ledger: &Ledger, replica: &mut Replica) {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        replica: &mut Replica,
+        has_room: &dyn Fn(ServerId) -> bool,
+        short_of_space: &[ServerId],
+    ) {
         if now - std::mem::replace(&mut self.last_tick, now) > PAUSED_AFTER {
             self.liveness = Liveness::new(now);
             self.seating = Seating::new(replica.seat(), self.repair_after);
@@ -69,7 +76,8 @@ impl Office {
             let _ = replica.propose(batch_entry(&batch));
         }
         let is_up = |server| self.liveness.route(now, server).is_some();
-        match self.seating.next_move(now, ledger, &replica.peers(), is_up) {
+        let servers = Servers { is_up: &is_up, has_room, short_of_space };
+        match self.seating.next_move(now, ledger, &replica.peers(), &servers) {
             Some(Move::Change(change, joining)) => {
                 match replica.change_seats(change, seating_entry(joining)) {
                     Ok(index) => tracing::info!(?change, index, "changing the seats"),

@@ -21,6 +21,8 @@ const MIN_LEARNER_PATIENCE: Duration = Duration::from_secs(5);
 /// the time for a snapshot at a fraction of the usual pace.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(30);
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
+/// Retiring a run often frees a voter's disk sooner than this, and then its seat can stay.
+const SHORT_OF_SPACE_AFTER: Duration = Duration::from_secs(5);
 /// A seat that works is moved only to a server that has been a better home for this long. Each move
 /// costs a snapshot, so a rack that keeps coming and going must not draw one each time.
 const STEADY_AFTER: Duration = Duration::from_secs(30);
@@ -39,7 +41,18 @@ enum Fitness {
     /// It still votes, but rot was found in its table.
     Damaged,
     Draining,
+    /// It works, but its disk is nearly full. Only a server with room is better.
+    ShortOfSpace,
     Fit,
+}
+
+/// What the leader knows of the servers, beyond what the log says.
+pub(crate) struct Servers<'a> {
+    pub is_up: &'a dyn Fn(ServerId) -> bool,
+    /// Whether its disk could take a voter's folder.
+    pub has_room: &'a dyn Fn(ServerId) -> bool,
+    /// Those whose voters say that they are short of space.
+    pub short_of_space: &'a [ServerId],
 }
 
 /// What this leader has seen of a seat.
@@ -47,6 +60,7 @@ struct Watch {
     since: Time,
     last_caught_up: Time,
     server_last_down: Time,
+    last_had_space: Time,
     /// Its server's, when the seat last answered.
     incarnation: Incarnation,
 }
@@ -89,8 +103,9 @@ impl Seating {
         now: Time,
         ledger: &Ledger,
         peers: &[PeerStatus],
-        is_up: impl Fn(ServerId) -> bool,
+        servers: &Servers<'_>,
     ) -> Option<Move> {
+        let Servers { is_up, has_room, .. } = servers;
         let map = ledger.map();
         self.known.retain(|id, _| map.seats.iter().any(|seat| seat.id == *id));
         self.damaged.retain(|id| map.seats.iter().any(|seat| seat.id == *id));
@@ -109,7 +124,7 @@ impl Seating {
         let seats: Vec<_> = map
             .seats
             .iter()
-            .map(|&seat| (self.judge(now, ledger, seat, peer(seat), is_up(seat.server)), seat))
+            .map(|&seat| (self.judge(now, ledger, seat, peer(seat), servers), seat))
             .collect();
         let remove = |seat: Seat| Move::Change(SeatChange::Remove(seat.id), None);
         let could_lead = |&(fitness, seat): &(Fitness, Seat)| {
@@ -122,7 +137,7 @@ impl Seating {
         }
 
         if let Some(&(fitness, learner)) = seats.iter().find(|(_, seat)| seat.joining.is_some()) {
-            if fitness != Fitness::Fit {
+            if fitness < Fitness::ShortOfSpace {
                 *self.failures.entry(learner.server).or_default() += 1;
                 return Some(remove(learner));
             }
@@ -139,6 +154,10 @@ impl Seating {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
                 (fitness, !lags, std::cmp::Reverse(rack_mates(seat.server)), seat.id == self.me)
             })?;
+            if servers.short_of_space.contains(&worst.server) {
+                // Its chunks' disk may have room although its voter's has none, so do not go back.
+                self.failures.insert(worst.server, 1);
+            }
             return Some(if worst.id == self.me { Move::HandOver } else { remove(worst) });
         }
         let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
@@ -158,6 +177,7 @@ impl Seating {
                 let server = member.location.server;
                 all_caught_up
                     && rack_mates(server) + 1 < most_crowded
+                    && has_room(server)
                     && failures(server) == 0
                     && now - self.able_since[&server] >= STEADY_AFTER
             });
@@ -165,9 +185,14 @@ impl Seating {
         }
         let best = free.min_by_key(|member| {
             let server = member.location.server;
-            (failures(server), rack_mates(server))
+            (!has_room(server), failures(server), rack_mates(server))
         });
-        if let Some(member) = best {
+        let working = seats.iter().filter(|(fitness, _)| *fitness >= Fitness::ShortOfSpace);
+        let only_space_is_short = working.count() == VOTERS;
+        let is_better = |server| has_room(server) && failures(server) == 0;
+        if let Some(member) =
+            best.filter(|it| !only_space_is_short || is_better(it.location.server))
+        {
             return Some(add(member));
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
@@ -190,16 +215,17 @@ impl Seating {
         ledger: &Ledger,
         seat: Seat,
         peer: Option<&PeerStatus>,
-        server_is_up: bool,
+        servers: &Servers<'_>,
     ) -> Fitness {
         let Some(member) = ledger.map().members.get(&seat.server) else { return Fitness::Gone };
         let first = Watch {
             since: now,
             last_caught_up: now,
             server_last_down: now,
+            last_had_space: now,
             incarnation: member.incarnations.first(),
         };
-        let Watch { since, last_caught_up, server_last_down, incarnation } =
+        let Watch { since, last_caught_up, server_last_down, last_had_space, incarnation } =
             self.known.entry(seat.id).or_insert(first);
         if peer.is_none_or(|peer| peer.caught_up) {
             *last_caught_up = now;
@@ -219,7 +245,7 @@ impl Seating {
             *incarnation = member.incarnations.first();
         }
         let silence = silence.min(now - *since);
-        if !server_is_up {
+        if !(servers.is_up)(seat.server) {
             *server_last_down = now;
         }
         if silence.min(now - *server_last_down) >= DESERTED_AFTER {
@@ -233,10 +259,14 @@ impl Seating {
             None if *incarnation != member.incarnations.first() => WIPED_AFTER,
             None => self.repair_after,
         };
+        if !servers.short_of_space.contains(&seat.server) {
+            *last_had_space = now;
+        }
         match member.draining {
             _ if silence >= patience => Fitness::Gone,
             _ if self.damaged.contains(&seat.id) => Fitness::Damaged,
             true => Fitness::Draining,
+            false if now - *last_had_space >= SHORT_OF_SPACE_AFTER => Fitness::ShortOfSpace,
             false => Fitness::Fit,
         }
     }
@@ -262,8 +292,9 @@ mod tests {
             caught_up: false,
         }];
         let mut seating = Seating::new(SeatId(1), Duration::from_secs(10));
+        let servers = Servers { is_up: &|_| true, has_room: &|_| true, short_of_space: &[] };
         let mut at =
-            |s| seating.next_move(Time::ZERO + Duration::from_secs(s), &ledger, &peers, |_| true);
+            |s| seating.next_move(Time::ZERO + Duration::from_secs(s), &ledger, &peers, &servers);
         assert_eq!(
             [at(0), at(39), at(40)],
             [None, None, Some(Move::Change(SeatChange::Remove(seat), None))]

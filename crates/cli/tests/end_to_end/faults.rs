@@ -157,3 +157,36 @@ fn a_server_that_loses_one_of_its_disks_loses_only_the_copies_on_it() {
     lab.kill("server:2");
     (0..CHUNKS).for_each(|n| lab.assert_holds(&format!("run/{n}"), &frame(n, 50_000)));
 }
+
+#[test]
+fn a_voter_that_meets_rot_in_its_table_is_replaced() {
+    let lab = Lab::up("--servers 7 --repair-after 600");
+    fs::create_dir(lab.dir().join("frames")).unwrap();
+    (0..2000).for_each(|n| fs::write(lab.dir().join(format!("frames/{n}")), "frame").unwrap());
+    lab.run("put run/ frames").ok();
+    // The ledger comes first in a file and the index last. Without either, the voter would not start.
+    let tables = lab.data("server:0").join("voter/placements-a.table/tables");
+    let is_large =
+        |path: &std::path::PathBuf| fs::read(path).is_ok_and(|bytes| bytes.len() > 100_000);
+    let mut file = None;
+    eventually("the records reached the table", || {
+        file = fs::read_dir(&tables).unwrap().map(|it| it.unwrap().path()).find(is_large);
+        file.is_some()
+    });
+    lab.kill("server:0");
+    for path in fs::read_dir(&tables).unwrap().map(|it| it.unwrap().path()).filter(is_large) {
+        let mut bytes = fs::read(&path).unwrap();
+        let at = bytes.len() * 3 / 4;
+        bytes[at] ^= 1;
+        fs::write(&path, bytes).unwrap();
+    }
+    lab.run("dev start . server:0").ok();
+
+    eventually("the seat moved", || {
+        // Listings go to any voter, and so in time to this one.
+        lab.run("ls run/");
+        let voters: Vec<_> = lab.servers().into_iter().filter(|it| it["voter"] == true).collect();
+        voters.len() == 5 && voters.iter().all(|it| it["name"] != "server:0")
+    });
+    assert_eq!(lab.run("ls run/").ok().text().lines().count(), 2000);
+}

@@ -1,4 +1,4 @@
-//! Voters whose own disks hang or rot.
+//! Voters whose own disks hang, rot or fill up.
 
 use chunkcast_wire::*;
 
@@ -72,4 +72,17 @@ fn if_every_table_is_damaged_the_voters_keep_them_and_say_so() {
     let after = cluster.status();
     assert_eq!((after.term, after.absent_voters.len()), (before.term, 5));
     assert_eq!(cluster.unseated, []);
+}
+
+#[test]
+fn seats_move_off_servers_that_are_short_of_space_and_then_stay() {
+    let mut cluster = Cluster::start(8, 4);
+    cluster.write(0..50, &[0, 1, 2]);
+    let leader = cluster.leader();
+    let short = [leader, (leader + 1) % 5, 5];
+    short.iter().for_each(|server| cluster.disks[server].set_capacity(100 << 20));
+    cluster.until_status("the moves", |status| has_five_seats_without(status, &short));
+    let seats = cluster.status().seats;
+    cluster.run(SECOND * 20);
+    assert_eq!(cluster.status().seats, seats);
 }
