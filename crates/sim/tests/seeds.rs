@@ -66,6 +66,19 @@ fn a_hollow_run_moves_every_packet_and_loses_no_frame() {
     assert!((1.0..1.05).contains(&report.writer_bytes_per_byte.unwrap()), "{report}");
 }
 
+#[test]
+fn a_log_on_starved_links_keeps_its_leader_and_its_rate() {
+    let workload = workload("log-starved", &[]);
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.refused_no_majority), (0, 0), "{report}");
+    assert_eq!((report.elections, report.acked), (Some(0), report.offered), "{report}");
+    // The links are slow from 2 s to 12 s. A tick is 100 ms, and a chunk 100 bytes.
+    for second in report.timeline[20..120].chunks(10) {
+        let decisions: f64 = second.iter().map(|tick| tick.goodput_mb_s * 1e5 / 100.0).sum();
+        assert!(decisions >= 1500.0, "{decisions} decisions from {} s", second[0].at_s);
+    }
+}
+
 /// Control packets overtake the data in the writer's own queue, which thus looks lost.
 const CRAWLING_WRITER: &str = r#"
 duration_s = 4

@@ -81,7 +81,22 @@ impl Serialize for ChunkId {
 
 impl<'de> Deserialize<'de> for ChunkId {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ChunkId, D::Error> {
-        ChunkId::new(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        deserializer.deserialize_str(ChunkIdVisitor)
+    }
+}
+
+/// Makes the ID straight from the input. Every voter decodes three for each chunk.
+struct ChunkIdVisitor;
+
+impl serde::de::Visitor<'_> for ChunkIdVisitor {
+    type Value = ChunkId;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a chunk ID")
+    }
+
+    fn visit_str<E: serde::de::Error>(self, id: &str) -> Result<ChunkId, E> {
+        ChunkId::new(id).map_err(E::custom)
     }
 }
 

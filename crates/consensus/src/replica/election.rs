@@ -26,6 +26,8 @@ pub(super) struct Election {
     pub proven_at: Option<Time>,
     /// Votes cast since a leader was last heard.
     fruitless: u32,
+    /// The term of the last of them.
+    voted_in: u64,
     ballot: Ballot,
 }
 
@@ -76,19 +78,30 @@ impl Replica {
     }
 
     pub(super) fn restart_election_timer(&mut self) {
+        self.election.stand_at = self.now() + self.timing.election.pause(0, &mut self.rng);
+    }
+
+    /// Gives the election of this term time to end, and more of it for each that has failed. Only
+    /// this wait grows: a pre-vote disturbs nobody, so it is repeated at the usual pace.
+    fn await_election(&mut self) {
         let failed = self.election.fruitless.saturating_sub(1);
-        let mut wait = self.timing.election.pause(failed, &mut self.rng);
-        if self.election.fruitless > 0 {
-            // An election is under way, and each voter has up to two writes to wait for.
-            wait += (self.writes.latency() * 2).min(self.timing.long_grace);
-        }
-        self.election.stand_at = self.now() + wait;
+        // Each voter has up to two writes to wait for.
+        let disks = (self.writes.latency() * 2).min(self.timing.long_grace);
+        self.election.stand_at =
+            self.now() + self.timing.election.pause(failed, &mut self.rng) + disks;
+    }
+
+    /// The term has been raised with no candidate, so an earlier election is not worth waiting for.
+    pub(super) fn on_election_void(&mut self) {
+        let before = self.election.stand_at;
+        self.restart_election_timer();
+        self.election.stand_at = self.election.stand_at.min(before);
     }
 
     /// The time that an election is given runs from when this voter's part in it is durable.
     pub(super) fn on_vote_written(&mut self) {
-        if self.election.fruitless > 0 {
-            self.restart_election_timer();
+        if self.election.fruitless > 0 && self.election.voted_in == self.raft.term {
+            self.await_election();
         }
     }
 
@@ -145,7 +158,8 @@ impl Replica {
 
     fn on_vote_cast(&mut self) {
         self.election.fruitless += 1;
-        self.restart_election_timer();
+        self.election.voted_in = self.raft.term;
+        self.await_election();
     }
 
     pub(super) fn on_stand_now(&mut self, from: Sender) {
@@ -175,6 +189,18 @@ impl Replica {
         } else if kind == VoteKind::Pre && from.term > self.raft.term && last >= self.log().last() {
             // Let it finish. Not for a whole timeout: it may be one that can send but not hear.
             self.give_way(self.timing.retry);
+            self.withdraw_for(from.seat, last);
+        }
+    }
+
+    /// Two voters that ask for pre-votes at once would both get them, and then split the real vote,
+    /// which costs a whole timeout. So the one with the older log, or else the higher seat, withdraws.
+    fn withdraw_for(&mut self, rival: SeatId, rivals_last: LogId) {
+        let rival_is_better = rivals_last > self.log().last() || rival < self.me;
+        if self.raft.state == StateRole::PreCandidate && rival_is_better {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+            self.settle();
+            self.election.stand_at = self.now() + self.timing.retry;
         }
     }
 

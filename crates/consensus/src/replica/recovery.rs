@@ -49,6 +49,7 @@ impl Replica {
     pub(super) fn on_survey(&mut self, from: Sender, nonce: u64, promise: u64) {
         if promise > self.raft.term {
             self.raft.become_follower(promise, raft::INVALID_ID);
+            self.on_election_void();
             self.settle();
         }
         let report = Body::Report { nonce, report: Box::new(self.report()) };

@@ -87,6 +87,21 @@ fn an_election_outlasts_slow_disks() {
 }
 
 #[test]
+fn elections_that_failed_on_hung_disks_do_not_delay_the_next_outages_end() {
+    for seed in 0..20 {
+        let (mut world, [leader, _, hung @ ..]) = settled(seed);
+        hung.iter().for_each(|&node| world.nodes[node].fsync_micros = 6_000_000);
+        world.cut_power(leader);
+        world.run(ms(5500));
+        hung.iter().for_each(|&node| world.nodes[node].fsync_micros = 500);
+        (0..5).for_each(|node| world.isolate(&[node]));
+        world.run(ms(8000));
+        world.cuts.clear();
+        assert!(commit(&mut world, ms(1000)).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
 fn slow_disks_pauses_and_a_restarted_follower_cost_no_election() {
     for seed in 0..20 {
         let (mut world, [leader, a, b, dead, _]) = settled(seed);
