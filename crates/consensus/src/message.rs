@@ -75,6 +75,8 @@ pub(crate) enum Body {
     /// See [`Ballot`](crate::ballot::Ballot).
     Confirm {
         round: u64,
+        /// The end of the log with which the candidate would lead.
+        last: LogId,
     },
     Confirmed {
         round: u64,

@@ -82,6 +82,7 @@ struct World {
     voters: [Voter; MAX_VOTERS],
     /// The log of each term's leader, or 0.
     leaders: [Log; TERMS],
+    /// The entries that their own leaders committed. A log that has one has all before it too.
     committed: Log,
     two_leaders_in_a_term: bool,
     restarts: u8,
@@ -118,6 +119,7 @@ enum Omission {
     LeaderOrPromise,
     LeaderForgetsOldBoot,
     Confirmations,
+    LogInConfirmation,
     SpentVote,
     OneOldDiskAtATime,
 }
@@ -137,6 +139,15 @@ impl Voter {
             self.vote = 0;
             self.role = Role::Follower;
         }
+    }
+
+    /// Whether a candidate whose last entry has this term is up to date enough.
+    fn accepts(&self, last: u8) -> bool {
+        last >= last_term(self.log) && !self.has_floor_above(last)
+    }
+
+    fn has_floor_above(&self, last: u8) -> bool {
+        matches!(self.standing, Standing::BelowFloor { floor, .. } if last < floor)
     }
 
     fn takes_part(&self) -> bool {
@@ -200,11 +211,10 @@ impl Rule {
             }
             Action::RequestArrives { voter: me, candidate, term, last } => {
                 let voter = &mut voters[me];
-                let is_below =
-                    matches!(voter.standing, Standing::BelowFloor { floor, .. } if last < floor);
-                (voter.takes_part() && !is_below && term >= voter.term).then_some(())?;
+                (voter.takes_part() && !voter.has_floor_above(last) && term >= voter.term)
+                    .then_some(())?;
                 voter.raise_term(term);
-                if voter.vote & !bit(candidate) == 0 && last >= last_term(voter.log) {
+                if voter.vote & !bit(candidate) == 0 && voter.accepts(last) {
                     voter.vote = bit(candidate);
                     if let Voter { term: own, role: Role::Candidate { granted, same_boot }, .. } =
                         &mut voters[candidate]
@@ -222,7 +232,9 @@ impl Rule {
                 voters[me].role = Role::Confirming { asked: same_boot & !confirmed, confirmed };
             }
             Action::Confirm { voter: me, candidate } => {
-                let still_votes = voters[me].term == voters[candidate].term;
+                let still_votes = voters[me].term == voters[candidate].term
+                    && (voters[me].accepts(last_term(voters[candidate].log))
+                        || !self.has(Omission::LogInConfirmation));
                 let Role::Confirming { asked, confirmed } = &mut voters[candidate].role else {
                     return None;
                 };
@@ -296,7 +308,7 @@ impl Rule {
             if let Role::Leader { acknowledged } = &mut leader.role {
                 *acknowledged |= bit(me);
                 if self.is_majority(*acknowledged) {
-                    world.committed |= leader.log;
+                    world.committed |= bit(term);
                 }
             }
         }
@@ -503,6 +515,13 @@ fn a_larger_model() {
     let size = std::env::var("CHUNKCAST_MODEL").unwrap_or("3,3,3,2".into());
     let size: Vec<u8> = size.split(',').map(|number| number.parse().unwrap()).collect();
     verify(size.try_into().unwrap());
+}
+
+#[test]
+#[ignore = "takes half a minute"]
+fn a_vote_for_an_earlier_boots_log_must_not_count() {
+    let checker = search(rule([5, 2, 3, 1], Some(Omission::LogInConfirmation)));
+    assert!(checker.discovery("a leader has all earlier commits").is_some());
 }
 
 #[test]

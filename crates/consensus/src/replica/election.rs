@@ -169,7 +169,7 @@ impl Replica {
     }
 
     pub(super) fn on_ask_vote(&mut self, from: Sender, kind: VoteKind, last: LogId, commit: LogId) {
-        if matches!(self.standing, Standing::Below { floor, .. } if last < floor) {
+        if self.has_floor_above(last) {
             return;
         }
         let mut ask = raft_message(MessageType::MsgRequestVote, from.seat, from.term);
@@ -204,6 +204,10 @@ impl Replica {
         }
     }
 
+    fn has_floor_above(&self, last: LogId) -> bool {
+        matches!(self.standing, Standing::Below { floor, .. } if last < floor)
+    }
+
     fn give_way(&mut self, span: Duration) {
         self.election.stand_at = self.election.stand_at.max(self.now() + span);
     }
@@ -235,12 +239,17 @@ impl Replica {
         if self.is_counting_votes()
             && let Some((round, voters)) = self.election.ballot.next_round(self.me, &self.seats)
         {
-            voters.into_iter().for_each(|seat| self.send(seat, Body::Confirm { round }));
+            let last = self.log().last();
+            voters.into_iter().for_each(|seat| self.send(seat, Body::Confirm { round, last }));
         }
     }
 
-    pub(super) fn on_confirm(&mut self, from: Sender, round: u64) {
-        if self.raft.vote == from.seat.0 {
+    /// The vote may have been given to a delayed request from an earlier boot of the candidate, whose
+    /// log was longer. If that boot's disk was rolled back, the new one can stand in the same term.
+    /// So the log is compared again.
+    pub(super) fn on_confirm(&mut self, from: Sender, round: u64, last: LogId) {
+        let is_up_to_date = last >= self.log().last() && !self.has_floor_above(last);
+        if self.raft.vote == from.seat.0 && is_up_to_date {
             self.send(from.seat, Body::Confirmed { round });
         }
     }
@@ -255,5 +264,44 @@ impl Replica {
             let vote = raft_message(MessageType::MsgRequestVoteResponse, seat, from.term);
             self.step(vote, Echo::default());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_wire::ClusterId;
+
+    use super::*;
+    use crate::message::PeerMessage;
+    use crate::{Config, Output, found};
+
+    /// Found by `tests/old_disk_model.rs`.
+    #[test]
+    fn a_vote_for_an_earlier_boots_log_is_not_confirmed_for_a_shorter_one() {
+        let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
+        found(&*disk, cluster, me, &[1, 2, 3].map(|n| (SeatId(n), ServerId(n as u16)))).unwrap();
+        let config = Config { trust_disk: true, ..Config::new(cluster, 1) };
+        let (mut replica, writer) = Replica::open(disk, config, None, Time::ZERO).unwrap();
+        let own = replica.log().last();
+        let mut is_confirmed_after = |boot, body| {
+            let message = PeerMessage { from: SeatId(2), to: me, boot, term: 2, body };
+            replica.on_message(Time::ZERO, ServerId(2), message);
+            replica.poll(Time::ZERO);
+            let mut confirmed = false;
+            while let Some(output) = replica.next_output() {
+                match output {
+                    Output::Work(work) => replica.on_worked(Time::ZERO, writer.run(work)),
+                    Output::Send { message, .. } => {
+                        confirmed |= matches!(message.body, Body::Confirmed { .. });
+                    }
+                    _ => {}
+                }
+            }
+            confirmed
+        };
+        is_confirmed_after(1, Body::AskVote { kind: VoteKind::Real, last: own, commit: own });
+        assert!(!is_confirmed_after(2, Body::Confirm { round: 1, last: LogId::default() }));
+        assert!(is_confirmed_after(2, Body::Confirm { round: 1, last: own }));
     }
 }

@@ -97,7 +97,7 @@ impl Replica {
             Body::StandNow if current => self.on_stand_now(from),
             Body::AskVote { kind, last, commit } => self.on_ask_vote(from, kind, last, commit),
             Body::Vote { pre, granted, commit } => self.on_vote(from, pre, granted, commit),
-            Body::Confirm { round } if current => self.on_confirm(from, round),
+            Body::Confirm { round, last } if current => self.on_confirm(from, round, last),
             Body::Confirmed { round } if current => self.on_confirmed(from, round),
             Body::AskRead { batch } => {
                 if let Some(leading) = &mut self.leading {
