@@ -39,6 +39,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Retiring a run, and following one](retire-and-follow.md)
 - [Signed retirements, without limit](signed-retirements.md)
 - [An identity for each founding](foundings.md)
+- [Recovering when the voters' disks are lost](recovery.md)
 
 ## Keeping it
 

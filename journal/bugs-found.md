@@ -448,3 +448,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 
 - **Showed:** by hand, with an fsync that never returns, and with one flipped bit in a voter's table. `status` said healthy in the second case.
 - **Cause and fix:** see [the voters' own disks](voters-own-disks.md). The tests are in `voter/src/tests/own_disks.rs` and `upkeep.rs`.
+
+## A vote for a candidate's earlier boot counted for its later one
+
+- **Showed:** the exhaustive model of old disks lost a committed entry, with five voters and one rollback. No run of real code ever did.
+- **Fix:** a voter compares the candidate's log again before it confirms its vote; `a_vote_for_an_earlier_boots_log_is_not_confirmed_for_a_shorter_one`.
+  [Old disks](old-disks.md#what-an-exhaustive-model-found) has the steps.

@@ -51,7 +51,24 @@ rollbacks), which says little until the tests are seen to fail. So each rule was
 | Spending the vote in the term found | 0 | only once one was added |
 
 Random faults miss seven of the ten: each needs a rollback inside a window of one message. The
-directed tests are their only defence, and the argument has not been model-checked.
+directed tests were their only defence, until the model below.
+
+## What an exhaustive model found
+
+A first model of five voters did not finish in 100 s. Three things made it small: answers are recorded when they are given and used at any later time, so there is no network in
+the state; states that differ only in the voters' names are merged; and the number of candidacies is bounded. At two candidacies it passed, and each part of the rule proved necessary.
+
+**At three candidacies it found a lost commit,** with five voters and a single old disk, in 29 steps:
+
+1. A voter has the leader's newest entry, and stands for term 2. Its requests for votes are delayed.
+2. Its disk is rolled back. Nobody else knows of term 2, so it recovers in term 1. It measures its floor again, from three voters that lack the entry, and is whole without it.
+3. The leader commits the entry on others.
+4. The voter stands for term 2 again, with the shorter log. Its *old* requests arrive, and are granted on the strength of the longer one. The new boot counts those votes, and they are confirmed.
+
+We had tied each vote to the voter's boot, and never to the candidate's. Of the two fixes, naming the candidate's boot in every vote or comparing its log again in the second round,
+the second needs no new state. With it the same search ends without a finding, after 7.7 million states.
+
+The larger run's first finding was the model's own mistake: it expected a leader to have entries that a *later* leader committed indirectly, which Raft does not promise.
 
 ## What remains
 

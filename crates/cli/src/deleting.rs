@@ -80,14 +80,14 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
 }
 
 /// Reads `name` back from standard input. A person is first told what will happen.
-fn confirm(name: &str, describe: impl FnOnce() -> Result<String>) -> Result<()> {
+pub fn confirm(name: &str, describe: impl FnOnce() -> Result<String>) -> Result<()> {
     if io::stdin().is_terminal() {
         output::note(format_args!("{}\nType {name} to go on:", describe()?));
     }
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
     let answer = answer.trim();
     if answer != name && answer.strip_suffix('/') != Some(name) {
-        return Err(bad_input(format_args!("nothing was deleted; type {name}, or pass --yes")));
+        return Err(bad_input(format_args!("nothing was done; type {name}, or pass --yes")));
     }
     Ok(())
 }

@@ -16,6 +16,7 @@ mod ingest;
 mod local_files;
 mod nodes;
 mod output;
+mod recover;
 mod runs;
 mod s3;
 mod setup;
@@ -89,6 +90,8 @@ enum Command {
     Scrub(status::Scrub),
     /// Delete the copies that a server keeps although the log cannot explain them
     Discard(deleting::Discard),
+    /// Found a working log again, after a majority of the voters is lost for good
+    Recover(recover::Recover),
 
     /// Write the files and keys of a new cluster of real machines
     Configure(setup::Configure),
@@ -156,6 +159,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Doctor(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),
+        Command::Recover(it) => it.run(&connection, json),
         Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
         Command::Keys(it) => it.run(&connection),

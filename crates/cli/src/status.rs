@@ -85,6 +85,7 @@ fn health(status: &ClusterStatus) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
     match short {
         _ if status.leader.is_none() => "no-majority",
+        _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if ClusterSpace::of(status).is_full() => "full",

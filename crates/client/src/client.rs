@@ -12,8 +12,8 @@ use bytes::Bytes;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle, keys};
 use chunkcast_transfer::{SenderConfig, SenderCounters, Transport};
 use chunkcast_wire::{
-    BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record, Reply, Request,
-    Retirable, Role, Run, ServerId,
+    Addr, BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record,
+    RecoveryRequest, Reply, Request, Retirable, Role, Run, ServerId,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -261,6 +261,20 @@ impl Client {
         match self.reply_to(Call::AskServer(server, Request::Vitals)).await? {
             Reply::Vitals(vitals) => Ok(*vitals),
             _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// One request of `chunkcast recover`, to the server or voter at `addr`, or else to any voter
+    /// that has a leader. Needs an admin's key.
+    pub async fn recovery(
+        &self,
+        addr: Option<Addr>,
+        request: RecoveryRequest,
+    ) -> Result<Reply, Error> {
+        let request = Request::Recovery(request);
+        match addr {
+            Some(addr) => self.reply_to(Call::AskAt(addr, request)).await,
+            None => self.reply_to(Call::AskVoter(request)).await,
         }
     }
 

@@ -39,6 +39,14 @@ pub fn join(disk: &dyn Disk, cluster: ClusterId, me: SeatId) -> Result<(), OpenE
     SeatFile { cluster, seat: me, origin: Position::default() }.create(disk)
 }
 
+/// Gives up the folder's seat for good, so that another can be founded there.
+pub fn abandon(disk: &dyn Disk) -> Result<(), OpenError> {
+    if disk.list()?.iter().any(|name| name == NAME) {
+        disk.remove(NAME)?;
+    }
+    Ok(disk.sync_names()?)
+}
+
 /// The seat that the folder holds. A seat that cannot be read is an error, not an absent seat.
 pub fn seat_on(disk: &dyn Disk) -> Result<Option<SeatId>, OpenError> {
     match SeatFile::read(disk) {

@@ -20,7 +20,7 @@ mod timing;
 mod writes;
 
 pub use api::*;
-pub use folder::{found, join, seat_on};
+pub use folder::{abandon, found, join, seat_on};
 pub use message::PeerMessage;
 pub use replica::Replica;
 pub use seats::Seats;

@@ -107,6 +107,11 @@ impl Attachment {
         attachment
     }
 
+    /// Takes a map that came by some other way than from a voter.
+    pub fn offer_map(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
+        self.apply(now, update, None, net);
+    }
+
     pub fn map(&self) -> &ClusterMap {
         &self.map
     }

@@ -2,8 +2,8 @@
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, Outcome, Registration, Retirable, Retirement, Run,
-    ServerId, Session,
+    Admission, Chunk, ChunkId, Claims, Founding, Outcome, RecoveryStep, Registration, Retirable,
+    Retirement, Run, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,13 @@ pub enum Command {
         server: ServerId,
         session: Session,
         millis: u64,
+    },
+    /// An admin moves a recovery on.
+    Recover(RecoveryStep),
+    /// The server has reported its marked copies to a successor log, or if `complete`, all.
+    Reported {
+        server: ServerId,
+        complete: bool,
     },
 }
 

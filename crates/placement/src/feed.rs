@@ -6,7 +6,7 @@
 use std::io;
 
 use chunkcast_disk::{View, prefix_range};
-use chunkcast_wire::ChunkId;
+use chunkcast_wire::{ChunkId, Founding};
 
 use crate::TableEdit;
 
@@ -16,7 +16,9 @@ const PAGES: u64 = 8192;
 
 /// The number of the oldest commit that is still in the ring, when there have been `commits`.
 pub fn oldest_in_feed(commits: u64) -> u64 {
-    (commits / PAGE_COMMITS + 1).saturating_sub(PAGES) * PAGE_COMMITS
+    let in_ring = (commits / PAGE_COMMITS + 1).saturating_sub(PAGES) * PAGE_COMMITS;
+    // A successor log knows nothing of the order of its predecessor's commits.
+    in_ring.max(Founding::cursor_base_of(commits))
 }
 
 /// Consecutive commits that the table does not have yet.

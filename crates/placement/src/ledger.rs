@@ -1,6 +1,7 @@
 //! The rule itself.
 
 mod custody;
+mod recovery;
 mod retiring;
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, Registration, Seat, ServerId, Session,
+    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,6 +164,9 @@ impl Ledger {
     ) -> io::Result<()> {
         match command {
             Command::Claims(claims) => self.claims(claims, records, notices)?,
+            // The server asks again.
+            Command::Register(_)
+                if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
             Command::Register(registration) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
                 let admission = self.register(registration);
@@ -175,6 +179,7 @@ impl Ledger {
                 {
                     self.set_member(Member { fenced: true, ..member });
                     self.silences.remove(&server);
+                    self.set_in_touch(server, false);
                     self.lapse(server, notices);
                 }
             }
@@ -192,6 +197,8 @@ impl Ledger {
             Command::Found(founding) => self.set_founding(founding, records),
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
+            Command::Recover(step) => self.take_step(step),
+            Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
             Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
             Command::Purge => {}
@@ -237,7 +244,9 @@ impl Ledger {
         let server = request.location.server;
         let old = self.map().members.get(&server).copied();
         let mut incarnations = old.map(|member| member.incarnations).unwrap_or_default();
-        let mut account = self.accounts.get(&server).copied().unwrap_or_default();
+        let base = self.counter_base();
+        let first = Account { session: base, last_incarnation: base, ..Account::default() };
+        let mut account = self.accounts.get(&server).copied().unwrap_or(first);
         let repeated = account.open
             && account.nonce == request.nonce
             && request.replaces == account.session - 1;
@@ -250,6 +259,7 @@ impl Ledger {
             self.accounts.insert(server, account);
             self.silences.remove(&server);
             self.custody.foreign.remove(&server);
+            self.set_in_touch(server, true);
             self.pending.take(|claim| claim.holder.server == server);
             let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
             self.set_member(Member { location, incarnations, fenced: false, draining });
@@ -288,6 +298,11 @@ impl Ledger {
             let outcome = match (committed, kind) {
                 (Some(entry), _) if (entry.digest, entry.size) != content => Outcome::Conflict,
                 (Some(entry), _) => self.revise(id, entry, holder, kind, records, notices),
+                (None, ClaimKind::Inherited { .. }) => {
+                    self.adopt(id, claim, kind, records, notices)?
+                }
+                // A server that has not reported may hold other bytes under this ID.
+                (None, _) if self.recovery_stage() != RecoveryStage::Complete => Outcome::Expired,
                 (None, ClaimKind::Damaged) => {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired
@@ -319,7 +334,7 @@ impl Ledger {
     ) -> io::Result<()> {
         let mut winners = claims.iter().filter(|claim| claim.content == third.content);
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
-        let placement = Placement { generation: 1, holders };
+        let placement = Placement { generation: self.counter_base() + 1, holders };
         let (digest, size) = third.content;
         let entry = Entry { digest, size, placement, damaged: 0 };
         // Pending claims die with their session, so all three holders are sound.
@@ -332,11 +347,15 @@ impl Ledger {
             self.ever_flagged = true;
             notices.push(Notice::Changed { id: id.clone(), condition });
         }
+        self.insert(id, entry, records)
+    }
+
+    fn insert(&mut self, id: ChunkId, entry: Entry, records: &mut impl Records) -> io::Result<()> {
         records.announce(self.counters.commits, id.clone());
         records.insert(id, entry)?;
         self.counters.commits += 1;
         self.counters.chunks += 1;
-        self.counters.bytes += u64::from(size);
+        self.counters.bytes += u64::from(entry.size);
         self.counters.batches += u64::from(self.last_placing_index != self.index);
         self.last_placing_index = self.index;
         Ok(())
@@ -352,9 +371,10 @@ impl Ledger {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> Outcome {
+        let old = Entry { placement: self.current_placement(old.placement), ..old };
         let mut entry = old;
         let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
-        if kind == ClaimKind::Damaged {
+        if kind.is_damaged() {
             entry.damaged |= own.map_or(0, |place| 1 << place);
             self.ever_flagged = true;
             // Only the server's memory knows that this copy may be replaced. If it was an error
@@ -371,7 +391,8 @@ impl Ledger {
             entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
             entry.placement.holders[place] = claimant;
             entry.damaged &= !(1 << place);
-            self.counters.rebuilt += u64::from(entry != old);
+            let is_inherited = matches!(kind, ClaimKind::Inherited { .. });
+            self.counters.rebuilt += u64::from(entry != old && !is_inherited);
         }
         if entry != old {
             let condition = entry.condition(self.map());
@@ -380,7 +401,7 @@ impl Ledger {
         }
         let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
         match kind {
-            ClaimKind::Holds | ClaimKind::Replaces(_) if placement.names(claimant.server) => {
+            _ if !kind.is_damaged() && placement.names(claimant.server) => {
                 Outcome::Holder { placement, whole, existing: true }
             }
             _ if whole => Outcome::Surplus { placement },

@@ -79,6 +79,10 @@ impl Pending {
         }
     }
 
+    pub fn take_id(&mut self, id: &ChunkId) -> Vec<PendingClaim> {
+        self.0.remove(&id.clone().into()).unwrap_or_default()
+    }
+
     pub fn take_under(&mut self, target: &Retirable) -> Vec<PendingClaim> {
         let taken = self.0.extract_if(.., |key, _| target.covers(key.1.as_str()));
         taken.flat_map(|(_, claims)| claims).collect()

@@ -59,7 +59,7 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         | Job::SaveScrubCursor(_)
         | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
-        Job::Lookup(_) | Job::List { .. } | Job::Measure => (LOOKUPS, 0),
+        Job::Lookup(_) | Job::ReadArchive { .. } | Job::List { .. } | Job::Measure => (LOOKUPS, 0),
     }
 }
 

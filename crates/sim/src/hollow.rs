@@ -149,6 +149,7 @@ impl HollowStore {
                 self.identity = identity;
                 Ok(Done::Saved)
             }
+            Job::ReadArchive { .. } => Err(Failure::Missing),
             Job::SaveStanding { standing, .. } => {
                 self.standing = standing;
                 Ok(Done::Saved)

@@ -235,6 +235,7 @@ impl World {
                 self.leave_seat(number);
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
+            ServerEffect::FoundSuccessor { .. } => unreachable!("no simulated admin recovers"),
         }
     }
 

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Run, Session, Space,
+    ArchivePage, Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Run, Session,
+    Space,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,8 @@ pub enum Job {
     /// Durably archives `retirements`, which are numbered from `first`, and replaces the standing.
     /// Ends in [`Done::Saved`].
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
+    /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].
+    ReadArchive { offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +68,7 @@ pub enum Done {
     /// The copy under this ID that is noted as committed, if any.
     Found(Option<Record>),
     Listed(Vec<Copy>),
+    Archive(ArchivePage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

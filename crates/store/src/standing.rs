@@ -1,15 +1,14 @@
 //! Which log this disk belongs to, and the retirements that it has heard of.
 //!
-//! `standing` is a small file that is replaced whole. `retirements` is only ever appended to. The
-//! server never reads it back: it is there so that retired runs stay retired if the voters' disks
+//! `standing` is a small file that is replaced whole. `retirements` is only ever appended to. Only
+//! `recover` reads it back: it is there so that retired runs stay retired if the voters' disks
 //! are lost. A record in it is a CRC-32C, a length (u16), and the target, signature and certificate.
 //! The certificate is left out if it is that of the record before.
 
 use std::io;
 
-use bytes::Bytes;
 use chunkcast_disk::{Access, Disk};
-use chunkcast_wire::{Digest, Founding, Retirable, Retirement, codec};
+use chunkcast_wire::{ArchivePage, ArchivedRetirement, Digest, Founding, Retirement, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::label;
@@ -17,6 +16,8 @@ use crate::label;
 const STANDING_FILE: &str = "standing";
 const ARCHIVE_FILE: &str = "retirements";
 const VERSION: u8 = 1;
+/// The longest record fits in this.
+const PAGE_BYTES: u64 = 128 << 10;
 
 /// How a disk stands with the log. The default is that of a disk that has never registered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +41,6 @@ pub(crate) struct SavedStanding {
     archive_checksum: u32,
     last_certificate: Option<Digest>,
 }
-
-type ArchiveRecord = (Retirable, Bytes, Option<Bytes>);
 
 impl SavedStanding {
     pub fn load(disk: &dyn Disk) -> io::Result<SavedStanding> {
@@ -91,11 +90,31 @@ impl SavedStanding {
         Ok(())
     }
 
+    /// The records from `offset` on, which is 0 or the end of an earlier page. `None` if the first
+    /// of them is damaged.
+    pub fn read_archive(&self, disk: &dyn Disk, offset: u64) -> io::Result<Option<ArchivePage>> {
+        let whole = (self.archive_bytes, self.archive_checksum);
+        let mut page = ArchivePage { records: Vec::new(), next: offset, whole };
+        let mut bytes = vec![0; self.archive_bytes.saturating_sub(offset).min(PAGE_BYTES) as usize];
+        if bytes.is_empty() {
+            return Ok(Some(page));
+        }
+        disk.open_read_only(ARCHIVE_FILE, Access::Buffered)?.read_at(offset, &mut bytes)?;
+        let mut rest = &bytes[..];
+        while let Some((record, after)) = decode_record(rest) {
+            page.records.push(record);
+            rest = after;
+        }
+        page.next += (bytes.len() - rest.len()) as u64;
+        Ok(Some(page).filter(|page| !page.records.is_empty()))
+    }
+
     fn encode(&mut self, retirement: &Retirement, records: &mut Vec<u8>) {
         let Retirement { target, certificate, signature } = retirement.clone();
         let signer = Some(Digest::of(&certificate));
         let is_new = std::mem::replace(&mut self.last_certificate, signer) != signer;
-        let record: ArchiveRecord = (target, signature, is_new.then_some(certificate));
+        let record =
+            ArchivedRetirement { target, signature, certificate: is_new.then_some(certificate) };
         let body = codec::encode(&record);
         // No genuine retirement is a fiftieth of this size.
         if let Ok(length) = u16::try_from(body.len()) {
@@ -109,10 +128,18 @@ impl SavedStanding {
     }
 }
 
+fn decode_record(bytes: &[u8]) -> Option<(ArchivedRetirement, &[u8])> {
+    let (checksum, rest) = bytes.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+    (crc32c::crc32c_append(1, body) == u32::from_le_bytes(*checksum)).then_some(())?;
+    Some((codec::decode(body).ok()?, rest))
+}
+
 #[cfg(test)]
 mod tests {
     use chunkcast_disk::sim::SimDisk;
-    use chunkcast_wire::{ClusterId, SimulatedAdmin};
+    use chunkcast_wire::{ClusterId, Retirable, SimulatedAdmin};
 
     use super::*;
 
@@ -137,5 +164,23 @@ mod tests {
         let mut at_once = SavedStanding::default();
         at_once.save(&*SimDisk::new(2).shared(), standing(0), 0, &retirements(0..5)).unwrap();
         assert_eq!(at_once.archive_checksum, saved.archive_checksum);
+    }
+
+    #[test]
+    fn the_archive_reads_back_in_pages_and_rot_is_noticed() {
+        let (disk, all) = (SimDisk::new(1).shared(), retirements(0..5000));
+        let mut saved = SavedStanding::default();
+        saved.save(&*disk, Standing::default(), 0, &all).unwrap();
+        let (mut read, mut offset) = (Vec::new(), 0);
+        while offset < saved.archive_bytes {
+            let page = saved.read_archive(&*disk, offset).unwrap().unwrap();
+            read.extend(page.records);
+            offset = page.next;
+        }
+        assert!(read.iter().map(|it| &it.signature).eq(all.iter().map(|it| &it.signature)));
+        assert_eq!(read.iter().filter(|it| it.certificate.is_some()).count(), 1);
+
+        disk.open(ARCHIVE_FILE, Access::Buffered).unwrap().write_at(9, &[b"?"]).unwrap();
+        assert_eq!(saved.read_archive(&*disk, 0).unwrap(), None);
     }
 }

@@ -11,6 +11,8 @@ use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{Ledger, RecordStore};
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
 
+use crate::machine::{Machine, no_position_row};
+
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
 /// What the founding voters agree on beforehand. Each must be given the same.
@@ -30,6 +32,24 @@ pub fn found(disk: &dyn Disk, genesis: &Genesis, seat: SeatId) -> Result<(), Ope
     let voters: Vec<_> = map.seats.iter().map(|seat| (seat.id, seat.server)).collect();
     format(disk, map)?;
     consensus::found(disk, genesis.cluster, seat, &voters)
+}
+
+/// Makes the folder that of a successor log's first voter, whose seat is the one in `seed`. If the
+/// folder has a table, the successor starts from that table's last checkpoint.
+///
+/// The old seat goes first, so that after a crash the old log is never replayed on the new table.
+pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result<(), OpenError> {
+    let [seat] = seed.seats[..] else { return Err(OpenError::NoSeat) };
+    consensus::abandon(disk)?;
+    if Slot::in_use(disk)?.is_none() {
+        format(disk, seed.clone())?;
+    }
+    let slot = Slot::in_use(disk)?.expect("it was just made");
+    let (Machine { ledger, mut records, .. }, _) = Machine::load(slot.open(disk)?)?;
+    let ledger = ledger.into_successor(seed.clone(), &mut records);
+    let first = records.begin_checkpoint(&ledger).expect("no other is open");
+    first.write(no_position_row())?;
+    consensus::found(disk, cluster, seat.id, &[(seat.id, seat.server)])
 }
 
 /// Gives a founding voter that has never run records to begin with, best in order of ID. Each

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 pub use chunkcast_consensus::{OpenError, seat_on};
 use chunkcast_wire::{ClusterId, RetirementVerifier, ServerId};
-pub use folder::{Genesis, found, inherit, join};
+pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
 pub use work::{LANES, VoterDisk, Work, Worked};
 

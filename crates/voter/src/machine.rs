@@ -61,6 +61,11 @@ pub(crate) fn position_row(position: &Position) -> Changes {
     vec![(POSITION_KEY.to_vec(), Some(codec::encode(position)))]
 }
 
+/// Goes into the checkpoint with which a new log starts.
+pub(crate) fn no_position_row() -> Changes {
+    vec![(POSITION_KEY.to_vec(), None)]
+}
+
 impl Machine {
     pub fn load(table: Arc<dyn Table>) -> io::Result<(Machine, Option<Position>)> {
         let incomplete = || {

@@ -1,6 +1,7 @@
 //! The voter: wires the parts together, and runs them in order on each turn.
 
 mod messages;
+mod recovery;
 
 use std::io;
 use std::ops::Range;
@@ -15,6 +16,7 @@ use chunkcast_wire::{
     ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 
+use self::recovery::Announcer;
 use crate::council::{Council, Lane};
 use crate::folder::Slot;
 use crate::gauge::Gauge;
@@ -51,6 +53,7 @@ pub struct VoterCore {
     intake: Intake,
     queries: Queries,
     watchers: RetirementWatchers,
+    announcer: Announcer,
     /// The term in which this voter proposed an identity for the log.
     founding_proposed_in: Option<u64>,
     gauge: Gauge,
@@ -106,6 +109,7 @@ impl VoterCore {
             intake: Intake::default(),
             queries: Queries::default(),
             watchers: RetirementWatchers::default(),
+            announcer: Announcer::default(),
             founding_proposed_in: None,
             gauge: Gauge::default(),
             spaces: Spaces::default(),
@@ -269,6 +273,7 @@ impl VoterCore {
             self.on_stream_to_peer_lost(now, server, lane);
         }
         self.guests.expel_silent(now, net);
+        self.announce_succession(now, net);
         for asker in self.queries.overdue_statuses(now) {
             asker.reply(Reply::Status(self.status(now)), net);
         }
@@ -500,6 +505,9 @@ impl VoterCore {
         else {
             return Ok(Time::NEVER);
         };
+        if !self.machine.ledger.allows_healing() {
+            return Ok(Time::NEVER);
+        }
         office.healer.survey(now, &mut self.machine, out);
         let route = |server| office.liveness.route(now, server);
         let is_full = |server| self.spaces.get(server).is_some_and(|space| space.is_full());

@@ -6,7 +6,8 @@ use std::io;
 use chunkcast_placement::{Command, Records, oldest_in_feed};
 use chunkcast_wire::{
     ClusterStatus, Commit, Cursor, FairQueue, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, Message, NetOut,
-    Refusal, Reply, Request, Requester, Retirement, Shares, Time, timeouts,
+    Record, RecoveryRequest, RecoveryStage, Refusal, Reply, Request, Requester, Retirement, Shares,
+    Time, timeouts,
 };
 
 use crate::intake::Intake;
@@ -39,7 +40,7 @@ pub(crate) struct Queries {
     confirming: BTreeMap<u64, Vec<(Asker, Request)>>,
     confirmed: FairQueue<(Asker, Request)>,
     /// An admin's orders on their way through the log.
-    orders: Vec<(Asker, Command, Time)>,
+    orders: Vec<(Asker, Vec<Command>, Time)>,
     statuses: BTreeMap<u64, (Asker, Time)>,
     /// Requests for the status whose turn has come, for the caller to answer.
     pub statuses_due: Vec<Asker>,
@@ -136,28 +137,39 @@ impl Queries {
                 Request::Drain { server, draining }
                     if ledger.map().members.contains_key(&server) =>
                 {
-                    Command::Drain { server, draining }
+                    vec![Command::Drain { server, draining }]
                 }
                 Request::Retire(retirement)
                     if machine.records.is_retired(retirement.target.name())?
                         || machine.records.totals(&retirement.target)?.chunks > 0 =>
                 {
-                    Command::Retire(retirement)
+                    vec![Command::Retire(retirement)]
                 }
+                Request::Recovery(RecoveryRequest::Inherit(page)) => {
+                    page.into_iter().map(Command::Retire).collect()
+                }
+                Request::Recovery(RecoveryRequest::Step(step)) => vec![Command::Recover(step)],
                 request => {
                     asker.reply(look_up(machine, request, &mut cost)?, net);
                     continue;
                 }
             };
-            match &order {
-                Command::Retire(retirement) => self.retirements.push(retirement.clone()),
-                order => intake.push(order),
+            for command in &order {
+                match command {
+                    Command::Retire(retirement) => self.retirements.push(retirement.clone()),
+                    command => intake.push(command),
+                }
             }
             self.waiting.add(asker.from, 1);
             self.orders.push((asker, order, now + timeouts::ADMIN_ORDER));
         }
-        for (asker, order, deadline) in std::mem::take(&mut self.orders) {
-            match is_in_force(machine, &order)? {
+        for (asker, mut order, deadline) in std::mem::take(&mut self.orders) {
+            while let Some(last) = order.last()
+                && is_in_force(machine, last)?
+            {
+                order.pop();
+            }
+            match order.is_empty() {
                 true => asker.reply(Reply::Done, net),
                 false if now >= deadline => asker.reply(Reply::Refused(Refusal::Busy), net),
                 false => {
@@ -200,6 +212,7 @@ fn is_in_force(Machine { ledger, records, .. }: &Machine, order: &Command) -> io
             ledger.map().members.get(server).is_some_and(|member| member.draining == *draining)
         }
         Command::Retire(retirement) => ledger.has_retirement(records, retirement)?,
+        Command::Recover(step) => ledger.has_taken_step(step),
         _ => false,
     })
 }
@@ -211,10 +224,18 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
         true => Reply::Located(None),
         false => Reply::Refused(Refusal::Unavailable),
     };
+    let current =
+        |record: Record| Record { placement: ledger.current_placement(record.placement), ..record };
     Ok(match request {
+        // The table may still have records of a run that the lost log had retired.
+        _ if ledger.recovery_stage() == RecoveryStage::InheritingRetirements
+            && request != Request::Map =>
+        {
+            Reply::Refused(Refusal::Unavailable)
+        }
         Request::Locate(id) if records.is_retired(id.as_str())? => Reply::Retired,
         Request::Locate(id) => match records.find(&id)? {
-            Some(entry) => Reply::Located(Some(entry.record(id))),
+            Some(entry) => Reply::Located(Some(current(entry.record(id)))),
             None => not_found(),
         },
         Request::Lookup(ids) => {
@@ -222,7 +243,7 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
             for id in ids.into_iter().take(MAX_LOOKUP_IDS) {
                 *cost += 1;
                 if !records.is_retired(id.as_str())? {
-                    found.extend(records.find(&id)?.map(|entry| entry.record(id)));
+                    found.extend(records.find(&id)?.map(|entry| current(entry.record(id))));
                 }
             }
             Reply::Unconfirmed(found)
@@ -237,7 +258,7 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
             let limit = limit.min(MAX_PAGE_RECORDS) as usize;
             let (records, more) = records.list(&prefix, after.as_ref(), limit)?;
             *cost += records.len();
-            Reply::Listed { records, more }
+            Reply::Listed { records: records.into_iter().map(current).collect(), more }
         }
         Request::Follow { prefix, from } => follow(machine, &prefix, from, cost)?,
         Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ServerId;
+use crate::{RecoveryStatus, ServerId};
 
 /// Names one placement log, from its first entry on.
 ///
@@ -58,6 +58,8 @@ pub struct CustodyStatus {
     pub foreign: Vec<ServerId>,
     /// How many copies each server keeps although the log has no use for them.
     pub unexplained: Vec<(ServerId, u64)>,
+    /// For a log that `recover` made.
+    pub recovery: Option<RecoveryStatus>,
 }
 
 #[cfg(test)]

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    Registration, Retirement, Seat, ServerId, Session, Space, Vitals,
+    RecoveryReply, RecoveryRequest, Registration, Retirement, Seat, ServerId, Session, Space,
+    Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -83,6 +84,13 @@ pub enum Message {
     Space(Space),
     /// To a writer, when it attaches and when the list changes: the servers that have no room.
     FullServers(Vec<ServerId>),
+    /// From a server to a successor log, repeated: all its marked copies have been settled, and if
+    /// `complete`, its unmarked ones too.
+    Reported {
+        complete: bool,
+    },
+    /// The log has committed the end of the server's report.
+    ReportTaken,
 }
 
 /// How a voter sees the log.
@@ -105,16 +113,26 @@ pub enum Request {
     /// To a voter. Answered as of a moment after it arrived, with a majority's word.
     Locate(ChunkId),
     /// To a voter, likewise: IDs that start with `prefix` and sort after `after`.
-    List { prefix: String, after: Option<ChunkId>, limit: u32 },
+    List {
+        prefix: String,
+        after: Option<ChunkId>,
+        limit: u32,
+    },
     /// To a voter, likewise: the IDs that start with `prefix` among the next commits.
-    Follow { prefix: String, from: Cursor },
+    Follow {
+        prefix: String,
+        from: Cursor,
+    },
     /// To a voter, from an admin: delete a run, and refuse its IDs for ever. If there is no such
     /// chunk, nothing happens and the answer is `Located(None)`.
     Retire(Retirement),
     /// To a voter.
     Status,
     /// To a voter, from an admin: start or stop emptying a server.
-    Drain { server: ServerId, draining: bool },
+    Drain {
+        server: ServerId,
+        draining: bool,
+    },
     /// To a server: the bytes of a chunk that it knows to be committed.
     Read(Chunk),
     /// To a server, from an admin: verify every copy now. Answered when each damaged one is known
@@ -126,11 +144,14 @@ pub enum Request {
     /// To a server: its last known map, for a peer that finds no voter.
     Map,
     /// To a voter, from a server: the retirements from this number on. Answered once there is one.
-    Retirements { from: u64 },
+    Retirements {
+        from: u64,
+    },
     /// To a server, from an admin: delete the copies that the log cannot account for.
     Discard,
     /// To a server: what it tells an operator about itself.
     Vitals,
+    Recovery(RecoveryRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +192,7 @@ pub enum Reply {
     CursorInFuture {
         newest: u64,
     },
+    Recovery(RecoveryReply),
 }
 
 /// A place in the order of all commits.

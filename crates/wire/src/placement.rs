@@ -171,6 +171,15 @@ pub enum ClaimKind {
     Damaged,
     /// The same promise as `Holds`, for a copy that may also take the place of one of these holders.
     Replaces(Suspects),
+    /// `Holds`, or `Damaged`, for a copy from before a recovery. If the log has no record of the ID,
+    /// this one claim makes one. `marked` names the holders with which it is marked committed.
+    Inherited { marked: Option<[ServerId; REPLICAS]>, damaged: bool },
+}
+
+impl ClaimKind {
+    pub fn is_damaged(self) -> bool {
+        matches!(self, ClaimKind::Damaged | ClaimKind::Inherited { damaged: true, .. })
+    }
 }
 
 /// What the log made of one claim.

@@ -10,6 +10,7 @@ mod honest_answers;
 mod lab;
 mod operators;
 mod real_machines;
+mod recovery;
 mod runs;
 mod space;
 mod upgrade;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_transfer::SenderCounters;
-use chunkcast_wire::{Chunk, ChunkId, Placement, Record, Reply, Request, ServerId};
+use chunkcast_wire::{Addr, Chunk, ChunkId, Placement, Record, Reply, Request, ServerId};
 
 use crate::Error;
 
@@ -22,6 +22,9 @@ pub enum Call {
     AskVoterLater(Duration, Request),
     /// Ends in [`Answer::Reply`].
     AskServer(ServerId, Request),
+    /// Asks whoever listens at this address, be it a server that no map lists or a voter with no
+    /// leader. Ends in [`Answer::Reply`], even if that is a refusal.
+    AskAt(Addr, Request),
 }
 
 #[derive(Debug)]

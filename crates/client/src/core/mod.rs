@@ -274,6 +274,7 @@ impl Core for ClientCore {
             Call::AskVoterLater(pause, request) => {
                 Task::Errand(Errand::new(None, request).not_before(now + pause))
             }
+            Call::AskAt(addr, request) => Task::Errand(Errand::new(None, request).at(addr)),
             Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));

@@ -1,7 +1,7 @@
 //! Requests that are repeated until they are answered.
 
 use chunkcast_wire::{
-    Backoff, Message, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
+    Addr, Backoff, Message, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
 };
 
 use super::{Answer, Ending, Means, Turn};
@@ -63,6 +63,8 @@ pub struct Errand {
     question: Question,
     /// With none, it goes to a voter.
     server: Option<ServerId>,
+    /// Overrides `server`.
+    addr: Option<Addr>,
     pub own_stream: Option<StreamId>,
     reply: Option<Reply>,
     not_before: Time,
@@ -73,6 +75,7 @@ impl Errand {
         Errand {
             question: Question::new(request),
             server,
+            addr: None,
             own_stream: None,
             reply: None,
             not_before: Time::ZERO,
@@ -83,10 +86,14 @@ impl Errand {
         Errand { not_before, ..self }
     }
 
+    pub fn at(self, addr: Addr) -> Errand {
+        Errand { addr: Some(addr), ..self }
+    }
+
     pub fn on_reply(&mut self, reply: Reply) {
         match reply {
             Reply::Refused(Refusal::Busy | Refusal::NoMajority | Refusal::Unavailable)
-                if self.server.is_none() =>
+                if self.server.is_none() && self.addr.is_none() =>
             {
                 self.question.repeat();
             }
@@ -97,15 +104,17 @@ impl Errand {
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
         match self.reply.take() {
             Some(Reply::Refused(Refusal::Denied)) => Ending::Now(Err(Error::Denied)),
+            Some(reply) if self.addr.is_some() => Ending::Now(Ok(Answer::Reply(reply))),
             Some(Reply::Refused(Refusal::UnknownServer)) => Ending::Now(Err(Error::UnknownServer)),
             Some(Reply::Refused(Refusal::NoSpace)) => Ending::Now(Err(Error::NoSpace)),
             Some(Reply::Refused(_)) => Ending::Now(Err(Error::Unavailable)),
             Some(reply) => Ending::Now(Ok(Answer::Reply(reply))),
             None if turn.now < self.not_before => Ending::NotBefore(self.not_before),
             None if turn.now >= turn.deadline => Ending::Now(Err(Error::Unavailable)),
-            None => match self.server {
-                Some(server) => self.ask_server(server, turn, means),
-                None => self.ask_voter(turn, means),
+            None => match (self.addr, self.server) {
+                (Some(addr), _) => self.ask_at(addr, turn, means),
+                (None, Some(server)) => self.ask_server(server, turn, means),
+                (None, None) => self.ask_voter(turn, means),
             },
         }
     }
@@ -127,14 +136,17 @@ impl Errand {
     fn ask_server(&mut self, server: ServerId, turn: &Turn, means: &mut Means<'_>) -> Ending {
         let map = means.attachment.map();
         match map.location(server) {
-            Some(location) if self.own_stream.is_none() => {
-                let (stream, request) =
-                    (means.net.open(location.addr), self.question.request.clone());
-                means.net.send(stream, Message::Request { number: turn.token, request });
-                self.own_stream = Some(stream);
-            }
-            None if map.version > 0 => return Ending::Now(Err(Error::UnknownServer)),
-            _ => {}
+            Some(location) => self.ask_at(location.addr, turn, means),
+            None if map.version > 0 => Ending::Now(Err(Error::UnknownServer)),
+            None => Ending::NotBefore(Time::NEVER),
+        }
+    }
+
+    fn ask_at(&mut self, addr: Addr, turn: &Turn, means: &mut Means<'_>) -> Ending {
+        if self.own_stream.is_none() {
+            let (stream, request) = (means.net.open(addr), self.question.request.clone());
+            means.net.send(stream, Message::Request { number: turn.token, request });
+            self.own_stream = Some(stream);
         }
         Ending::NotBefore(Time::NEVER)
     }

@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::{CustodyStatus, Founding, Retirable, Retirement, Run, ServerId};
+use chunkcast_wire::{
+    CustodyStatus, Founding, RecoveryStage, Retirable, Retirement, Run, ServerId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
+use super::recovery::Recovery;
 use crate::Records;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +22,8 @@ pub(crate) struct Custody {
     pub foreign: BTreeSet<ServerId>,
     /// Each server's last report, unless that was 0.
     pub unexplained: BTreeMap<ServerId, u64>,
+    /// For a log that `recover` made.
+    pub recovery: Option<Recovery>,
 }
 
 pub(crate) fn unsigned(run: Run) -> Retirement {
@@ -35,7 +40,7 @@ impl Ledger {
     /// Whether an ID with no record here may be called `not-found`. A server of another founding is
     /// evidence that the cluster has acknowledged chunks of which this log knows nothing.
     pub fn knows_every_chunk(&self) -> bool {
-        self.custody.foreign.is_empty()
+        self.custody.foreign.is_empty() && self.recovery_stage() == RecoveryStage::Complete
     }
 
     pub fn is_foreign(&self, server: ServerId) -> bool {
@@ -50,6 +55,7 @@ impl Ledger {
         CustodyStatus {
             founding: self.founding(),
             retirements: self.custody.retirements,
+            recovery: self.custody.recovery.as_ref().map(Recovery::status),
             foreign: self.custody.foreign.iter().copied().collect(),
             unexplained: self.custody.unexplained.iter().map(|(&at, &count)| (at, count)).collect(),
         }

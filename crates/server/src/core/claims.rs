@@ -87,7 +87,8 @@ impl OpenClaims {
         }
         let pause = match open.kind {
             ClaimKind::Holds | ClaimKind::Replaces(_) => timeouts::PENDING_CLAIM,
-            ClaimKind::Damaged => {
+            // The log sends no later outcome for these.
+            ClaimKind::Damaged | ClaimKind::Inherited { .. } => {
                 timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
             }
         };

@@ -10,6 +10,8 @@
 //! that is marked committed: it is the log that has lost something. So such a release first goes
 //! through `Releasing`, which reads the copy's mark, and a marked copy is kept.
 
+mod inherited;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -17,10 +19,11 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Record, Refusal, Run, Stage, Suspects,
-    Time, Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Record, Refusal, Run, Stage,
+    Suspects, Time, Verdict,
 };
 
+use self::inherited::Inherited;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
 
@@ -37,6 +40,8 @@ pub enum Want {
     Keep { bytes: Bytes, ticket: Option<Ticket>, suspects: Option<Suspects> },
     /// Verify the copy on the disk and claim it.
     Reclaim,
+    /// The same for a copy from before a recovery, which is marked committed with this placement.
+    Report(Placement),
     /// Verify the copy on the disk, and tell the log only if it is bad.
     Inspect,
     /// An admin has retired its run, and the signature is verified.
@@ -56,6 +61,8 @@ pub struct Copies {
     pub unexplained: u64,
     /// An admin has ordered such copies to be deleted.
     pub may_discard: bool,
+    /// Whether a successor log has yet to hear of every copy.
+    is_reporting: bool,
     writers_waiting: usize,
 }
 
@@ -69,6 +76,7 @@ struct Copy {
     /// Whether a transfer brought the chunk again after the copy was claimed. Such a writer is told
     /// `Found`, because the commit may be older than its write.
     sent_again: bool,
+    inherited: Option<Inherited>,
     /// Came while a job was open. Each source of wants bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -109,6 +117,28 @@ enum Check {
     Replace,
     Reclaim,
     Inspect,
+}
+
+impl Copy {
+    fn claim_kind(&self, damaged: bool) -> ClaimKind {
+        match (self.inherited, damaged) {
+            (Some(Inherited::Marked(placement)), _) => {
+                ClaimKind::Inherited { marked: Some(placement.servers()), damaged }
+            }
+            (Some(Inherited::Unmarked), false) => ClaimKind::Inherited { marked: None, damaged },
+            (None, false) => self.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces),
+            (_, true) => ClaimKind::Damaged,
+        }
+    }
+
+    /// Does nothing unless the copy has a claim open.
+    fn claim_again(&mut self, chunk: Chunk, claims: &mut OpenClaims) {
+        let damaged = matches!(self.phase, Phase::Damaged { .. });
+        if let Phase::Claimed { counted } | Phase::Damaged { counted } = &mut self.phase {
+            *counted = false;
+            claims.open(chunk, self.claim_kind(damaged), self.disk);
+        }
+    }
 }
 
 impl Copies {
@@ -153,6 +183,10 @@ impl Copies {
     pub fn want(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let Some(copy) = self.table.get_mut(&chunk) else { return self.check(chunk, want, jobs) };
         match (&copy.phase, want) {
+            (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report(placement)) => {
+                copy.inherited = Some(Inherited::Marked(placement));
+                copy.claim_again(chunk, &mut self.claims);
+            }
             (&Phase::Claimed { counted }, Want::Keep { ticket: Some(ticket), .. }) => {
                 copy.tickets.push(ticket);
                 copy.sent_again = true;
@@ -163,7 +197,10 @@ impl Copies {
                 self.claims.close(&chunk);
                 self.check_again(chunk, want, jobs);
             }
-            (Phase::Unnoted { .. }, want @ (Want::Keep { .. } | Want::Reclaim))
+            (
+                Phase::Unnoted { .. },
+                want @ (Want::Keep { .. } | Want::Reclaim | Want::Report(_)),
+            )
             | (Phase::Unfreed, want @ Want::Keep { .. }) => {
                 self.check_again(chunk, want, jobs);
             }
@@ -194,11 +231,8 @@ impl Copies {
 
     /// The log has given this copy's place to another. Claiming it again gets it released.
     pub fn on_replaced(&mut self, chunk: Chunk, jobs: &mut Jobs) {
-        if let Some(Copy { phase: Phase::Damaged { counted }, disk, .. }) =
-            self.table.get_mut(&chunk)
-        {
-            *counted = false;
-            self.claims.open(chunk, ClaimKind::Damaged, *disk);
+        if let Some(copy @ Copy { phase: Phase::Damaged { .. }, .. }) = self.table.get_mut(&chunk) {
+            copy.claim_again(chunk, &mut self.claims);
         } else if self.table.len() < MAX_COPIES_TO_RELEASE {
             self.want(chunk, Want::Reclaim, jobs);
         }
@@ -216,11 +250,14 @@ impl Copies {
     fn check(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let checking = |job| Phase::Checking { job };
         let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
+        let inherited = self.inheritance(&chunk, &want);
         let (phase, job, ticket) = match want {
             Want::Keep { bytes, ticket, .. } => {
                 (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes }, ticket)
             }
-            Want::Reclaim => (checking(Check::Reclaim), Job::Verify(chunk.clone()), None),
+            Want::Reclaim | Want::Report(_) => {
+                (checking(Check::Reclaim), Job::Verify(chunk.clone()), None)
+            }
             Want::Inspect => (checking(Check::Inspect), Job::Verify(chunk.clone()), None),
             Want::Discard => (Phase::Freeing, Job::Free(chunk.clone()), None),
         };
@@ -235,6 +272,7 @@ impl Copies {
                 tickets,
                 suspects,
                 sent_again: false,
+                inherited,
                 deferred: VecDeque::new(),
             },
         );
@@ -253,7 +291,8 @@ impl Copies {
             (&Phase::Releasing { retired }, Ok(Done::Listed(listed))) => {
                 if listed.iter().any(|it| it.chunk == chunk && it.noted.is_some()) {
                     // A retired copy goes when the server has the retirement and has verified it.
-                    if !retired {
+                    // During a report, the walk may not have reached this copy yet.
+                    if !retired && (copy.inherited.is_some() || !self.is_reporting) {
                         tracing::error!(id = %chunk.id, "keeping a copy that the log does not know");
                         self.unexplained += 1;
                     }
@@ -266,8 +305,7 @@ impl Copies {
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
-                let kind = copy.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces);
-                self.claims.open(chunk.clone(), kind, disk);
+                self.claims.open(chunk.clone(), copy.claim_kind(false), disk);
                 Some(Phase::Claimed { counted: false })
             }
             (&Phase::Checking { job: job @ (Check::Keep | Check::Replace) }, Err(failure)) => {
@@ -282,7 +320,7 @@ impl Copies {
                     tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
                     self.damage_found += 1;
                 }
-                self.claims.open(chunk.clone(), ClaimKind::Damaged, disk);
+                self.claims.open(chunk.clone(), copy.claim_kind(true), disk);
                 Some(Phase::Damaged { counted: false })
             }
             (&Phase::Noting { verdict, .. }, Ok(_)) => {

@@ -37,6 +37,7 @@ impl ServerCore {
             self.standings.bind(founding);
             self.retirements.start_over();
             self.registrar.end_session();
+            self.begin_report_if_owed();
         }
         self.standings.poll(now, &mut self.jobs);
     }
@@ -54,6 +55,7 @@ impl ServerCore {
         if let Some(request) = self.retirements.take_request(now, self.attachment.route_changes()) {
             net.send(route, request);
         }
+        self.send_report_progress(now, route, net);
         let copies = self.copies.unexplained + self.retirements.copies_kept();
         let report = &mut self.unexplained_report;
         report.count_is_known |= copies > 0;
@@ -66,6 +68,9 @@ impl ServerCore {
     pub(super) fn on_walk_finished(&mut self, errand: Errand) {
         if errand == Errand::Discard {
             self.retirements.forget_unverified();
+        }
+        if let Errand::Report { .. } = errand {
+            self.on_marked_copies_settled();
         }
         if errand.claims_every_copy() {
             self.unexplained_report =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
-use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source};
+use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source, StreamId};
 
 use super::reads::Read;
 
@@ -28,6 +28,11 @@ pub enum Purpose {
     ScrubCursor,
     Purge(Run),
     Retirement,
+    /// To answer an admin.
+    Archive {
+        stream: StreamId,
+        number: u64,
+    },
     Standing(DiskNumber),
     Identity(DiskNumber),
     Map,

@@ -15,6 +15,7 @@ mod patrol;
 mod purge;
 mod reads;
 mod rebuilder;
+mod recovery;
 mod registrar;
 mod retirements;
 mod serving;
@@ -44,6 +45,7 @@ use self::patrol::{Errand, Patrol, Rates};
 use self::purge::Purge;
 use self::reads::ReadQueue;
 use self::rebuilder::Rebuilder;
+use self::recovery::Reporting;
 use self::registrar::Registrar;
 use self::retirements::Retirements;
 use self::serving::{Connection, ScrubRequest};
@@ -108,6 +110,9 @@ pub enum ServerEffect {
     /// If the shell has a seat below this one, the log has removed it, and its folder can go. Its
     /// voter may never hear so by itself, if all the peers that it knows are gone too.
     LeaveSeatBelow(SeatId),
+    /// An admin has made this server the first voter of a successor log, which has this map. The
+    /// shell stops the old voter, if any, and keeps its table for the new one if `from_table`.
+    FoundSuccessor { map: ClusterMap, from_table: bool },
 }
 
 #[derive(Debug)]
@@ -128,6 +133,7 @@ pub struct ServerCore {
     standings: Standings,
     retirements: Retirements,
     unexplained_report: UnexplainedReport,
+    reporting: Reporting,
     reads: ReadQueue,
     jobs: Jobs,
     lookups: Lookups,
@@ -186,7 +192,8 @@ impl ServerCore {
         for chunk in writable.flat_map(|(_, it)| it.undecided.iter().cloned()) {
             copies.want(chunk, Want::Reclaim, &mut jobs);
         }
-        ServerCore {
+        let mut core = ServerCore {
+            reporting: Reporting::default(),
             retirements: Retirements::new(config.verifier.clone(), standings.swept()),
             standings,
             unexplained_report: UnexplainedReport::default(),
@@ -215,7 +222,9 @@ impl ServerCore {
             tick_at: now,
             bustle: Bustle::new(BUSTLING),
             tally: Tally::default(),
-        }
+        };
+        core.begin_report_if_owed();
+        core
     }
 
     /// Whether the server has nothing left to store, claim, free or catch up on. It may
@@ -225,6 +234,7 @@ impl ServerCore {
             && self.registrar.session().is_some()
             && self.rebuilder.is_idle()
             && self.retirements.is_idle()
+            && !self.standings.owes_report()
             && self.registrar.lapses_to_make_good().is_none()
     }
 
@@ -280,6 +290,7 @@ impl ServerCore {
             Message::Replaced(chunks) => {
                 chunks.into_iter().for_each(|chunk| self.copies.on_replaced(chunk, &mut self.jobs));
             }
+            Message::ReportTaken => self.on_report_taken(),
             Message::Rebuild(records) => self.rebuilder.advise(now, records),
             _ => {}
         }
@@ -373,13 +384,16 @@ impl ServerCore {
             }
             (Purpose::Standing(disk), result) => self.standings.on_saved(now, disk, result.is_ok()),
             (Purpose::Purge(run), result) => self.purge.on_done(run, result.is_ok()),
+            (Purpose::Archive { stream, number }, result) => {
+                self.on_archive_read((stream, number), result, net)
+            }
             (Purpose::Map, _) => self.saving_map = false,
         }
     }
 
     fn heal(&mut self, now: Time, net: &mut NetOut) -> Time {
         if let Some((errand, walk)) = self.patrol.take_finished(now, &self.copies) {
-            if let Errand::Reclaim { lapses } = errand {
+            if let Errand::Reclaim { lapses } | Errand::Report { lapses } = errand {
                 self.registrar.made_good(lapses);
             }
             self.on_walk_finished(errand);
@@ -389,7 +403,9 @@ impl ServerCore {
         let reclaim = self.registrar.lapses_to_make_good().map(|lapses| Errand::Reclaim { lapses });
         let damage = std::mem::replace(&mut self.damage_seen, self.copies.damage_found);
         let urgent = (damage != self.damage_seen).then_some(Errand::Urgent);
-        if let Some(errand) = reclaim.or(urgent).filter(|&errand| Some(errand) > under_way) {
+        if let Some(errand) =
+            self.report_errand().or(reclaim).or(urgent).filter(|&errand| Some(errand) > under_way)
+        {
             self.patrol.request(errand);
         }
 
@@ -483,6 +499,7 @@ impl Core for ServerCore {
         if now >= self.tick_at {
             self.tick(now, out);
         }
+        out.effects.extend(self.reporting.effect.take());
         let net = &mut out.net;
         if let Some(map) = self.attachment.take_new_map() {
             let me = self.config.location.server;

@@ -35,11 +35,14 @@ pub enum Errand {
     /// Verify and claim, and free even the committed copies that the log has no record of. Only an
     /// admin asks for this.
     Discard,
+    /// Verify every marked copy and claim it from a successor log. Writes wait for this, so it runs
+    /// as fast as the disks allow. It discards nothing.
+    Report { lapses: u32 },
 }
 
 impl Errand {
     pub fn claims_every_copy(self) -> bool {
-        matches!(self, Errand::Reclaim { .. } | Errand::Discard)
+        matches!(self, Errand::Reclaim { .. } | Errand::Discard | Errand::Report { .. })
     }
 }
 
@@ -72,7 +75,7 @@ struct Walk {
     /// Whether it has passed the last ID, and gone on from the first.
     wrapped: bool,
     after: Option<Chunk>,
-    page: VecDeque<Chunk>,
+    page: VecDeque<Copy>,
     listed_all: bool,
     open: Vec<Chunk>,
 }
@@ -110,6 +113,12 @@ impl Patrol {
         self.is_draining = is_draining;
     }
 
+    /// For when the log has changed, so that what was claimed so far counts for nothing.
+    pub fn abandon_walk(&mut self) {
+        self.walk = None;
+        self.wanted = None;
+    }
+
     /// `None` if the list could not be read.
     pub fn on_listed(&mut self, copies: Option<Vec<Copy>>) {
         self.listing = false;
@@ -129,7 +138,7 @@ impl Patrol {
         // because the verdict that it is about to note may be from before the lapse.
         let reclaiming = matches!(walk.errand, Errand::Reclaim { .. });
         let wanted = copies.into_iter().filter(|copy| reclaiming || copy.noted.is_some());
-        walk.page.extend(wanted.map(|copy| copy.chunk));
+        walk.page.extend(wanted);
     }
 
     /// The errand and number of the walk, if it has just ended.
@@ -153,13 +162,14 @@ impl Patrol {
         copies.may_discard = self.errand() == Some(Errand::Discard);
         let Some(walk) = &mut self.walk else { return self.routine_at };
         while walk.has_room() && now >= self.pace.ready_at() {
-            let Some(chunk) = walk.page.pop_front() else { break };
+            let Some(Copy { chunk, noted }) = walk.page.pop_front() else { break };
             let (want, rate) = match walk.errand {
                 Errand::Routine => (Want::Inspect, rates.routine_bytes_per_s),
                 Errand::Urgent => (Want::Inspect, rates.urgent_bytes_per_s),
                 Errand::Release | Errand::Reclaim { .. } | Errand::Discard => {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
+                Errand::Report { .. } => (noted.map_or(Want::Reclaim, Want::Report), u64::MAX),
             };
             self.pace.charge(now, chunk.size, rate);
             walk.open.push(chunk.clone());

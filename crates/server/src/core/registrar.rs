@@ -81,6 +81,12 @@ impl Registrar {
         }
     }
 
+    /// The log's count of this server's lapses, while there is a session.
+    pub fn lapses(&self) -> Option<u32> {
+        let State::Admitted { lapses, .. } = self.state else { return None };
+        self.session().and(Some(lapses))
+    }
+
     /// The count of lapses, if the server has yet to claim its copies again after the last one.
     pub fn lapses_to_make_good(&self) -> Option<u32> {
         let State::Admitted { lapses, .. } = self.state else { return None };

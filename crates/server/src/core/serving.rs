@@ -50,8 +50,16 @@ impl ServerCore {
             StreamEvent::Up { peer, key } => {
                 self.connections.insert(stream, Connection { role: peer, key, has_map: false });
             }
+            StreamEvent::Message(Message::Map(update))
+                if self
+                    .connections
+                    .get(&stream)
+                    .is_some_and(|it| matches!(it.role, Role::Server(_))) =>
+            {
+                self.on_announced(now, update, net);
+            }
             StreamEvent::Message(Message::Request { number, request }) => {
-                if let Some(reply) = self.on_request(now, stream, number, request) {
+                if let Some(reply) = self.on_request(now, stream, number, request, net) {
                     net.send(stream, Message::Reply { number, reply });
                 }
             }
@@ -78,6 +86,7 @@ impl ServerCore {
         stream: StreamId,
         number: u64,
         request: Request,
+        net: &mut NetOut,
     ) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
         let connection = self.connections.get_mut(&stream)?;
@@ -106,7 +115,9 @@ impl ServerCore {
                 Some(busy)
             }
             // Only the log that the disks belong to can say which copies it has no record of.
-            Request::Discard if self.registrar.session().is_none() => {
+            Request::Discard
+                if self.registrar.session().is_none() || self.standings.owes_report() =>
+            {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
             Request::Scrub | Request::Discard if is_admin => {
@@ -116,12 +127,19 @@ impl ServerCore {
                 self.scrub_requests.push(ScrubRequest { stream, number, walk, errand });
                 None
             }
+            Request::Recovery(request) if is_admin => {
+                self.on_recovery_request(now, (stream, number), request, net)
+            }
             _ => Some(Reply::Refused(Refusal::Denied)),
         }
     }
 
     pub(super) fn answer_scrub_requests(&mut self, errand: Errand, walk: u64, net: &mut NetOut) {
-        let is_done = |request: &mut ScrubRequest| request.walk <= walk && request.errand <= errand;
+        let is_done = |request: &mut ScrubRequest| {
+            request.walk <= walk
+                && (request.errand == errand || request.errand == Errand::Urgent)
+                && request.errand <= errand
+        };
         for request in self.scrub_requests.extract_if(.., is_done) {
             net.send(request.stream, Message::Reply { number: request.number, reply: Reply::Done });
         }

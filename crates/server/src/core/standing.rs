@@ -83,6 +83,19 @@ impl Standings {
         self.founding().is_some() && self.saved.values().all(|it| it.founding == self.founding())
     }
 
+    pub fn disks(&self) -> Vec<DiskNumber> {
+        self.saved.keys().copied().collect()
+    }
+
+    /// Whether the log is a successor that has not been told of every copy.
+    pub fn owes_report(&self) -> bool {
+        self.founding().is_some_and(|founding| founding.recoveries > 0) && !self.wanted.reported
+    }
+
+    pub fn set_reported(&mut self) {
+        self.wanted.reported = true;
+    }
+
     pub fn bind(&mut self, founding: Founding) {
         assert!(founding.continues(self.founding()), "a disk never changes its lineage");
         self.wanted = Standing { founding: Some(founding), reported: false, swept: 0 };

@@ -83,6 +83,7 @@ impl ServerError {
 enum Event {
     TakeSeat(SeatId, ClusterMap),
     LeaveSeatBelow(SeatId),
+    FoundSuccessor { map: ClusterMap, from_table: bool },
     VoterFailed(SeatId, String),
     Stop(Result<(), NetError>),
 }
@@ -157,7 +158,11 @@ pub fn run(
     let core = Monitored::start(file, core, driver.handle(), host.state.clone())?;
     let serving = serve(driver, core, stores, events.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
-    spawn("stop", move || drop(stop.recv().map(|()| events.send(Event::Stop(Ok(()))))))?;
+    spawn("stop", move || {
+        if stop.recv().is_ok() {
+            drop(events.send(Event::Stop(Ok(()))));
+        }
+    })?;
 
     let result = keep_seat(&mut host, &inbox);
     host.hand_over();
@@ -259,6 +264,9 @@ fn serve(
                 workers.expect("the core knows which disks opened").submit(tag, job);
             }
             ServerEffect::TakeSeat { seat, map } => tell(Event::TakeSeat(seat, map)),
+            ServerEffect::FoundSuccessor { map, from_table } => {
+                tell(Event::FoundSuccessor { map, from_table })
+            }
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
         });
         tell(Event::Stop(result.map(drop)));
@@ -276,6 +284,10 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
         };
         match event {
             Some(Event::Stop(result)) => return result,
+            Some(Event::FoundSuccessor { map, from_table }) => {
+                let founded = host.succeed(&map, from_table);
+                host.report(founded);
+            }
             Some(Event::TakeSeat(seat, map)) => {
                 let taken = host.take(seat, &map);
                 host.report(taken);

@@ -103,6 +103,19 @@ impl SeatHost<'_> {
         self.resume()
     }
 
+    /// Becomes the first voter of a successor log.
+    pub fn succeed(&mut self, map: &ClusterMap, from_table: bool) -> Result<(), ServerError> {
+        tracing::warn!(from_table, "founding a successor log, on an admin's order");
+        if from_table {
+            self.halt();
+            self.seat = None;
+        } else {
+            self.leave()?;
+        }
+        chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map)?;
+        self.resume()
+    }
+
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
         self.seat = None;

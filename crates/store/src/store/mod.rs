@@ -62,6 +62,7 @@ pub(crate) enum Errand {
     List { after: Option<Chunk>, limit: usize },
     SaveMap(Bytes),
     SaveScrubCursor(Chunk),
+    ReadArchive { offset: u64 },
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
     Measure,
 }
@@ -81,6 +82,7 @@ impl From<Job> for Task {
             Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
             Job::SaveScrubCursor(chunk) => Task::Errand(Errand::SaveScrubCursor(chunk)),
             Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
+            Job::ReadArchive { offset } => Task::Errand(Errand::ReadArchive { offset }),
             Job::SaveStanding { standing, first, retirements } => {
                 Task::Errand(Errand::SaveStanding { standing, first, retirements })
             }
@@ -143,6 +145,14 @@ impl Store {
                 let copies = self.index.list(after.as_ref(), limit).map_err(|e| self.fail(e))?;
                 let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
                 Ok(Done::Listed(copies.into_iter().map(copy).collect()))
+            }
+            Errand::ReadArchive { offset } => {
+                let saved = *crate::lock(&self.standing);
+                let page = saved.read_archive(&*self.disk, offset).unwrap_or_else(|error| {
+                    tracing::warn!(%error, "could not read the archive of retirements");
+                    None
+                });
+                page.map(Done::Archive).ok_or(Failure::Damaged)
             }
             Errand::SaveStanding { standing, first, retirements } => {
                 self.check_writable()?;

@@ -125,6 +125,9 @@ impl VoterCore {
                 }
             }
             (Message::Space(space), Role::Server(server)) => self.spaces.on_report(server, space),
+            (Message::Reported { complete }, Role::Server(server)) => {
+                self.on_reported(server, complete, net)
+            }
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(council) => self.on_council(now, stream, server, council, net),
                 None => return false,
@@ -136,13 +139,18 @@ impl VoterCore {
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
-            Request::Drain { .. } | Request::Retire(_) if role != Role::Admin => Refusal::Denied,
+            Request::Drain { .. } | Request::Retire(_) | Request::Recovery(_)
+                if role != Role::Admin =>
+            {
+                Refusal::Denied
+            }
             Request::Retirements { from } if matches!(role, Role::Server(_)) => {
                 return self.watchers.watch(asker, from);
             }
             _ if !self.queries.has_room(asker) => Refusal::Busy,
             Request::Retire(ref it) if !self.config.verifier.verify(it) => Refusal::Denied,
             Request::Retirements { .. } => Refusal::Denied,
+            Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);
             }

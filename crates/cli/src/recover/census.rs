@@ -1,0 +1,137 @@
+//! Finding out which servers and voters are left, with no log to ask.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use chunkcast_client::{Client, Error, ServerId};
+use chunkcast_wire::{
+    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, RecoveryReply, RecoveryRequest,
+    Reply,
+};
+use tokio::task::JoinSet;
+
+use crate::connection::run_tasks;
+use crate::exit::bad_input;
+use crate::output;
+
+pub struct Census {
+    /// The newest log that any server belongs to.
+    pub founding: Founding,
+    /// The newest map, with every server that the cluster file or any other map knows.
+    pub map: ClusterMap,
+    /// Those that answered.
+    pub servers: BTreeMap<ServerId, Server>,
+}
+
+pub struct Server {
+    pub addr: Addr,
+    pub disks: Vec<DiskNumber>,
+    map: MapUpdate,
+    /// The log of its voter, if it runs one, and how far that has applied it.
+    voter: Option<(Option<Founding>, u64)>,
+}
+
+/// Runs `ask` for all at once. There is at most one for each disk of the cluster.
+pub fn ask_each<I, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    items: impl Iterator<Item = I>,
+    ask: impl Fn(I) -> F,
+) -> Vec<T> {
+    run_tasks(async { items.map(ask).collect::<JoinSet<_>>().join_all().await })
+}
+
+/// `None` if nobody answers. A key that is refused is an error.
+async fn describe(client: &Client, addr: Addr) -> Result<Option<RecoveryReply>> {
+    match client.recovery(Some(addr), RecoveryRequest::Describe).await {
+        Ok(Reply::Recovery(reply)) => Ok(Some(reply)),
+        Err(Error::Denied) => Err(Error::Denied).context("recovering needs the admin's key"),
+        _ => Ok(None),
+    }
+}
+
+pub async fn describe_voter(
+    client: &Client,
+    addr: Addr,
+) -> Result<Option<(Option<Founding>, u64)>> {
+    Ok(match describe(client, addr).await? {
+        Some(RecoveryReply::Voter { map, applied }) => Some((map.founding, applied)),
+        _ => None,
+    })
+}
+
+async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerId, Server)>> {
+    let Some(RecoveryReply::Server { map, disks }) = describe(&client, at.addr).await? else {
+        return Ok(None);
+    };
+    let voter = describe_voter(&client, at.voter_addr()).await?;
+    Ok(Some((at.server, Server { addr: at.addr, disks, map, voter })))
+}
+
+impl Census {
+    /// Asks the servers of the cluster file, then those that their maps add, and so on.
+    pub fn take(client: &Client, seed: ClusterMap) -> Result<Census> {
+        let (mut members, mut servers) = (seed.members.clone(), BTreeMap::<_, Server>::new());
+        let mut asked = BTreeSet::new();
+        loop {
+            let locations = members.values().map(|member| member.location);
+            let new: Vec<_> = locations.filter(|at| asked.insert((at.server, at.addr))).collect();
+            if new.is_empty() {
+                break;
+            }
+            for answer in ask_each(new.into_iter(), |at| describe_server(client.clone(), at)) {
+                servers.extend(answer?);
+            }
+            let mut maps: Vec<_> = servers.values().map(|server| &server.map).collect();
+            maps.sort_by_key(|map| age(map));
+            let oldest_first = maps.iter().flat_map(|map| &map.members);
+            members.extend(oldest_first.map(|member| (member.location.server, *member)));
+        }
+
+        let newest = servers.values().map(|server| &server.map).max_by_key(|map| age(map));
+        let Some((newest, founding)) = newest.and_then(|map| Some((map, map.founding?))) else {
+            return Err(Error::Unavailable)
+                .context("no server that has ever belonged to a log answers; start them first");
+        };
+        let belongs =
+            |server: &Server| server.map.founding.is_none_or(|it| it.lineage == founding.lineage);
+        if !servers.values().all(belongs) {
+            return Err(bad_input(format_args!(
+                "the servers belong to different foundings ({}); was `init` run twice? \
+                 docs/runbooks.md says what to do",
+                describe_lineages(&servers)
+            )));
+        }
+        let mut map = seed;
+        map.apply(newest.clone());
+        Ok(Census { founding, map: ClusterMap { members, ..map }, servers })
+    }
+
+    /// The server on which the successor starts, and whether it has a table to start from. A table
+    /// holds only what was committed, so the one that has come furthest has all that any other has.
+    pub fn choose_founder(&self) -> (ServerId, bool) {
+        let progress = |server: &Server| {
+            let (founding, applied) = server.voter?;
+            // A voter that has had no leader since it was upgraded has no identity yet.
+            let founding = founding.unwrap_or(Founding::LEGACY);
+            (founding.lineage == self.founding.lineage).then_some((founding.recoveries, applied))
+        };
+        let stays = |id| self.map.members.get(id).is_some_and(|member| !member.draining);
+        let rank =
+            |(id, server): &(_, &Server)| (progress(server), server.disks.contains(&0), stays(*id));
+        let (&id, server) = self.servers.iter().max_by_key(rank).expect("one has answered");
+        (id, progress(server).is_some())
+    }
+}
+
+fn age(map: &MapUpdate) -> (Option<u16>, u64) {
+    (map.founding.map(|founding| founding.recoveries), map.version)
+}
+
+fn describe_lineages(servers: &BTreeMap<ServerId, Server>) -> String {
+    let mut lineages = BTreeMap::<u64, Vec<ServerId>>::new();
+    for (&id, server) in servers {
+        if let Some(founding) = server.map.founding {
+            lineages.entry(founding.lineage).or_default().push(id);
+        }
+    }
+    Vec::from_iter(lineages.values().map(output::list)).join("; against ")
+}

@@ -1,0 +1,55 @@
+//! Copies from before a recovery, whose claims may make a record in the successor log.
+
+use chunkcast_wire::{Chunk, Placement};
+
+use super::{Copies, Phase, Want};
+use crate::core::jobs::Jobs;
+
+#[derive(Clone, Copy)]
+pub(super) enum Inherited {
+    /// The old log had committed it with this placement.
+    Marked(Placement),
+    /// It was claimed from the old log, or about to be, and the server never heard the outcome. The
+    /// chunk may have been acknowledged all the same.
+    Unmarked,
+}
+
+impl Copies {
+    /// Every copy that is in progress now is from before the recovery. A walk over the index finds
+    /// all the others.
+    pub fn begin_report(&mut self, jobs: &mut Jobs) {
+        self.is_reporting = true;
+        self.may_discard = false;
+        let mut about_to_be_marked = Vec::new();
+        for (chunk, copy) in &mut self.table {
+            copy.inherited.get_or_insert(Inherited::Unmarked);
+            copy.claim_again(chunk.clone(), &mut self.claims);
+            if let Phase::Noting { record, .. } | Phase::Unnoted { record, .. } = &copy.phase {
+                about_to_be_marked.push(record.clone());
+            }
+        }
+        // The walk could pass these before their marks are in the index.
+        for record in about_to_be_marked {
+            self.want(record.chunk, Want::Report(record.placement), jobs);
+        }
+    }
+
+    pub fn end_report(&mut self) {
+        self.is_reporting = false;
+    }
+
+    /// Whether the log has yet to settle a copy from before the recovery.
+    pub fn has_unsettled_inherited(&self) -> bool {
+        self.table.iter().any(|(chunk, copy)| copy.inherited.is_some() && self.in_progress(chunk))
+    }
+
+    /// For a copy that is about to be checked.
+    pub(super) fn inheritance(&self, chunk: &Chunk, want: &Want) -> Option<Inherited> {
+        match want {
+            Want::Report(placement) => Some(Inherited::Marked(*placement)),
+            _ if self.table.contains_key(chunk) => self.table[chunk].inherited,
+            Want::Reclaim if self.is_reporting => Some(Inherited::Unmarked),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The server's part in `chunkcast recover`: changing to a successor log, and reporting to it.
+//!
+//! A successor knows only what a surviving voter's table had, or nothing. So once its disks name
+//! the successor, the server verifies and claims every copy, in a way that lets one claim make a
+//! record. The copies that are marked committed come first. The others are claimed all along, but
+//! the log leaves them pending until no marked rival can appear.
+
+use std::time::Duration;
+
+use chunkcast_store::{Done, Failure, Job};
+use chunkcast_wire::{
+    MapUpdate, Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, StreamId, Time,
+};
+
+use super::jobs::Purpose;
+use super::patrol::Errand;
+use super::{ServerCore, ServerEffect};
+
+/// Progress is repeated until the log confirms the end, since a report may be dropped.
+const REPEAT_PROGRESS_AFTER: Duration = Duration::from_millis(250);
+const MAX_OPEN_ARCHIVE_READS: usize = 16;
+
+#[derive(Default)]
+pub struct Reporting {
+    /// Whether a walk has settled every marked copy with the present log.
+    marked_are_settled: bool,
+    send_at: Time,
+    open_archive_reads: usize,
+    /// For the shell.
+    pub effect: Option<ServerEffect>,
+}
+
+impl ServerCore {
+    /// The sender is an admin. Returns the reply, unless it comes later.
+    pub(super) fn on_recovery_request(
+        &mut self,
+        now: Time,
+        (stream, number): (StreamId, u64),
+        request: RecoveryRequest,
+        net: &mut NetOut,
+    ) -> Option<Reply> {
+        Some(match request {
+            // It could neither record a change of log nor claim anything.
+            _ if self.disks.is_broken() => Reply::Refused(Refusal::Unavailable),
+            RecoveryRequest::Describe => {
+                let founding = self.standings.founding();
+                let map = MapUpdate { founding, ..self.attachment.map().whole() };
+                Reply::Recovery(RecoveryReply::Server { map, disks: self.standings.disks() })
+            }
+            RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),
+            RecoveryRequest::ReadArchive { .. }
+                if self.reporting.open_archive_reads >= MAX_OPEN_ARCHIVE_READS =>
+            {
+                Reply::Refused(Refusal::Busy)
+            }
+            RecoveryRequest::ReadArchive { disk, offset } => {
+                self.reporting.open_archive_reads += 1;
+                let purpose = Purpose::Archive { stream, number };
+                self.jobs.submit_to(Some(disk), Job::ReadArchive { offset }, purpose);
+                return None;
+            }
+            RecoveryRequest::Inherit(_) | RecoveryRequest::Step(_) => {
+                Reply::Refused(Refusal::Denied)
+            }
+        })
+    }
+
+    fn succeed(
+        &mut self,
+        now: Time,
+        update: MapUpdate,
+        from_table: bool,
+        net: &mut NetOut,
+    ) -> Reply {
+        let successor = update.founding.filter(|founding| founding.recoveries > 0);
+        if successor.is_none() || !self.attachment.map().is_continued_by(&update) {
+            return Reply::Refused(Refusal::Unavailable);
+        }
+        // Only the request that brings the news founds the log, so that a repeat never does again.
+        if self.attachment.map().founding != successor {
+            self.attachment.offer_map(now, update, net);
+            let map = self.attachment.map();
+            if map.founding == successor
+                && matches!(map.seats[..], [seat] if seat.server == self.config.location.server)
+            {
+                let effect = ServerEffect::FoundSuccessor { map: map.clone(), from_table };
+                self.reporting.effect = Some(effect);
+            }
+        }
+        match self.standings.founding() == successor && self.standings.is_bound() {
+            true => Reply::Done,
+            false => Reply::Refused(Refusal::Busy),
+        }
+    }
+
+    /// From another server. Only a successor's map is news that cannot wait to be asked for.
+    pub(super) fn on_announced(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
+        let foundings = update.founding.zip(self.attachment.map().founding);
+        if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
+            self.attachment.offer_map(now, update, net);
+        }
+    }
+
+    pub(super) fn on_archive_read(
+        &mut self,
+        (stream, number): (StreamId, u64),
+        result: Result<Done, Failure>,
+        net: &mut NetOut,
+    ) {
+        self.reporting.open_archive_reads -= 1;
+        let reply = match result {
+            Ok(Done::Archive(page)) => Reply::Recovery(RecoveryReply::Archive(page)),
+            _ => Reply::Refused(Refusal::Unavailable),
+        };
+        net.send(stream, Message::Reply { number, reply });
+    }
+
+    /// Call when the server starts or changes to a log, before it claims anything there.
+    pub(super) fn begin_report_if_owed(&mut self) {
+        if self.standings.owes_report() {
+            self.reporting.marked_are_settled = false;
+            self.patrol.abandon_walk();
+            self.copies.begin_report(&mut self.jobs);
+        }
+    }
+
+    /// The walk that the log is waiting for, if any.
+    pub(super) fn report_errand(&self) -> Option<Errand> {
+        let is_due = self.standings.owes_report() && !self.reporting.marked_are_settled;
+        self.registrar.lapses().filter(|_| is_due).map(|lapses| Errand::Report { lapses })
+    }
+
+    pub(super) fn on_marked_copies_settled(&mut self) {
+        self.reporting.marked_are_settled = true;
+    }
+
+    /// Call only with a session.
+    pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
+        let reporting = &mut self.reporting;
+        if self.standings.owes_report() && reporting.marked_are_settled && now >= reporting.send_at
+        {
+            reporting.send_at = now + REPEAT_PROGRESS_AFTER;
+            net.send(route, Message::Reported { complete: !self.copies.has_unsettled_inherited() });
+        }
+    }
+
+    pub(super) fn on_report_taken(&mut self) {
+        if self.standings.owes_report() && self.reporting.marked_are_settled {
+            tracing::info!("every copy is reported to the successor log");
+            self.standings.set_reported();
+            self.copies.end_report();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The voter's part in `chunkcast recover`.
+
+use std::time::Duration;
+
+use chunkcast_placement::{Command, Records};
+use chunkcast_wire::{
+    Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, Request, ServerId, StreamId,
+    Time,
+};
+
+use super::VoterCore;
+use crate::queries::Asker;
+
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
+
+/// Sends a successor's map to the servers that have not registered with it, in turn and for ever.
+///
+/// A server with no leader looks for a newer map by itself. But if the old voters were only cut off
+/// and not lost, the servers on their side have a leader, and would never look.
+#[derive(Default)]
+pub(super) struct Announcer {
+    streams: Vec<StreamId>,
+    last: Option<ServerId>,
+    due_at: Time,
+}
+
+impl VoterCore {
+    /// The sender is an admin.
+    pub(super) fn on_recovery_request(
+        &mut self,
+        asker: Asker,
+        request: RecoveryRequest,
+        net: &mut NetOut,
+    ) {
+        let ledger = &self.machine.ledger;
+        let request = match request {
+            RecoveryRequest::Describe if self.has_state => {
+                let reply =
+                    RecoveryReply::Voter { map: ledger.map().whole(), applied: ledger.index() };
+                return asker.reply(Reply::Recovery(reply), net);
+            }
+            RecoveryRequest::Inherit(mut page) => {
+                // If the table cannot be read, applying the retirement reports that.
+                let records = &self.machine.records;
+                page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
+                let unverified = page.iter().filter(|it| !self.config.verifier.verify(it));
+                let unverified: Vec<_> = unverified.map(|it| it.target.clone()).collect();
+                if !unverified.is_empty() {
+                    return asker
+                        .reply(Reply::Recovery(RecoveryReply::Unverified(unverified)), net);
+                }
+                RecoveryRequest::Inherit(page)
+            }
+            step @ RecoveryRequest::Step(_) => step,
+            _ => return asker.reply(Reply::Refused(Refusal::Unavailable), net),
+        };
+        self.queries.await_majority(asker, Request::Recovery(request));
+    }
+
+    pub(super) fn on_reported(&mut self, server: ServerId, complete: bool, net: &mut NetOut) {
+        if self.machine.ledger.lacks_report(server, complete) {
+            self.intake.push(&Command::Reported { server, complete });
+        } else if complete && self.can_serve() {
+            self.guests.tell(server, Message::ReportTaken, net);
+        }
+    }
+
+    pub(super) fn announce_succession(&mut self, now: Time, net: &mut NetOut) {
+        let (ledger, announcer) = (&self.machine.ledger, &mut self.announcer);
+        if now < announcer.due_at {
+            return;
+        }
+        announcer.due_at = now + ANNOUNCE_EVERY;
+        announcer.streams.drain(..).for_each(|stream| net.close(stream));
+        if self.office.is_none() || ledger.founding().is_none_or(|it| it.recoveries == 0) {
+            return;
+        }
+        let after = announcer.last.take();
+        let absent = ledger.map().members.values().map(|member| member.location);
+        let absent =
+            absent.filter(|at| Some(at.server) > after && ledger.session(at.server).0 == 0);
+        for location in absent.take(MAX_ANNOUNCEMENTS_AT_ONCE) {
+            let stream = net.open(location.addr);
+            net.send(stream, Message::Map(ledger.map().whole()));
+            announcer.streams.push(stream);
+            announcer.last = Some(location.server);
+        }
+        if announcer.streams.len() < MAX_ANNOUNCEMENTS_AT_ONCE {
+            announcer.last = None;
+        }
+    }
+}

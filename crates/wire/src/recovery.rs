@@ -1,0 +1,141 @@
+//! What `chunkcast recover` says to servers and voters. `journal/recovery.md` has the design.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterMap, DiskNumber, Founding, Incarnations, MapUpdate, Retirable, Retirement, Seat, SeatId,
+    ServerId,
+};
+
+/// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
+/// bits above these.
+const COUNTER_BITS: u32 = 20;
+/// The same for the 64 bits of a seat's ID and of a follower's cursor.
+const WIDE_COUNTER_BITS: u32 = 48;
+
+/// A successor cannot know how far the counters of the log before it had come, because the disks
+/// that knew are lost. So each of its counters starts far beyond anything that log could reach.
+impl Founding {
+    /// `None` after 4,095 recoveries.
+    pub fn successor(self, nonce: u16) -> Option<Founding> {
+        let recoveries = self.recoveries.checked_add(1)?;
+        (u32::from(recoveries) <= u32::MAX >> COUNTER_BITS).then_some(Founding {
+            recoveries,
+            nonce,
+            ..self
+        })
+    }
+
+    /// Where this log's generations, sessions and incarnations start.
+    pub fn counter_base(self) -> u32 {
+        u32::from(self.recoveries) << COUNTER_BITS
+    }
+
+    /// The cursor before this log's first commit.
+    pub fn cursor_base(self) -> u64 {
+        u64::from(self.recoveries) << WIDE_COUNTER_BITS
+    }
+
+    /// The same for the log that has this cursor.
+    pub fn cursor_base_of(cursor: u64) -> u64 {
+        cursor >> WIDE_COUNTER_BITS << WIDE_COUNTER_BITS
+    }
+}
+
+impl ClusterMap {
+    /// The first map of a successor log. It has one seat, whose ID is above all that earlier logs
+    /// gave out, so their voters can neither be heard nor keep their places. No disk has an
+    /// incarnation in it: each holds only what it reports.
+    pub fn for_successor(mut self, founding: Founding, founder: ServerId) -> ClusterMap {
+        let id = SeatId((founding.cursor_base() | u64::from(founding.nonce) << 32) + 1);
+        for member in self.members.values_mut() {
+            member.incarnations = Incarnations::default();
+            member.fenced = false;
+        }
+        let seats = vec![Seat { id, server: founder, joining: None }];
+        ClusterMap { version: 1, founding: Some(founding), seats, ..self }
+    }
+}
+
+/// Only an admin may ask these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryRequest {
+    /// To a server or a voter, which needs no majority to answer.
+    Describe,
+    /// To a server: leave the old log for good, and follow this successor. If the map's seat is the
+    /// server's, it starts the successor's first voter, from the table of its old one if
+    /// `from_table`. The answer is `Busy` until every disk names the successor.
+    Succeed { map: MapUpdate, from_table: bool },
+    /// To a server: the retirements that one of its disks has archived, from this byte on.
+    ReadArchive { disk: DiskNumber, offset: u64 },
+    /// To a voter of the successor: retire these again, whether or not they have chunks.
+    Inherit(Vec<Retirement>),
+    /// To a voter of the successor.
+    Step(RecoveryStep),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// The retirements are in, so servers may report their copies. These have answered the admin,
+    /// and are waited for.
+    Adopt { heard: Vec<ServerId> },
+    /// These servers' disks are gone for good. Do not wait for them.
+    DeclareLost(Vec<ServerId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryReply {
+    /// `map.founding` is the log that the server's disks belong to, if any.
+    Server {
+        map: MapUpdate,
+        disks: Vec<DiskNumber>,
+    },
+    /// The voter's table reflects the log up to `applied`.
+    Voter {
+        map: MapUpdate,
+        applied: u64,
+    },
+    Archive(ArchivePage),
+    /// Nothing was inherited, because these have no valid signature.
+    Unverified(Vec<Retirable>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivePage {
+    pub records: Vec<ArchivedRetirement>,
+    /// Where the next page starts.
+    pub next: u64,
+    /// The length and the checksum of the whole archive.
+    pub whole: (u64, u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedRetirement {
+    pub target: Retirable,
+    pub signature: Bytes,
+    /// `None` if it is that of the record before.
+    pub certificate: Option<Bytes>,
+}
+
+/// How far a successor log has come. The stages follow each other in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RecoveryStage {
+    /// No server is admitted and no chunk is located, so that no retired run is ever seen again.
+    InheritingRetirements,
+    /// Servers report the copies that they have marked committed.
+    AdoptingCommitted,
+    /// Copies with no mark are adopted too, now that they cannot displace a marked rival.
+    AdoptingUnmarked,
+    /// Unknown IDs are `not-found` and may be written. A server that returns late still reports.
+    Complete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryStatus {
+    pub stage: RecoveryStage,
+    /// Servers that are in touch and have not finished reporting.
+    pub reporting: Vec<ServerId>,
+    /// Servers that are not in touch, have not reported and are not declared lost.
+    pub unheard: Vec<ServerId>,
+}
