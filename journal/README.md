@@ -58,6 +58,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [A switch model fast enough for Larkspur](switch-model.md)
 - [The relay: many threads, one model](relay-threads.md)
+- [Giving the simulator processors](simulated-processors.md)
 - [Judging a history](judging-histories.md)
 - [Clusters on one machine](local-clusters.md)
 

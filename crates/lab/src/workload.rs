@@ -31,6 +31,7 @@ pub struct Workload {
     pub runs: Runs,
     pub fabric: Fabric,
     pub disk: Disk,
+    pub processors: Processors,
     pub writers: Writers,
     pub readers: Readers,
     #[serde(rename = "fault")]
@@ -89,6 +90,18 @@ pub struct Fabric {
 pub struct Disk {
     pub write_mb_s: f64,
     pub fsync_us: u64,
+}
+
+/// The simulator's processors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Processors {
+    /// The cores of each machine. With 0, work takes no time at all.
+    pub cores: u16,
+    /// So many servers, or so many clients, share one machine. With 0, all share a single one.
+    pub nodes_per_machine: u16,
+    /// All work takes so many times as long as on the machine to which the costs were fitted.
+    pub slowdown: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +183,7 @@ impl Default for Workload {
             runs: Runs::default(),
             fabric: Fabric::default(),
             disk: Disk::default(),
+            processors: Processors::default(),
             writers: Writers::default(),
             readers: Readers::default(),
             faults: Vec::new(),
@@ -210,6 +224,12 @@ impl Default for Fabric {
 impl Default for Disk {
     fn default() -> Disk {
         Disk { write_mb_s: 1500.0, fsync_us: 500 }
+    }
+}
+
+impl Default for Processors {
+    fn default() -> Processors {
+        Processors { cores: 8, nodes_per_machine: 1, slowdown: 1.0 }
     }
 }
 

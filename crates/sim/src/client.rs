@@ -16,6 +16,7 @@ use chunkcast_wire::{
 };
 use rand::Rng;
 
+use crate::costs::{Bill, Cost};
 use crate::hollow;
 use crate::machine::{CLUSTER, seed_map};
 use crate::network::Socket;
@@ -114,11 +115,14 @@ impl World {
     }
 
     pub fn offer_load(&mut self, host: Host) {
-        let now = self.elapsed();
+        let (now, mut bill) = (self.elapsed(), None::<Bill>);
         while let Some(request) = self.client(host).load.as_mut().and_then(|load| load.next(now)) {
+            let bill = bill.get_or_insert_default();
+            bill.add(Cost::Call, 1);
             tracing::debug!("starts {request:?}");
             let call = match request.action {
                 Action::Put(payload) => {
+                    bill.add(Cost::PayloadByte, payload.size as usize);
                     let (chunk, bytes) = self.make_chunk(request.id, &payload);
                     self.client(host).puts.insert(request.token, chunk.clone());
                     Call::Put { chunk, bytes }
@@ -133,6 +137,10 @@ impl World {
                 }
             };
             self.start_call(host, request.token, call, request.timeout);
+        }
+        if let Some((pid, mut bill)) = self.client(host).pid.zip(bill) {
+            bill.add(Cost::CallBatch, 1);
+            self.start_worker(pid, &bill, None);
         }
     }
 

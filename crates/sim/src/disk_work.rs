@@ -12,6 +12,7 @@ use chunkcast_voter::{LANES, VoterInput, Work};
 use chunkcast_wire::{Core, DiskNumber};
 use rand::Rng;
 
+use crate::costs::{Bill, Cost};
 use crate::machine::Machine;
 use crate::process::{Due, Pid, Program};
 use crate::world::World;
@@ -103,7 +104,7 @@ impl World {
         let queue = &mut self.machine(number).queues.work[lane];
         queue.push_back(work);
         if queue.len() == 1 {
-            self.occupy(number, pid, lane, 0, 1);
+            self.occupy(number, pid, lane, 1, 0, 1);
         }
     }
 
@@ -117,17 +118,23 @@ impl World {
             bytes += lane_and_bytes(&task.job).1;
             under_way.push(task);
         }
-        self.occupy(number, pid, lane, bytes, SYNCS[lane]);
+        let jobs = under_way.len();
+        self.occupy(number, pid, lane, jobs, bytes, SYNCS[lane]);
     }
 
-    /// Keeps a lane busy for as long as the workload's disk takes, give or take a tenth.
-    fn occupy(&mut self, number: u16, pid: Pid, lane: usize, bytes: u64, syncs: u32) {
+    /// Keeps a lane busy for as long as the workload's disk takes, give or take a tenth, and
+    /// until a worker has had the processor time for it.
+    fn occupy(&mut self, number: u16, pid: Pid, lane: usize, jobs: usize, bytes: u64, syncs: u32) {
         let disk = &self.workload.disk;
         let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
         let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
         let takes =
             normal.mul_f64(self.rng.random_range(0.9..1.1) / self.machine(number).disk_speed);
-        self.schedule(takes, pid, Due::Disk(lane));
+        let mut bill = Bill::default();
+        bill.add(Cost::DiskBatch, 1);
+        bill.add(Cost::DiskJob, jobs);
+        bill.add(Cost::DiskByte, bytes as usize);
+        self.start_worker(pid, &bill, Some((takes, Due::Disk(lane))));
     }
 
     pub fn resume_disk_work(&mut self, pid: Pid, lane: usize) {
@@ -172,7 +179,7 @@ impl World {
         let worked = disk.run(work);
         machine.met_full_disk |= machine.full;
         if !queue.is_empty() {
-            self.occupy(number, pid, lane, 0, 1);
+            self.occupy(number, pid, lane, 1, 0, 1);
         }
         let Some(process) = self.process_mut(pid) else { return };
         if let Program::Voter(voter) = &mut process.program {

@@ -1,23 +1,26 @@
 //! A whole cluster in one seeded thread, with virtual time.
 //!
 //! The protocol cores, the store, the voters' files and the switch model are the real ones. The
-//! simulator supplies what a kernel would: clocks that disagree, streams, disks that take time and
-//! tear, and processes that die or freeze. A workload and its seed replay exactly.
+//! simulator supplies what a kernel would: clocks that disagree, processors that work takes time on,
+//! sockets that overflow, streams, disks that take time and tear, and processes that die or freeze.
+//! A workload and its seed replay exactly.
 //!
-//! Not modelled: processor time (every turn of a core takes the same few microseconds), keys and
-//! handshakes beyond one round trip, and TCP's own timers.
+//! Not modelled: keys, handshakes beyond one round trip, and TCP's own timers and windows.
 
 mod chunk_disk;
 mod client;
+mod costs;
 mod disk_work;
 mod draw;
 mod ending;
 mod faults;
 mod hazards;
 mod hollow;
+mod inbox;
 mod machine;
 mod network;
 mod process;
+mod processors;
 mod seeds;
 mod trial;
 mod world;

@@ -17,8 +17,9 @@ use rand::Rng;
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
 use crate::disk_work::{Queues, Task};
 use crate::hazards::Ailments;
+use crate::inbox::SOCKET_BYTES;
 use crate::network::Socket;
-use crate::process::{Pid, Program, SOCKET_BYTES, running};
+use crate::process::{Pid, Program, running};
 use crate::world::World;
 
 pub const CLUSTER: ClusterId = ClusterId(0x5151_5151);

@@ -4,6 +4,7 @@
 //! or is cut off. A machine that has power again resets the streams that are still written to.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
 
 use chunkcast_fabric::{Arrival, Class, Delivery, Fabric, FabricConfig, PipeId, Run};
 use chunkcast_wire::frame::Kind;
@@ -33,11 +34,20 @@ pub struct Socket {
     pub key: Option<KeyId>,
 }
 
+/// A datagram or a run of them, and how long its sender computed between making and sending it.
+pub struct Sent {
+    pub transmit: Transmit,
+    pub late: Duration,
+}
+
 /// What the network has for a process.
 pub enum Incoming {
-    Datagrams(Delivery<Transmit>),
+    Datagrams(Delivery<Sent>),
     /// Somebody connects. Nothing more happens until [`Network::accept`].
     Knock(EndId),
+    /// With the bytes that it took on its stream.
+    Message(StreamId, Message, usize),
+    /// Any other event.
     Stream(StreamId, StreamEvent),
 }
 
@@ -54,7 +64,7 @@ impl EndId {
 pub enum Segment {
     Connect(Addr),
     Accept(Role),
-    Message(Message),
+    Message(Message, usize),
     Reset,
 }
 
@@ -72,7 +82,7 @@ struct End {
 }
 
 pub struct Network {
-    pub fabric: Fabric<Transmit, (EndId, Segment)>,
+    pub fabric: Fabric<Sent, (EndId, Segment)>,
     /// Control datagrams and stream messages sent.
     pub messages: u64,
     /// Every address that streams may be opened to, whether or not anybody listens.
@@ -172,7 +182,7 @@ impl Network {
     }
 
     /// Carries out all that a core has asked for.
-    pub fn flush(&mut self, now: Time, pid: Pid, net: &mut NetOut) {
+    pub fn flush(&mut self, now: Time, pid: Pid, net: &mut NetOut, late: Duration) {
         let socket = self.sockets[&pid];
         if let Some(joins) = net.joins.take() {
             self.fabric.plug(socket.addr, socket.place, &joins);
@@ -189,7 +199,7 @@ impl Network {
                     Run::control(socket.addr, transmit.to, kind, self.scratch.len())
                 }
             };
-            self.fabric.send(now, run, transmit);
+            self.fabric.send(now, run, Sent { transmit, late });
         }
         for (stream, op) in net.stream_ops.drain(..) {
             match (op, self.owned.get(&(pid, stream)).copied()) {
@@ -239,12 +249,8 @@ impl Network {
             return early.push(message);
         }
         self.messages += 1;
-        let bytes = chunk_bytes(&message).unwrap_or_else(|| {
-            self.scratch.clear();
-            codec::encode_into(&message, &mut self.scratch);
-            self.scratch.len()
-        });
-        self.write(now, id, bytes + MESSAGE_OVERHEAD_BYTES, Segment::Message(message));
+        let bytes = message_bytes(&message);
+        self.write(now, id, bytes + MESSAGE_OVERHEAD_BYTES, Segment::Message(message, bytes));
     }
 
     fn write(&mut self, now: Time, from: EndId, bytes: usize, segment: Segment) {
@@ -277,10 +283,10 @@ impl Network {
                 }
                 StreamEvent::up_with_usual_key(peer)
             }
-            (Segment::Message(message), _) => {
+            (Segment::Message(message, bytes), Some((pid, stream))) => {
                 let sent = chunk_bytes(&message).map(StreamEvent::BytesSent);
                 sent.into_iter().for_each(|sent| self.tell(id.peer(), sent));
-                StreamEvent::Message(message)
+                return self.incoming.push_back((pid, Incoming::Message(stream, message, bytes)));
             }
         };
         self.tell(id, event);
@@ -319,6 +325,10 @@ impl Network {
             }
         }
     }
+}
+
+pub fn message_bytes(message: &Message) -> usize {
+    chunk_bytes(message).unwrap_or_else(|| codec::encode(message).len())
 }
 
 fn chunk_bytes(message: &Message) -> Option<usize> {

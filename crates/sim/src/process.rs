@@ -1,6 +1,7 @@
-//! One running core, with its own clock, and what waits for it while it is frozen.
+//! One running core, with its own clock, and the state of the thread that runs it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use chunkcast_client::core::ClientCore;
 use chunkcast_fabric::Delivery;
@@ -8,14 +9,18 @@ use chunkcast_lab::Host;
 use chunkcast_server::ServerCore;
 use chunkcast_voter::VoterCore;
 use chunkcast_wire::{
-    Body, Core, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId, StreamOp, Time,
-    Transmit,
+    Body, Core, Data, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
+    StreamOp, Time,
 };
 
-use crate::network::Incoming;
+use crate::costs::{Bill, Cost};
+use crate::inbox::Inbox;
+use crate::network::{Sent, message_bytes};
 
-/// The receive buffer of every datagram socket.
-pub const SOCKET_BYTES: usize = 4 << 20;
+/// As in the real event loop, a thread naps between turns once so much data has come with no lull.
+const DENSE_BYTES: usize = 256 << 10;
+const LULL: Duration = Duration::from_micros(500);
+const SHORTEST_NAP: Duration = Duration::from_micros(100);
 
 const MILLION: u128 = 1_000_000;
 
@@ -26,17 +31,19 @@ pub struct Pid(pub usize);
 /// Something on a process's agenda.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Due {
-    /// Poll the core, because it has had events.
-    Turn,
-    /// Poll the core, if it still wants that by now.
+    /// Give the process a turn, because it has had events.
+    Wake,
+    /// Give it a turn, if its core still wants that by now.
     Timer,
     /// The work in this lane of its disk is finished.
     Disk(usize),
-}
-
-pub enum Event {
-    Due(Due),
-    Incoming(Incoming),
+    /// These two free a core of the machine, even if the process has ended meanwhile.
+    TurnEnd {
+        machine: usize,
+    },
+    SliceEnd {
+        machine: usize,
+    },
 }
 
 pub struct Running<C: Core> {
@@ -95,77 +102,106 @@ impl Clock {
     }
 }
 
-#[derive(Default)]
-pub struct Frozen {
-    pub events: Vec<Event>,
-    datagram_bytes: usize,
-}
-
-impl Frozen {
-    /// Keeps the event for later, unless it is datagrams that the socket has no room for.
-    pub fn hold(&mut self, event: Event) {
-        if let Event::Incoming(Incoming::Datagrams(delivery)) = &event {
-            if self.datagram_bytes >= SOCKET_BYTES {
-                return;
-            }
-            self.datagram_bytes += delivery.packets.len() * delivery.run().packet_bytes as usize;
-        }
-        self.events.push(event);
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadState {
+    Asleep,
+    /// A [`Due::Wake`] is on the agenda.
+    Waking,
+    /// In a turn, or waiting for a core to begin one.
+    Awake,
 }
 
 pub struct Process {
     pub host: Host,
+    /// Whose cores it runs on.
+    pub machine: usize,
     pub program: Program,
     pub clock: Clock,
-    pub turn_is_due: bool,
+    pub state: ThreadState,
+    pub inbox: Inbox,
+    /// Whether anything has happened since its last turn began.
+    pub has_news: bool,
+    /// Whether that turn left something in the inbox.
+    pub has_backlog: bool,
+    /// The work that its present or next turn must pay for.
+    pub bill: Bill,
+    /// What the present turn sends when it ends.
+    pub outgoing: NetOut,
+    pub last_turn_at: Time,
+    /// Until then only a timer wakes it.
+    pub nap_until: Time,
+    /// When data last came, and how much has come since there was a lull.
+    dense_data: (Time, usize),
     /// When the core wants to be polled, and the earliest timer that is on the agenda for it.
     pub wants_at: Time,
     pub timer_at: Time,
-    pub frozen: Option<Frozen>,
+    /// While it is paused, the lanes of its disk that have finished their work.
+    pub frozen: Option<Vec<usize>>,
     /// Streams that the core has closed, of which it must hear no more.
     closed: BTreeSet<StreamId>,
 }
 
 impl Process {
-    pub fn new(host: Host, program: Program, clock: Clock) -> Process {
-        let (wants_at, timer_at, closed) = (Time::NEVER, Time::NEVER, BTreeSet::new());
+    pub fn new(host: Host, machine: usize, program: Program, clock: Clock) -> Process {
         Process {
             host,
+            machine,
             program,
             clock,
-            turn_is_due: false,
-            wants_at,
-            timer_at,
+            state: ThreadState::Asleep,
+            inbox: Inbox::default(),
+            has_news: false,
+            has_backlog: false,
+            bill: Bill::default(),
+            outgoing: NetOut::default(),
+            last_turn_at: Time::ZERO,
+            nap_until: Time::ZERO,
+            dense_data: (Time::ZERO, 0),
+            wants_at: Time::NEVER,
+            timer_at: Time::NEVER,
             frozen: None,
-            closed,
+            closed: BTreeSet::new(),
         }
     }
 
-    pub fn net(&mut self) -> &mut NetOut {
-        with_core!(&mut self.program, _core, out => &mut out.net)
-    }
-
-    pub fn on_datagrams(&mut self, now: Time, delivery: &Delivery<Transmit>) {
-        let (now, transmit) = (self.clock.read(now), delivery.payload());
+    pub fn on_datagrams(&mut self, now: Time, arrived: Time, delivery: &Delivery<Sent>) {
+        let Sent { transmit, late } = delivery.payload();
         let from = Source { addr: delivery.run().from, key: transmit.key };
+        let held = Held {
+            by_writer_us: late.as_micros().min(u16::MAX.into()) as u32,
+            in_socket_us: (now - arrived).as_micros() as u32,
+        };
+        let local_now = self.clock.read(now);
+        self.bill.add(Cost::DatagramIn, 1);
+        let mut bytes = 0;
         with_core!(&mut self.program, core, out => match &transmit.body {
             Body::Control(control) => {
                 tracing::trace!("from {}: {control:?}", from.addr);
-                core.on_control(now, from, control.clone(), &mut out.net);
+                self.bill.add(Cost::ControlByte, delivery.run().bytes as usize);
+                core.on_control(local_now, from, control.clone(), &mut out.net);
             }
             Body::Burst(burst) => {
                 let (first, count) = (delivery.packets.start as usize, delivery.packets.len());
+                self.bill.add(Cost::Packet, count);
                 for data in burst.pieces().skip(first).take(count) {
-                    core.on_data(now, from, data, &mut out.net);
+                    bytes += data.payload.len();
+                    core.on_data(local_now, from, Data { held, ..data }, &mut out.net);
                 }
             }
         });
+        if bytes > 0 {
+            self.bill.add(Cost::DataByteIn, bytes);
+            let (last_at, so_far) = self.dense_data;
+            self.dense_data = (now, if now - last_at > LULL { bytes } else { so_far + bytes });
+        }
     }
 
     pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
         if self.closed.contains(&stream) {
             return;
+        }
+        if matches!(event, StreamEvent::Up { .. }) {
+            self.bill.add(Cost::Handshake, 1);
         }
         match &event {
             StreamEvent::Message(Message::Reply { reply: Reply::Bytes(bytes), .. }) => {
@@ -185,15 +221,48 @@ impl Process {
         with_core!(&mut self.program, core, out => core.on_stream(now, stream, event, out));
     }
 
-    /// Returns when, by the world's clock, the core wants its next turn.
-    pub fn poll(&mut self, now: Time) -> Time {
+    /// Polls the core, and moves what it wants sent to `outgoing`.
+    pub fn poll(&mut self, now: Time) {
         let now = self.clock.read(now);
         let wake = with_core!(&mut self.program, core, out => {
             let wake = core.poll(now, out);
-            let closes = out.net.stream_ops.iter().filter(|(_, op)| matches!(op, StreamOp::Close));
-            self.closed.extend(closes.map(|&(stream, _)| stream));
+            self.outgoing.transmits.append(&mut out.net.transmits);
+            self.outgoing.stream_ops.append(&mut out.net.stream_ops);
+            self.outgoing.joins = out.net.joins.take();
             wake
         });
-        self.clock.world_time(wake)
+        self.wants_at = self.clock.world_time(wake);
+        for transmit in &self.outgoing.transmits {
+            self.bill.add(Cost::DatagramOut, 1);
+            if let Body::Burst(burst) = &transmit.body {
+                let packets = burst.payload.len().div_ceil(burst.piece_bytes.max(1).into());
+                self.bill.add(Cost::Packet, packets);
+                self.bill.add(Cost::DataByteOut, burst.payload.len());
+            }
+        }
+        let mut streams_written = BTreeSet::new();
+        for (stream, op) in &self.outgoing.stream_ops {
+            match op {
+                StreamOp::Send(message) => {
+                    streams_written.insert(stream);
+                    self.bill.add_message(message, message_bytes(message));
+                }
+                StreamOp::Close => _ = self.closed.insert(*stream),
+                StreamOp::Prioritize => _ = self.inbox.prioritized.insert(*stream),
+                StreamOp::Open(_) => {}
+            }
+        }
+        self.bill.add(Cost::StreamWrite, streams_written.len());
+    }
+
+    /// How long the real event loop would now sleep where no packet can wake it.
+    pub fn nap(&mut self, now: Time) -> Duration {
+        let (last_at, bytes) = self.dense_data;
+        if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
+            return SHORTEST_NAP;
+        }
+        let gathering = with_core!(&mut self.program, core, _out => core.gather_for());
+        let left = gathering.saturating_sub(now - self.last_turn_at);
+        if left >= SHORTEST_NAP { left } else { Duration::ZERO }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_check::{History, Peak};
+use chunkcast_disk::BLOCK_BYTES;
 use chunkcast_fabric::{FabricConfig, Tally};
 use chunkcast_lab::{Host, Load, Measured, Rebuilds, Report, Sample, Schedule, TICK_NS, Workload};
 use chunkcast_transfer::Transport;
@@ -58,7 +59,7 @@ fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotRun> {
     Ok(config)
 }
 
-/// A bound on the payload that the load can write.
+/// A bound on the bytes that the load can write.
 fn most_bytes(workload: &Workload) -> f64 {
     let Workload { writers, cluster, disk, duration_s, .. } = workload;
     let weights: f64 = writers.sizes.iter().map(|&(_, weight)| weight).sum();
@@ -68,7 +69,8 @@ fn most_bytes(workload: &Workload) -> f64 {
     let window = f64::from(writers.in_flight) * mean / (disk.fsync_us as f64 / 1e6);
     let bounds = [
         writers.stop_after_gb * 1e9,
-        duration_s * writers.chunks_per_s * mean.max(1.0),
+        // A store takes a block even for the smallest chunk.
+        duration_s * writers.chunks_per_s * (mean + BLOCK_BYTES as f64),
         duration_s * f64::from(writers.count) * link,
         duration_s
             * f64::from(writers.count)
@@ -97,6 +99,8 @@ impl World {
         self.origin = self.now;
         self.network.fabric.reset_counters(self.now);
         self.network.messages = 0;
+        self.socket_drops = 0;
+        self.processors.used = Duration::ZERO;
         let before = (self.log_counters(), self.disk_bytes());
         for host in self.workload.hosts() {
             self.client(host).load = Some(Load::new(&self.workload, host));
@@ -196,6 +200,8 @@ impl World {
             repair_bytes: Some(total.repair_bytes),
             injected_drops: Some(total.injected_drops),
             overflow_drops: Some(total.overflow_drops),
+            host_drops: Some(self.socket_drops),
+            cpu_s: (!self.processors.are_free()).then_some(self.processors.used.as_secs_f64()),
             told_busy: self.clients.values().map(|client| client.counters.told_busy).sum(),
             narrowed_share: ratio(narrowed, transfers),
             decisions_per_batch: ratio(chunks, batches),

@@ -10,18 +10,18 @@ use chunkcast_fabric::FabricConfig;
 use chunkcast_lab::{Host, Nanos, Workload, seconds};
 use chunkcast_transfer::Transport;
 use chunkcast_wire::relay::Place;
-use chunkcast_wire::{ServerId, StreamEvent, Time};
+use chunkcast_wire::{ServerId, Time};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tracing::span::EnteredSpan;
 
 use crate::Hazards;
 use crate::client::ClientHost;
 use crate::machine::Machine;
 use crate::network::{Incoming, Network, Socket};
-use crate::process::{Clock, Due, Event, Pid, Process, Program};
+use crate::process::{Clock, Due, Pid, Process, Program, ThreadState};
+use crate::processors::Processors;
 
-/// How long a driver takes to get round to its core. Events within this make one batch.
-const TURN: Duration = Duration::from_micros(10);
 /// How often machines restart what has failed on them.
 const SUPERVISE_EVERY: Duration = Duration::from_millis(500);
 const MAX_CLOCK_OFFSET_NS: u64 = 10_000_000_000_000;
@@ -45,7 +45,10 @@ pub struct World {
     /// The highest index that any voter has applied, and the servers that had seats then.
     pub seats: (u64, Vec<u16>),
     pub audit_ack_at: Time,
-    processes: Vec<Option<Process>>,
+    pub processors: Processors,
+    /// Packets that found a socket's buffer full.
+    pub socket_drops: u64,
+    pub processes: Vec<Option<Process>>,
     agenda: BinaryHeap<Reverse<(Time, Pid, Due)>>,
     supervise_at: Time,
 }
@@ -74,6 +77,8 @@ impl World {
             history: History { header: workload.history_header(), ..History::default() },
             seats: (0, Vec::new()),
             audit_ack_at: Time::ZERO,
+            processors: Processors::new(workload.processors.clone()),
+            socket_drops: 0,
             processes: Vec::new(),
             agenda: BinaryHeap::new(),
             supervise_at: Time::ZERO,
@@ -125,7 +130,8 @@ impl World {
 
     pub fn spawn(&mut self, host: Host, program: Program, clock: Clock, socket: Socket) -> Pid {
         let pid = Pid(self.processes.len());
-        self.processes.push(Some(Process::new(host, program, clock)));
+        let machine = self.processors.machine_of(host);
+        self.processes.push(Some(Process::new(host, machine, program, clock)));
         self.network.bind(pid, socket);
         self.stir(pid);
         pid
@@ -152,21 +158,14 @@ impl World {
 
     pub fn thaw(&mut self, pid: Pid) {
         let frozen = self.process_mut(pid).and_then(|process| process.frozen.take());
-        for event in frozen.unwrap_or_default().events {
-            self.deliver(pid, event);
+        for lane in frozen.unwrap_or_default() {
+            self.on_due(pid, Due::Disk(lane));
         }
+        self.stir(pid);
     }
 
     pub fn schedule(&mut self, after: Duration, pid: Pid, due: Due) {
         self.agenda.push(Reverse((self.now + after, pid, due)));
-    }
-
-    /// Gives the process a turn soon.
-    pub fn stir(&mut self, pid: Pid) {
-        let Some(process) = self.process_mut(pid) else { return };
-        if !std::mem::replace(&mut process.turn_is_due, true) {
-            self.schedule(TURN, pid, Due::Turn);
-        }
     }
 
     /// Runs until `done`, which is asked every `every`, or for `limit`. Returns whether it is done.
@@ -196,64 +195,62 @@ impl World {
                 return;
             } else if next == network_at {
                 while let Some((pid, incoming)) = self.network.poll(self.now) {
-                    self.deliver(pid, Event::Incoming(incoming));
+                    self.deliver(pid, incoming);
                 }
             } else if next == self.supervise_at {
                 self.supervise_at = self.now + SUPERVISE_EVERY;
                 self.supervise();
             } else if let Some(Reverse((_, pid, due))) = self.agenda.pop() {
-                self.deliver(pid, Event::Due(due));
+                self.on_due(pid, due);
             }
         }
     }
 
-    fn deliver(&mut self, pid: Pid, event: Event) {
-        let (now, at) = (self.now, seconds(self.elapsed()));
+    fn deliver(&mut self, pid: Pid, incoming: Incoming) {
         let Some(process) = &mut self.processes[pid.0] else { return };
-        if let Some(frozen) = &mut process.frozen {
-            frozen.hold(event);
-            return;
-        }
-        let voter = matches!(process.program, Program::Voter(_)).then_some(true);
-        let _span = tracing::info_span!("sim", at, host = %process.host, voter).entered();
-        match event {
-            Event::Due(Due::Turn) => {
-                process.turn_is_due = false;
-                return self.take_turn(pid);
-            }
-            Event::Due(Due::Timer) if process.timer_at > now => return,
-            Event::Due(Due::Timer) => {
-                process.timer_at = Time::NEVER;
-                let wants_at = process.wants_at;
-                return if wants_at <= now {
-                    self.take_turn(pid)
-                } else {
-                    self.set_timer(pid, wants_at)
-                };
-            }
-            Event::Due(Due::Disk(lane)) => self.finish_disk_work(pid, lane),
-            Event::Incoming(Incoming::Datagrams(delivery)) => process.on_datagrams(now, &delivery),
-            Event::Incoming(Incoming::Stream(stream, event)) => {
-                process.on_stream(now, stream, event)
-            }
-            Event::Incoming(Incoming::Knock(end)) => {
-                if let Some((stream, peer)) = self.network.accept(now, pid, end) {
-                    process.on_stream(now, stream, StreamEvent::up_with_usual_key(peer));
-                }
-            }
-        }
+        self.socket_drops += process.inbox.push(self.now, incoming) as u64;
         self.stir(pid);
     }
 
-    fn take_turn(&mut self, pid: Pid) {
+    fn on_due(&mut self, pid: Pid, due: Due) {
         let now = self.now;
-        let Some(host) = self.process(pid).map(|process| process.host) else { return };
-        if host.server().is_none() {
-            self.offer_load(host);
+        match (due, &mut self.processes[pid.0]) {
+            (Due::TurnEnd { machine }, _) => {
+                self.end_turn(pid);
+                self.release_core(machine);
+            }
+            (Due::SliceEnd { machine }, _) => self.release_core(machine),
+            (Due::Wake, Some(process)) if process.state == ThreadState::Waking => self.wake(pid),
+            (Due::Timer, Some(process)) if process.timer_at <= now => {
+                process.timer_at = Time::NEVER;
+                match process.wants_at {
+                    // The end of the turn sets the timer anew.
+                    _ if process.state == ThreadState::Awake => {}
+                    wants_at if wants_at <= now => self.wake(pid),
+                    wants_at => self.set_timer(pid, wants_at),
+                }
+            }
+            (Due::Disk(lane), Some(Process { frozen: Some(finished), .. })) => finished.push(lane),
+            (Due::Disk(lane), Some(_)) => {
+                let _span = self.span(pid);
+                self.finish_disk_work(pid, lane);
+                self.stir(pid);
+            }
+            (Due::Wake | Due::Timer | Due::Disk(_), _) => {}
         }
-        let Some(process) = &mut self.processes[pid.0] else { return };
-        let mut wake = process.poll(now);
-        self.network.flush(now, pid, process.net());
+    }
+
+    /// Makes log lines name the process and the time.
+    pub fn span(&self, pid: Pid) -> Option<EnteredSpan> {
+        let (process, at) = (self.process(pid)?, seconds(self.elapsed()));
+        let voter = matches!(process.program, Program::Voter(_)).then_some(true);
+        Some(tracing::info_span!("sim", at, host = %process.host, voter).entered())
+    }
+
+    /// Does what the core has asked of its own process. Returns when its load next has a call due.
+    pub fn carry_out_effects(&mut self, pid: Pid) -> Time {
+        let Some(process) = &mut self.processes[pid.0] else { return Time::NEVER };
+        let host = process.host;
         match (host, &mut process.program) {
             (Host::Server(number), Program::Server(server)) => {
                 for effect in std::mem::take(&mut server.out.effects) {
@@ -264,21 +261,24 @@ impl World {
                 for effect in std::mem::take(&mut voter.out.effects) {
                     self.on_voter_effect(number, pid, effect);
                 }
-                self.machine(number).met_full_disk = false;
+                // Work that finished during the turn may make the voter fail in its next one.
+                if self.process(pid).is_none_or(|process| !process.has_news) {
+                    self.machine(number).met_full_disk = false;
+                }
             }
             (_, Program::Client(client)) => {
                 for finished in std::mem::take(&mut client.out.effects) {
                     self.on_finished(host, finished);
                 }
-                wake = wake.min(self.load_wakes_at(host));
+                return self.load_wakes_at(host);
             }
             _ => unreachable!("servers and voters run on servers"),
         }
-        self.set_timer(pid, wake.max(now + TURN));
+        Time::NEVER
     }
 
     /// Most timers are put off before they are due, so only an earlier one goes on the agenda.
-    fn set_timer(&mut self, pid: Pid, at: Time) {
+    pub fn set_timer(&mut self, pid: Pid, at: Time) {
         let Some(process) = &mut self.processes[pid.0] else { return };
         process.wants_at = at;
         if at < process.timer_at {

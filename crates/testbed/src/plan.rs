@@ -2,7 +2,7 @@
 
 use chunkcast_client::Transport;
 use chunkcast_fabric::FabricConfig;
-use chunkcast_lab::{FaultKind, Host, Workload};
+use chunkcast_lab::{FaultKind, Host, Processors, Workload};
 use chunkcast_wire::ServerId;
 use chunkcast_wire::relay::Place;
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,10 @@ impl Plan {
         let links = links(&workload.fabric)?;
         if let Some(key) = first_shaping_key(&links) {
             fabric.require_relay(&format!("fabric.{key}"))?;
+        }
+        if workload.processors != Processors::default() {
+            let remedy = "only the simulator can honour [processors]; use --fabric sim, or taskset";
+            return Err(BadInput(remedy.into()));
         }
         for fault in &workload.faults {
             fabric.check_fault(fault.kind, fault.one_way)?;

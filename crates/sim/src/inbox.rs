@@ -1,0 +1,104 @@
+//! What a kernel holds for a process until the process reads it.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+
+use chunkcast_fabric::Delivery;
+use chunkcast_wire::{StreamId, Time};
+
+use crate::network::{Incoming, Sent};
+
+/// The receive buffer of every datagram socket.
+pub const SOCKET_BYTES: usize = 4 << 20;
+/// What the kernel charges a socket for a datagram, beyond its bytes.
+const DATAGRAM_OVERHEAD_BYTES: usize = 768;
+
+/// As in the real event loop, a turn reads only so much, and counts a small item as a larger one.
+const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
+const LEAST_DATAGRAM_BYTES: usize = 1024;
+const STREAM_BYTES_PER_TURN: usize = 512 << 10;
+const STREAM_EVENT_BYTES: usize = 64;
+/// When the streams hold more than a turn can read, they take turns of this size.
+const BYTES_PER_STREAM: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Inbox {
+    /// With the time at which each arrived.
+    datagrams: VecDeque<(Time, Delivery<Sent>)>,
+    /// What is taken of the unicast socket's buffer, and of the multicast socket's.
+    socket_bytes: [usize; 2],
+    stream_events: Vec<Incoming>,
+    /// The streams that are read before all others.
+    pub prioritized: BTreeSet<StreamId>,
+}
+
+/// What one turn has read.
+#[derive(Default)]
+pub struct Batch {
+    pub datagrams: Vec<(Time, Delivery<Sent>)>,
+    pub stream_events: Vec<Incoming>,
+}
+
+fn socket_and_bytes(delivery: &Delivery<Sent>) -> (usize, usize) {
+    let run = delivery.run();
+    let bytes = (delivery.packets.len() * run.packet_bytes as usize).min(run.bytes as usize);
+    (run.to.ip().is_multicast().into(), bytes + DATAGRAM_OVERHEAD_BYTES)
+}
+
+fn stream_and_bytes(event: &Incoming) -> (Option<StreamId>, usize) {
+    match *event {
+        Incoming::Message(stream, _, bytes) => (Some(stream), bytes + STREAM_EVENT_BYTES),
+        Incoming::Stream(stream, _) => (Some(stream), STREAM_EVENT_BYTES),
+        _ => (None, STREAM_EVENT_BYTES),
+    }
+}
+
+impl Inbox {
+    /// Returns how many packets were dropped because their socket's buffer was full.
+    pub fn push(&mut self, now: Time, incoming: Incoming) -> usize {
+        let Incoming::Datagrams(delivery) = incoming else {
+            self.stream_events.push(incoming);
+            return 0;
+        };
+        let (socket, bytes) = socket_and_bytes(&delivery);
+        if self.socket_bytes[socket] >= SOCKET_BYTES {
+            return delivery.packets.len();
+        }
+        self.socket_bytes[socket] += bytes;
+        self.datagrams.push_back((now, delivery));
+        0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.datagrams.is_empty() && self.stream_events.is_empty()
+    }
+
+    /// Moves what so many turns' budgets allow into `batch`.
+    pub fn read(&mut self, budgets: usize, batch: &mut Batch) {
+        let mut left = DATAGRAM_BYTES_PER_TURN * budgets;
+        while let Some((arrived, delivery)) = self.datagrams.pop_front_if(|_| left > 0) {
+            let (socket, bytes) = socket_and_bytes(&delivery);
+            self.socket_bytes[socket] -= bytes;
+            left = left.saturating_sub(bytes.max(LEAST_DATAGRAM_BYTES));
+            batch.datagrams.push((arrived, delivery));
+        }
+        let mut left = STREAM_BYTES_PER_TURN * budgets;
+        if self.stream_events.iter().map(|event| stream_and_bytes(event).1).sum::<usize>() <= left {
+            return batch.stream_events.append(&mut self.stream_events);
+        }
+        let mut taken = HashMap::<Option<StreamId>, usize>::new();
+        let within_share = |event: &mut Incoming| {
+            let (stream, bytes) = stream_and_bytes(event);
+            if stream.is_some_and(|stream| self.prioritized.contains(&stream)) {
+                return true;
+            }
+            let taken = taken.entry(stream).or_default();
+            let fits = left > 0 && *taken < BYTES_PER_STREAM * budgets;
+            if fits {
+                *taken += bytes;
+                left = left.saturating_sub(bytes);
+            }
+            fits
+        };
+        batch.stream_events.extend(self.stream_events.extract_if(.., within_share));
+    }
+}

@@ -1,0 +1,65 @@
+# Giving the simulator processors
+
+**Problem.** Real clusters collapsed after 2 s with no leader, and the simulator recovered from the same outage at once. It charged
+nothing for processor time, so a backlog that multiplied the messages for each decision cost nothing, and no socket ever overflowed.
+No seed could find the worst bug that we had.
+
+**Options.**
+
+1. Time the cores with the host's clock, and advance virtual time by that. It would see every scan and every allocation. But a seed
+   would no longer replay, and the kernel's share, which is about half of the real cost, would be missing.
+2. Limit each node to so many messages a second. That is simple, but misses batching: a busy thread pays for one wake-up and one
+   write to a stream where an idle one pays for many. The real cost of a small write falls fivefold between 3,000 and 24,000 a second.
+3. Work in turns, as the real event loop does, and price each turn by what it read and sent. We chose this.
+
+## The fit
+
+We profiled 36 servers, 12 writers and 2 readers on real multicast and tmpfs, at commit 262fea2, with `perf record -e cpu-clock -g`.
+There were five loads: 8 kB at 3,000 and at 12,000 a second, 4 MB at 100, and reads of 8 kB at 4,000 and of 4 MB at 100. The machine
+was a virtual one of 32 cores, and was busy with other work, so a quiet server is cheaper than these figures.
+
+The simulator ran the same loads and counted each kind of work. The kernel's stacks gave first values for wake-ups, datagrams and
+streams. A least-squares fit of the logarithms, held near those values, then matched the 27 totals by load and kind of thread.
+
+| Work | Cost | Work | Cost |
+|---|---|---|---|
+| A wake-up | 14 µs | A read of a stream; a write | 5.5 µs; 12 µs |
+| A turn of the event loop | 13 µs | A message; each of its bytes | 1.9 µs; 10 ns |
+| A datagram in; out | 8 µs; 6.7 µs | A chunk's byte on a stream | 0.62 ns |
+| A byte of a control datagram | 110 ns | A TLS handshake, at each end | 430 µs |
+| A data packet | 0.28 µs | A batch of disk work; a job; a byte | 15 µs; 30 µs; 0.8 ns |
+| A data byte in; out | 0.18 ns; 0.25 ns | A batch of calls; a call; a byte | 100 µs; 30 µs; 0.58 ns |
+
+The handshake is from `cargo run --release -p chunkcast-net --example costs`. Of the 15 totals for protocol threads, 11 fitted within
+13%, and the worst was 33% low. The workers fitted less well: the store's were up to 54% low and the voters' up to 67% high. We raised the
+store's costs by hand, and split the cost of a call by hand into a part that calls share and a part that they do not.
+
+With no profiler, two real runs at 12,000 a second cost 830 and 1,030 µs a write, and with it 1,400. The simulator says 1,180.
+
+## It shows the collapse
+
+These runs are of the protocol as it was before writers had a window, with 8 kB chunks.
+
+| Cluster | Load | Goodput in MB/s, second by second | Messages a decision |
+|---|---|---|---|
+| `catch-up.toml`, free processors | 96 MB/s, 3 s with no majority | 96, 0, 0, 0, 384, 96, 96 | 12 |
+| The same on 12 shared cores | | 96, 0, 0, 0, 29, 59, 97, 104, 161; caught up after 9.5 s | 12 |
+| The same on 8 shared cores | | never above 101 again; never caught up | 12 |
+| `shared-machines-outage.toml`, unicast | 128 MB/s, 2 s with no majority | 128, 0, 0, 0, 203, **16, 1, 0, 0, 0, 0, 0, 3**, 173, 84 | 106 |
+
+The last is the failure that we saw on 32 real machines. Its capacity with no fault was 374 MB/s, so it collapsed at a third of that.
+Sockets dropped 2.2 million datagrams, and the checker found 9,563 violations. With the window of writes and the new streams to the
+voters, the same workload gives 128, 0, 0, 0, 296, 344, 128: it catches up in 2.9 s, at 11 messages a decision, with no violation.
+`crates/sim/tests/overload.rs` runs a small version with the window on and off.
+
+## What it does not show
+
+- **Relays.** The worst real collapses ran through a relay, whose own threads were the bottleneck. Simulated switches cost nothing, and
+  36 servers only slow down, as they did on real multicast.
+- **`six-hundred.toml` on one machine** did not collapse on 16 or 32 simulated cores, where the real one did. We did not find out why.
+  Thousands of threads on one kernel may well cost more for each wake-up than hundreds do, and here that cost is fixed.
+- **Work with no traffic.** A core that scans all its open writes pays nothing for it.
+
+**A wrong result on the way.** The first runs did not slow down even on 8 shared cores, while reporting 17 cores' worth of work. A turn
+could start a worker before its own core was counted as taken, and the count of idle cores wrapped around. A test now checks that nodes
+use no more processor time than their machine has.
