@@ -22,8 +22,10 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
     }
     for seen in story.unsynced.iter().filter(|seen| seen.at_ns < story.retirement.asked) {
         // The acknowledgement may have been overtaken by a rebuilding that freed this copy.
-        let replaced = story.placements.iter().any(|placement| {
-            placement.generation > seen.generation && !placement.holders.contains(&seen.server)
+        // If the server is a holder again later, that was in a generation that nobody saw.
+        let later = story.placements.iter().filter(|it| it.generation > seen.generation);
+        let replaced = (u64::from(seen.generation) + 1..).zip(later).any(|(next, placement)| {
+            u64::from(placement.generation) > next || !placement.holders.contains(&seen.server)
         });
         let span = crate::story::Span { from: story.first_sent, to: seen.at_ns };
         let was_away = || faults.felt(span).any(|blow| blow.disturbs(Host::Server(seen.server)));

@@ -479,3 +479,17 @@ fn a_put_that_succeeds_after_its_holders_were_destroyed_must_be_readable() {
     assert_eq!(lost_after(put(A, after, Busy)), []);
     assert_eq!(lost_after(put(A, before, old)), []);
 }
+
+#[test]
+fn a_late_acknowledgement_may_name_a_holder_only_if_that_can_have_been_replaced() {
+    let judge = |later: Placement, faults: &[Fault]| {
+        let ops =
+            [put(A, (0, 31_000), Acked(at(1, [5, 6, 7]))), locate((40_000, 40_001), later, true)];
+        let seen = Unsynced { at_ns: 31 * SECOND, id: "run/1".into(), generation: 1, server: 6 };
+        rules(&History { unsynced: vec![seen], ..history(&ops, faults) })
+            .contains(&Rule::SyncedWhenAcked)
+    };
+    let away = [fault(FaultKind::Pause, &[Writer(0), Server(6)])];
+    assert!(!judge(at(2, [5, 8, 7]), &away) && !judge(at(3, [5, 6, 7]), &away));
+    assert!(judge(at(2, [8, 6, 7]), &away) && judge(at(3, [5, 6, 7]), &[]));
+}
