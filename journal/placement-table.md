@@ -35,3 +35,17 @@ memtable. The overlay and the pending claims now compare 64-bit fingerprints fir
 one would multiply compaction for all IDs, and a filter of our own needs saving or a scan at each start, so neither was built.
 
 288 million records and five real voters are in [docs/log.md](../docs/log.md).
+
+## The time of a commit
+
+Objects were all dated 1970, so every `aws s3 sync` uploaded everything again. Records now carry a time, for people only.
+
+| Whose clock | Against |
+|---|---|
+| The writer's, in its offer | Six bytes in every claim, and a retry would bring another time |
+| Each voter's, as it applies the entry | Voters would disagree, and one that replays its log would date everything today |
+| **The leader's, in the header of each log entry** | Eight bytes an entry |
+
+The voter hands the time to the table and not to the ledger, so the rule cannot read it. In a row it takes six bytes and follows the old
+fields, so that older rows stay valid and simply have no time. Each run's totals keep its first and last, and `chunkcast runs` reads only those rows.
+Holders do not keep the time, so a record that `recover` rebuilds from them is dated by that recovery.

@@ -7,7 +7,7 @@ __all__ = ["Connection", "FileReader", "FileWriter", "Follower", "Writer", "__ve
 __version__: str
 
 _Holders: TypeAlias = tuple[str, str, str]
-_Record: TypeAlias = tuple[str, int, str, int, _Holders, bool]
+_Record: TypeAlias = tuple[str, int, str, int, _Holders, bool, float | None]
 
 @final
 class Connection:

@@ -45,7 +45,8 @@ class Record:
     """A committed chunk.
 
     `digest` is its BLAKE3 hash in hex. `confirmed` is false if this is one holder's word, given
-    with no majority in reach: the chunk is committed, but may have newer holders.
+    with no majority in reach: the chunk is committed, but may have newer holders. `committed_at`
+    is in seconds since 1970, by the clock of the log's leader, if it is known.
     """
 
     id: str
@@ -54,6 +55,7 @@ class Record:
     generation: int
     holders: tuple[str, str, str]
     confirmed: bool
+    committed_at: float | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

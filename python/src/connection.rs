@@ -20,7 +20,7 @@ use crate::writer::Writer;
 
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
 pub type PlacementFields = (u32, (String, String, String));
-type RecordFields = (String, u64, String, u32, (String, String, String), bool);
+type RecordFields = (String, u64, String, u32, (String, String, String), bool, Option<f64>);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
@@ -182,5 +182,7 @@ pub fn placement_fields(placement: Placement) -> PlacementFields {
 
 fn record_fields(file: &FileInfo) -> RecordFields {
     let (generation, holders) = placement_fields(file.record.placement);
-    (file.id().to_string(), file.size, file.digest.to_string(), generation, holders, file.confirmed)
+    let (id, digest) = (file.id().to_string(), file.digest.to_string());
+    let seconds = file.record.committed_at.map(|time| time.millis() as f64 / 1e3);
+    (id, file.size, digest, generation, holders, file.confirmed, seconds)
 }

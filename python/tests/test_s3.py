@@ -10,6 +10,7 @@ import selectors
 import shutil
 import socket
 import subprocess
+import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
@@ -237,6 +238,17 @@ def test_signatures_expire(url, run, version):
     signature = hmac.digest(SECRET.encode(), f"GET\n\n\n{old}\n/{run}/0".encode(), "sha1")
     replayed = {"Date": old, "Authorization": f"AWS {KEY}:{base64.b64encode(signature).decode()}"}
     assert fetch(f"{url}/{run}/0", replayed)[0] == 403
+
+
+def test_an_object_is_dated_after_its_source_so_that_sync_leaves_it_alone(s3, client, run):
+    at, before = {"Bucket": run, "Key": "0"}, time.time()
+    s3.put_object(**at, Body=b"frame")
+    [listed] = s3.list_objects_v2(Bucket=run)["Contents"]
+    assert listed["LastModified"].timestamp() == client.locate(f"{run}/0").committed_at
+    assert before - 0.001 <= listed["LastModified"].timestamp() <= time.time()
+    date = s3.head_object(**at)["LastModified"]
+    assert refusal(s3.get_object, **at, IfModifiedSince=date)[0] == 304
+    assert refusal(s3.get_object, **at, IfUnmodifiedSince=before - 10)[0] == 412
 
 
 def test_what_cannot_be_kept_is_refused(s3, run):

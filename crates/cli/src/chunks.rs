@@ -27,6 +27,13 @@ struct Description {
     confirmed: bool,
 }
 
+#[derive(Serialize)]
+struct Listed {
+    #[serde(flatten)]
+    description: Description,
+    committed_at: Option<String>,
+}
+
 impl Description {
     fn new(id: &ChunkId, size: u64, digest: Digest, placement: Placement) -> Description {
         Description {
@@ -138,17 +145,20 @@ pub struct Locate {
 impl Locate {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let files = Files::new(connection.connect(self.patience.timeout)?);
-        let description = Description::of(&block_on(files.locate(self.id))?);
+        let file = block_on(files.locate(self.id))?;
+        let description = Description::of(&file);
         if json {
             return output::json(&description);
         }
         let Description { id, size, digest, generation, holders, confirmed } = description;
         let holders = holders.join(", ");
+        let time = file.record.committed_at.map_or("unknown".into(), output::time);
         let confirmed =
             if confirmed { "yes" } else { "no: without a majority, holders may be old" };
         output::line(format_args!(
             "id          {id}\nsize        {size} bytes\ndigest      {digest}\n\
-             generation  {generation}\nholders     {holders}\nconfirmed   {confirmed}"
+             generation  {generation}\nholders     {holders}\nconfirmed   {confirmed}\n\
+             committed   {time}"
         ))
     }
 }
@@ -158,7 +168,7 @@ pub struct Ls {
     /// Such as run42/ [default: every chunk]
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
-    /// Show each chunk's size and holders too
+    /// Show each chunk's size, holders and time of commit too
     #[arg(short, long)]
     long: bool,
     /// Take PREFIX as a run's name, and show the indices that it lacks. Exits with 3 if it lacks
@@ -186,11 +196,17 @@ impl Ls {
         for page in pages(&files, &self.prefix) {
             for file in &page? {
                 let (id, size, record) = (file.id(), file.size, &file.record);
+                let committed_at = record.committed_at.map(output::time);
                 if json {
                     text += std::mem::replace(&mut separator, ",\n");
-                    text += &serde_json::to_string(&Description::of(file))?;
+                    text += &serde_json::to_string(&Listed {
+                        description: Description::of(file),
+                        committed_at,
+                    })?;
                 } else if self.long {
-                    writeln!(text, "{id}\t{size}\t{}", output::list(record.placement.servers()))?;
+                    let holders = output::list(record.placement.servers());
+                    let time = committed_at.as_deref().unwrap_or("-");
+                    writeln!(text, "{id}\t{size}\t{holders}\t{time}")?;
                 } else {
                     writeln!(text, "{id}")?;
                 }

@@ -17,6 +17,7 @@ mod local_files;
 mod nodes;
 mod output;
 mod recover;
+mod run_list;
 mod runs;
 mod s3;
 mod setup;
@@ -73,6 +74,8 @@ enum Command {
     Locate(chunks::Locate),
     /// List the chunks whose IDs start with a prefix
     Ls(chunks::Ls),
+    /// List runs, with their counts, sizes and times
+    Runs(run_list::Runs),
     /// Print IDs as they commit, each once and in order
     Follow(follow::Follow),
     /// Store a detector's stream as it comes
@@ -152,6 +155,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Get(it) => it.run(&connection, json),
         Command::Locate(it) => it.run(&connection, json),
         Command::Ls(it) => it.run(&connection, json),
+        Command::Runs(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),
         Command::Ingest(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),

@@ -56,3 +56,8 @@ pub fn table<const N: usize>(heading: [&str; N], rows: Vec<[String; N]>) -> Stri
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
 }
+
+/// Like `2026-03-01T09:30:00.250Z`.
+pub fn time(time: chunkcast_client::CommitTime) -> String {
+    humantime::format_rfc3339_millis(time.into()).to_string()
+}

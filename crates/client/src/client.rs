@@ -13,7 +13,7 @@ use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, H
 use chunkcast_transfer::{SenderConfig, SenderCounters, Transport};
 use chunkcast_wire::{
     Addr, BadChunk, Chunk, ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Placement, Record,
-    RecoveryRequest, Reply, Request, Retirable, Role, Run, ServerId,
+    RecoveryRequest, Reply, Request, Retirable, Role, Run, RunPage, ServerId,
 };
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
@@ -202,6 +202,14 @@ impl Client {
         let request = Request::List { prefix: prefix.into(), after, limit: MAX_PAGE_RECORDS };
         match self.call(Instant::now(), Call::AskVoter(request)).await? {
             Answer::Reply(Reply::Listed { records, more }) => Ok(Page { records, more }),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Lists the runs directly within a run, or the outermost ones. It takes no longer for large runs.
+    pub async fn runs(&self, within: Option<Run>, after: Option<Run>) -> Result<RunPage, Error> {
+        match self.reply_to(Call::AskVoter(Request::Runs { within, after })).await? {
+            Reply::Runs(page) => Ok(page),
             _ => Err(Error::Unavailable),
         }
     }

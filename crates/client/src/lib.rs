@@ -31,7 +31,8 @@ pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{SenderCounters, Transport};
 pub use chunkcast_wire::{
-    ChunkId, ClusterStatus, Commit, Cursor, Placement, Record, Run, ServerId,
+    ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, Run, RunPage,
+    RunSummary, ServerId,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

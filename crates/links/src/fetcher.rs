@@ -335,7 +335,7 @@ mod tests {
         let chunk = Chunk { size, ..Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap() };
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
         let mut fetcher = Fetcher::new(1);
-        fetcher.start(7, Record { chunk, placement: Placement { generation: 1, holders } }, None);
+        fetcher.start(7, Record::new(chunk, Placement { generation: 1, holders }), None);
         fetcher
     }
 
@@ -360,7 +360,7 @@ mod tests {
                 [0, 1, 2].map(|n| Holder { server: ServerId(3 * token + n), incarnation: 1 });
             let (chunk, placement) =
                 (Chunk { size: 4 << 20, ..chunk.clone() }, Placement { generation: 1, holders });
-            fetcher.start(token.into(), Record { chunk, placement }, None);
+            fetcher.start(token.into(), Record::new(chunk, placement), None);
         }
         let mut requests_by = |at| {
             fetcher.poll(ms(at), &map_of(192), net);

@@ -5,13 +5,14 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 
 use chunkcast_wire::{
-    Chunk, ChunkId, ClusterMap, Digest, Placement, REPLICAS, Record, Retirable, Retirement,
+    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Placement, REPLICAS, Record, Retirable,
+    Retirement,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{SignatureHash, Totals, signature_hash};
 
-/// A record without its ID. Encoded, it takes about 47 bytes.
+/// A record without its ID. Encoded, it takes about 47 bytes, and 6 more for its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     pub digest: Digest,
@@ -19,6 +20,10 @@ pub struct Entry {
     pub placement: Placement,
     /// Bit `i` is set while holder `i` says that its copy is damaged.
     pub(crate) damaged: u8,
+    /// Set by [`RecordStore`](crate::RecordStore), and never read by the rule. In a row it follows
+    /// the other fields if there is one, so rows from before times were kept are still valid.
+    #[serde(skip)]
+    pub committed_at: Option<CommitTime>,
 }
 
 /// How far one holder's copy can be counted on, from worst to best. The worst is replaced first.
@@ -51,7 +56,7 @@ pub enum Condition {
 impl Entry {
     pub fn record(&self, id: ChunkId) -> Record {
         let chunk = Chunk { id, digest: self.digest, size: self.size };
-        Record { chunk, placement: self.placement }
+        Record { chunk, placement: self.placement, committed_at: self.committed_at }
     }
 
     /// Judged from the map each time, so that a fence rewrites no record.

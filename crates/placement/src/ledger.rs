@@ -336,7 +336,7 @@ impl Ledger {
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
         let placement = Placement { generation: self.counter_base() + 1, holders };
         let (digest, size) = third.content;
-        let entry = Entry { digest, size, placement, damaged: 0 };
+        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
         // Pending claims die with their session, so all three holders are sound.
         let won = Outcome::Holder { placement, whole: true, existing: false };
         notices.extend(claims.iter().map(|claim| {

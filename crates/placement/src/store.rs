@@ -9,13 +9,15 @@
 
 mod layer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use chunkcast_disk::{Changes, KeyRange, Table, View, prefix_range};
-use chunkcast_wire::{Chunk, ChunkId, Record, Retirable, Retirement, codec};
+use chunkcast_wire::{
+    Chunk, ChunkId, CommitTime, Record, Retirable, Retirement, Run, RunPage, RunSummary, codec,
+};
 
 use self::layer::Layer;
 use crate::fingerprint::fingerprint;
@@ -45,6 +47,8 @@ pub struct RecordStore {
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
     retirements: RetirementRows,
+    /// Of the log entry that is being applied.
+    commit_time: Option<CommitTime>,
 }
 
 /// The state as of one log index, to be written on any thread.
@@ -72,6 +76,7 @@ impl RecordStore {
             saved: None,
             vacancies: Vacancies::default(),
             retirements: RetirementRows::default(),
+            commit_time: None,
         }
     }
 
@@ -105,6 +110,38 @@ impl RecordStore {
         Ok(ledger)
     }
 
+    /// Dates the records that are inserted from now on. The time goes past the ledger, so that the
+    /// rule cannot depend on it.
+    pub fn set_commit_time(&mut self, time: Option<CommitTime>) {
+        self.commit_time = time;
+    }
+
+    /// Looks at the next `limit` runs directly within `within`, and returns those that have chunks.
+    pub fn runs(
+        &self,
+        within: Option<&Run>,
+        after: Option<&Run>,
+        limit: usize,
+    ) -> io::Result<RunPage> {
+        let (outer, after) = (within.map_or("", Run::prefix), after.map_or("", Run::prefix));
+        let mut children =
+            BTreeSet::from_iter(totals::saved_children(&*self.table, outer, after, limit)?);
+        let recent = self.layers().flat_map(|layer| layer.totals.keys());
+        let recent = recent.filter_map(|run| totals::child_of(outer, run)).filter(|&it| it > after);
+        children.extend(recent.map(String::from));
+        let mut page = RunPage { runs: Vec::new(), next: None };
+        for prefix in children.iter().take(limit) {
+            let run = Run::new(prefix).map_err(damaged)?;
+            page.next = Some(run.clone()).filter(|_| children.len() >= limit);
+            let Totals { chunks, bytes, first_commit, last_commit } =
+                self.totals(&Retirable::Run(run.clone()))?;
+            if chunks > 0 {
+                page.runs.push(RunSummary { run, chunks, bytes, first_commit, last_commit });
+            }
+        }
+        Ok(page)
+    }
+
     /// Holds the last checkpoint.
     pub fn table(&self) -> &Arc<dyn Table> {
         &self.table
@@ -134,9 +171,10 @@ impl RecordStore {
     pub fn inherit(self, records: impl Iterator<Item = Record>) -> io::Result<()> {
         let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
         let ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
-        let mut rows = records.map(|Record { chunk: Chunk { id, digest, size }, placement }| {
-            record_row(&id, &Entry { digest, size, placement, damaged: 0 })
-        });
+        let mut rows =
+            records.map(|Record { chunk: Chunk { id, digest, size }, placement, committed_at }| {
+                record_row(&id, &Entry { digest, size, placement, damaged: 0, committed_at })
+            });
         while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
             && !some.is_empty()
         {
@@ -256,7 +294,8 @@ impl Records for RecordStore {
     }
 
     fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
-        self.change_totals(id.as_str(), |totals| *totals += Totals::of_chunk(entry.size))?;
+        let entry = Entry { committed_at: self.commit_time, ..entry };
+        self.change_totals(id.as_str(), |totals| *totals += Totals::of_entry(&entry))?;
         self.fresh.put(id, entry);
         Ok(())
     }
@@ -382,11 +421,17 @@ fn ledger_row(ledger: &Ledger) -> (Vec<u8>, Option<Vec<u8>>) {
 fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = Vec::with_capacity(64);
     codec::encode_into(entry, &mut value);
+    if let Some(time) = &entry.committed_at {
+        codec::encode_into(time, &mut value);
+    }
     (id.as_str().as_bytes().to_vec(), Some(value))
 }
 
 fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
-    codec::decode(bytes).map_err(damaged)
+    let (entry, rest): (Entry, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+    let committed_at =
+        (!rest.is_empty()).then(|| codec::decode(rest)).transpose().map_err(damaged)?;
+    Ok(Entry { committed_at, ..entry })
 }
 
 pub(crate) fn damaged(error: impl std::fmt::Display) -> io::Error {

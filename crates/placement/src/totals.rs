@@ -6,10 +6,11 @@
 use std::io;
 use std::ops::{AddAssign, Bound, ControlFlow, SubAssign};
 
-use chunkcast_disk::{Changes, Table, View};
-use chunkcast_wire::{Retirable, codec};
+use chunkcast_disk::{Changes, Table, View, prefix_range};
+use chunkcast_wire::{CommitTime, Retirable, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::Entry;
 use crate::store::{damaged, scan_table};
 
 /// A recount writes its rows this many at a time.
@@ -19,11 +20,19 @@ const ROWS_PER_COMMIT: usize = 1 << 18;
 pub struct Totals {
     pub chunks: u64,
     pub bytes: u64,
+    /// Taking an inner run away leaves these as they were.
+    pub first_commit: Option<CommitTime>,
+    pub last_commit: Option<CommitTime>,
 }
 
 impl Totals {
     pub fn of_chunk(size: u32) -> Totals {
-        Totals { chunks: 1, bytes: size.into() }
+        Totals { chunks: 1, bytes: size.into(), ..Totals::default() }
+    }
+
+    pub(crate) fn of_entry(entry: &Entry) -> Totals {
+        let time = entry.committed_at;
+        Totals { first_commit: time, last_commit: time, ..Totals::of_chunk(entry.size) }
     }
 }
 
@@ -31,6 +40,8 @@ impl AddAssign for Totals {
     fn add_assign(&mut self, other: Totals) {
         self.chunks += other.chunks;
         self.bytes += other.bytes;
+        self.first_commit = self.first_commit.into_iter().chain(other.first_commit).min();
+        self.last_commit = self.last_commit.max(other.last_commit);
     }
 }
 
@@ -61,6 +72,36 @@ pub(crate) fn read_saved(table: &dyn View, run: &str) -> io::Result<Totals> {
     table.get(&key(run))?.map_or(Ok(Totals::default()), |row| codec::decode(&row).map_err(damaged))
 }
 
+/// The prefix of the run directly within `outer` that `run` is or lies in. `outer` may be empty.
+pub(crate) fn child_of<'a>(outer: &str, run: &'a str) -> Option<&'a str> {
+    runs_of(run).find(|it| it.len() > outer.len()).filter(|it| it.starts_with(outer))
+}
+
+/// The first `limit` saved runs directly within `outer` that sort after `after`. It seeks past the
+/// runs within each, so it reads one row for each run that it returns.
+pub(crate) fn saved_children(
+    table: &dyn View,
+    outer: &str,
+    after: &str,
+    limit: usize,
+) -> io::Result<Vec<String>> {
+    let until = prefix_range(&key(outer)).end;
+    let mut from = [&key(outer.max(after))[..], &[0]].concat();
+    let mut children = Vec::new();
+    while children.len() < limit && from < until {
+        let mut first = None;
+        table.scan_range(&from, Some(&until), &mut |row_key, _| {
+            first = Some(String::from_utf8(row_key[key("").len()..].to_vec()));
+            ControlFlow::Break(())
+        })?;
+        let Some(run) = first.transpose().map_err(damaged)? else { break };
+        let child = child_of(outer, &run).ok_or_else(|| damaged("a row of totals has no run"))?;
+        from = prefix_range(&key(child)).end;
+        children.extend((child > after).then(|| child.to_owned()));
+    }
+    Ok(children)
+}
+
 /// Writes every run's totals from the records themselves, and returns those of the whole table. It
 /// is for records that did not come through the rule, and may be repeated.
 pub(crate) fn recount(table: &dyn Table) -> io::Result<Totals> {
@@ -76,7 +117,7 @@ pub(crate) fn recount(table: &dyn Table) -> io::Result<Totals> {
         }
         open.extend(runs_of(id).skip(open.len()).map(|run| (run.into(), Totals::default())));
         for totals in open.iter_mut().map(|(_, totals)| totals).chain([&mut all]) {
-            *totals += Totals::of_chunk(entry.size);
+            *totals += Totals::of_entry(&entry);
         }
         if rows.len() >= ROWS_PER_COMMIT {
             written = table.commit(std::mem::take(&mut rows));

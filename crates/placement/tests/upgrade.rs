@@ -39,8 +39,14 @@ fn a_table_of_format_3_loses_its_retired_records_and_gains_totals() {
     let (mut ledger, mut records) = open();
     assert_eq!((ledger.counters().chunks, ledger.counters().bytes), (235, 880_010_032));
     assert!(records.is_retired("filler-det49/0000000000").unwrap());
-    assert_eq!(records.totals(&run("beam")).unwrap(), Totals { chunks: 4, bytes: 27 });
-    assert_eq!(records.totals(&run("beam/a")).unwrap(), Totals { chunks: 3, bytes: 17 });
+    assert_eq!(
+        records.totals(&run("beam")).unwrap(),
+        Totals { chunks: 4, bytes: 27, ..Totals::default() }
+    );
+    assert_eq!(
+        records.totals(&run("beam/a")).unwrap(),
+        Totals { chunks: 3, bytes: 17, ..Totals::default() }
+    );
 
     let retire = Command::Retire(SimulatedAdmin.retire(ClusterId(1), run("beam")));
     ledger.apply(retire, &mut records, &mut Vec::new()).unwrap();

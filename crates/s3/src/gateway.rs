@@ -1,9 +1,9 @@
 //! The operations. Any that is not here answers `NotImplemented`.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use chunkcast_client::Error;
+use chunkcast_client::{CommitTime, Error, Run, RunSummary};
 use chunkcast_files::{FileInfo, Files, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use http::{HeaderMap, HeaderValue};
@@ -46,9 +46,9 @@ fn tag(digest: Digest) -> Option<ETag> {
     Some(ETag::Strong(digest.to_string()))
 }
 
-/// No time is recorded, and tools insist on one.
-fn timeless() -> Option<Timestamp> {
-    Some(SystemTime::UNIX_EPOCH.into())
+/// Tools insist on a time, so what has none is dated 1970.
+fn date(time: Option<CommitTime>) -> Option<Timestamp> {
+    Some(time.map_or(SystemTime::UNIX_EPOCH, SystemTime::from).into())
 }
 
 fn owner() -> Option<Owner> {
@@ -71,13 +71,26 @@ fn if_present(headers: &HeaderMap, token: u128) -> S3Result<IfPresent> {
     Ok(IfPresent::Conflict { token })
 }
 
-fn check_conditions(file: &FileInfo, [must, must_not]: [Option<ETagCondition>; 2]) -> S3Result<()> {
+/// The conditions of a read. As in RFC 9110, a condition on the ETag overrides its twin on the date.
+struct Conditions {
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+    if_modified_since: Option<Timestamp>,
+    if_unmodified_since: Option<Timestamp>,
+}
+
+fn check_conditions(file: &FileInfo, conditions: Conditions) -> S3Result<()> {
+    let Conditions { if_match, if_none_match, if_modified_since, if_unmodified_since } = conditions;
     let digest = file.digest.to_string();
-    let holds = |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == digest);
-    if must.map(holds) == Some(false) {
+    let matches = |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == digest);
+    // Dates in headers have whole seconds. With no time on record, a date proves nothing.
+    let seconds = file.record.committed_at.map(|it| Duration::from_secs(it.millis() / 1000));
+    let modified = seconds.map(|it| Timestamp::from(SystemTime::UNIX_EPOCH + it));
+    let is_as_old_as = |date: Timestamp| modified.as_ref().map(|modified| *modified <= date);
+    if if_match.map(matches).or_else(|| is_as_old_as(if_unmodified_since?)) == Some(false) {
         return Err(s3_error!(PreconditionFailed));
     }
-    if must_not.map(holds) == Some(true) {
+    if if_none_match.map(matches).or_else(|| is_as_old_as(if_modified_since?)) == Some(true) {
         let mut unchanged = s3_error!(NotModified, "Not Modified");
         let e_tag = HeaderValue::try_from(format!("\"{digest}\"")).expect("it is all ASCII");
         unchanged.set_headers(HeaderMap::from_iter([(http::header::ETAG, e_tag)]));
@@ -152,7 +165,15 @@ impl S3 for Gateway {
         let input = request.input;
         refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
         let file = self.locate(&input.bucket, &input.key).await?;
-        check_conditions(&file, [input.if_match, input.if_none_match])?;
+        check_conditions(
+            &file,
+            Conditions {
+                if_match: input.if_match,
+                if_none_match: input.if_none_match,
+                if_modified_since: input.if_modified_since,
+                if_unmodified_since: input.if_unmodified_since,
+            },
+        )?;
         let (range, content_range) = select(input.range, file.size)?;
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
@@ -160,7 +181,7 @@ impl S3 for Gateway {
             body: Some(self.fetch(&file, range).await?),
             accept_ranges: Some("bytes".into()),
             e_tag: tag(file.digest),
-            last_modified: timeless(),
+            last_modified: date(file.record.committed_at),
             ..Default::default()
         }))
     }
@@ -170,14 +191,22 @@ impl S3 for Gateway {
         let input = request.input;
         refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
         let file = self.locate(&input.bucket, &input.key).await?;
-        check_conditions(&file, [input.if_match, input.if_none_match])?;
+        check_conditions(
+            &file,
+            Conditions {
+                if_match: input.if_match,
+                if_none_match: input.if_none_match,
+                if_modified_since: input.if_modified_since,
+                if_unmodified_since: input.if_unmodified_since,
+            },
+        )?;
         let (range, content_range) = select(input.range, file.size)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
             accept_ranges: Some("bytes".into()),
             e_tag: tag(file.digest),
-            last_modified: timeless(),
+            last_modified: date(file.record.committed_at),
             ..Default::default()
         }))
     }
@@ -232,7 +261,7 @@ impl S3 for Gateway {
             key: key(file.id().as_str()),
             size: Some(file.size as i64),
             e_tag: tag(file.digest),
-            last_modified: timeless(),
+            last_modified: date(file.record.committed_at),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner().filter(|_| input.fetch_owner == Some(true)),
             ..Default::default()
@@ -290,19 +319,29 @@ impl S3 for Gateway {
     ) -> Answer<ListBucketsOutput> {
         let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
         let limit = max_buckets.unwrap_or(MAX_BUCKETS).clamp(1, MAX_BUCKETS) as usize;
-        let (start, after) =
-            (prefix.as_deref().unwrap_or(""), continuation_token.unwrap_or_default());
-        let listing = list(&self.files, (start, "/"), &after, limit).await.map_err(to_s3)?;
-        let is_cut_short = listing.resume_after.is_some() && max_buckets.is_none();
-        refuse_if(is_cut_short, "listing of so many buckets without max-buckets")?;
-        let bucket = |folder: &String| Bucket {
-            name: Some(folder.trim_end_matches('/').into()),
-            creation_date: timeless(),
+        let start = prefix.as_deref().unwrap_or("");
+        let after = continuation_token.map(|token| Run::new(&token)).transpose();
+        let mut after = after.map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))?;
+        let mut runs = Vec::new();
+        while runs.len() <= limit {
+            let page = self.files.client().runs(None, after).await.map_err(to_s3)?;
+            runs.extend(page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start)));
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        let is_cut_short = runs.len() > limit;
+        refuse_if(is_cut_short && max_buckets.is_none(), "listing of so many buckets at once")?;
+        runs.truncate(limit);
+        let bucket = |summary: &RunSummary| Bucket {
+            name: Some(summary.run.to_string()),
+            creation_date: date(summary.first_commit),
             ..Default::default()
         };
         Ok(S3Response::new(ListBucketsOutput {
-            buckets: Some(listing.folders.iter().map(bucket).collect()),
-            continuation_token: listing.resume_after,
+            buckets: Some(runs.iter().map(bucket).collect()),
+            continuation_token: runs.last().filter(|_| is_cut_short).map(|it| it.run.to_string()),
             owner: owner(),
             prefix,
         }))

@@ -104,7 +104,7 @@ impl HollowStore {
                 Ok(Done::Kept { mark: self.mark() })
             }
             Job::Verify(chunk) => self.good(&chunk).map(|_| Done::Kept { mark: self.mark() }),
-            Job::Note(Record { chunk, placement }) => {
+            Job::Note(Record { chunk, placement, .. }) => {
                 self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);
                 *bytes_written += RECORD_BYTES;
                 Ok(Done::Saved)
@@ -173,8 +173,7 @@ impl HollowStore {
     fn lookup(&self, id: ChunkId) -> Option<Record> {
         let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
         let mut of_id = self.copies.range(first..).take_while(|(chunk, _)| chunk.id == id);
-        of_id
-            .find_map(|(chunk, held)| Some(Record { chunk: chunk.clone(), placement: held.noted? }))
+        of_id.find_map(|(chunk, held)| Some(Record::new(chunk.clone(), held.noted?)))
     }
 
     fn mark(&self) -> Mark {

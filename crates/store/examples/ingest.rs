@@ -74,7 +74,7 @@ fn ingest(options: &Options, store: Store, bytes: &Bytes) -> (Measured, Option<W
         if let Done::Kept { .. } = outcome.unwrap() {
             measured.keeps.push(took);
             since.insert(n, Instant::now());
-            workers.submit(n, Job::Note(Record { chunk: chunk(n), placement }));
+            workers.submit(n, Job::Note(Record::new(chunk(n), placement)));
         } else {
             measured.notes.push(took);
         }

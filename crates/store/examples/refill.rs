@@ -150,7 +150,7 @@ impl Bench {
             } else if self.current.contains(&run) || self.finished.contains(&run) {
                 *self.run_bytes.entry(run).or_default() += u64::from(size);
                 self.live_bytes += u64::from(size);
-                self.submit(Job::Note(Record { chunk, placement }));
+                self.submit(Job::Note(Record::new(chunk, placement)));
             } else {
                 self.submit(Job::Free(chunk));
             }

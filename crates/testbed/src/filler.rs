@@ -30,7 +30,7 @@ pub fn fill(folder: &Path, cluster: &ClusterFile, count: u64) -> Result<()> {
         let words = [0, 1, 2, 3].map(|word| mix(&[number, word]).to_le_bytes());
         let digest = Digest(words.as_flattened().try_into().expect("32 bytes"));
         let chunk = Chunk { id, digest, size: 4_000_000 };
-        Record { chunk, placement }
+        Record::new(chunk, placement)
     });
     chunkcast_voter::inherit(&RealDisk::open(folder)?, records)?;
     crate::interrupt::check()

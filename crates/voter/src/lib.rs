@@ -55,6 +55,8 @@ pub enum VoterInput {
     Worked(Worked),
     /// The process is about to stop: if this voter leads, let another.
     HandOver,
+    /// The calendar's time now, since 1970. It only dates records, which have no date until it comes.
+    Calendar(Duration),
 }
 
 #[derive(Debug)]

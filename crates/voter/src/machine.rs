@@ -8,7 +8,7 @@ use bytes::Bytes;
 use chunkcast_consensus::{Committed, Position, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Ledger, Notice, RecordStore};
-use chunkcast_wire::{Incarnation, Seat, Time, codec};
+use chunkcast_wire::{CommitTime, Incarnation, Seat, Time, codec};
 
 use crate::Out;
 use crate::work::Job;
@@ -19,6 +19,8 @@ const ENTRY_VERSION: u8 = 3;
 /// The first byte of an entry whose commands the leader has verified. Only the leader writes that
 /// byte, so a batch that another voter forwards can never pass for one, and need not be inspected.
 const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
+/// The first byte of an entry whose commands follow eight bytes of the leader's calendar time.
+const DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
 const POSITION_KEY: &[u8] = b"\0position";
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
@@ -42,6 +44,12 @@ pub(crate) struct Machine {
 /// An entry that carries a batch of commands.
 pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
     [&[ENTRY_VERSION], batch].concat().into()
+}
+
+/// Likewise, for a batch that may commit chunks. Their records get this time.
+pub(crate) fn dated_entry(batch: &[u8], time: Option<CommitTime>) -> Bytes {
+    let millis = time.map_or(0, CommitTime::millis).to_le_bytes();
+    [&[DATED_ENTRY], &millis[..], batch].concat().into()
 }
 
 /// An entry with a command that the leader has verified.
@@ -85,9 +93,14 @@ impl Machine {
     }
 
     pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
+        self.records.set_commit_time(None);
         let body = match entry.command.split_first() {
             None => &[],
             Some((&(ENTRY_VERSION | VERIFIED_ENTRY), body)) => body,
+            Some((&DATED_ENTRY, dated)) if let Some((millis, body)) = dated.split_first_chunk() => {
+                self.records.set_commit_time(CommitTime::from_millis(u64::from_le_bytes(*millis)));
+                body
+            }
             Some((version, _)) => {
                 let text = format!("the log has an entry of format {version}; upgrade this server");
                 return Err(io::Error::other(text));

@@ -12,8 +12,8 @@ use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
 use chunkcast_placement::{Command, Notice};
 use chunkcast_wire::{
-    Bustle, Core, Founding, LeaderStatus, Message, NetOut, Refusal, Reply, Retirement, SeatId,
-    ServerId, StreamEvent, StreamId, Time, timeouts,
+    Bustle, CommitTime, Core, Founding, LeaderStatus, Message, NetOut, Refusal, Reply, Retirement,
+    SeatId, ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 
 use self::recovery::Announcer;
@@ -24,7 +24,7 @@ use crate::guests::Guests;
 use crate::headroom::Headroom;
 use crate::intake::Intake;
 use crate::liveness::REPORT_COVERS;
-use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry, verified_entry};
+use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry, dated_entry, verified_entry};
 use crate::office::Office;
 use crate::peers::Peers;
 use crate::queries::Queries;
@@ -59,6 +59,8 @@ pub struct VoterCore {
     gauge: Gauge,
     spaces: Spaces,
     headroom: Headroom,
+    /// When the calendar was last read, and what it said.
+    calendar: Option<(Time, Duration)>,
     bustle: Bustle,
     outbound: Outbound,
     inbound: Inbound,
@@ -114,6 +116,7 @@ impl VoterCore {
             gauge: Gauge::default(),
             spaces: Spaces::default(),
             headroom: Headroom::default(),
+            calendar: None,
             bustle: Bustle::new(BUSTLING),
             outbound: Outbound::new(config.seed),
             inbound: Inbound::new(slot.other()),
@@ -421,9 +424,11 @@ impl VoterCore {
         if self.replica.is_leader() && !self.can_serve() {
             proposed = self.propose_founding();
         } else if self.replica.is_leader() {
+            let since_1970 = self.calendar.map(|(read_at, reading)| reading + (now - read_at));
+            let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
             while let Some(batch) =
                 self.intake.due(self.replica.last_index() - self.replica.commit_index())
-                && self.replica.propose(batch_entry(batch)).is_ok()
+                && self.replica.propose(dated_entry(batch, time)).is_ok()
             {
                 self.intake.pop();
                 proposed = true;
@@ -553,6 +558,7 @@ impl Core for VoterCore {
                 Ok(done) => self.on_done(now, done, out),
                 Err(error) => self.fail(error, out),
             },
+            VoterInput::Calendar(reading) => self.calendar = Some((now, reading)),
             VoterInput::HandOver => drop(self.replica.hand_over(now)),
         }
     }

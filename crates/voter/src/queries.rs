@@ -13,6 +13,7 @@ use chunkcast_wire::{
 use crate::intake::Intake;
 use crate::machine::Machine;
 
+const MAX_PAGE_RUNS: usize = 128;
 /// Bounds the requests of all clients together. One key gets at most half, and one stream a third.
 const MAX_WAITING: usize = 32_768;
 /// The leader's answers are large and share a stream with the log, so a key may await only these.
@@ -253,12 +254,19 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
             Reply::Map(ledger.map().whole())
         }
         // A listing that leaves a chunk out says that there is no such chunk.
-        Request::List { .. } if !ledger.knows_every_chunk() => Reply::Refused(Refusal::Unavailable),
+        Request::List { .. } | Request::Runs { .. } if !ledger.knows_every_chunk() => {
+            Reply::Refused(Refusal::Unavailable)
+        }
         Request::List { prefix, after, limit } => {
             let limit = limit.min(MAX_PAGE_RECORDS) as usize;
             let (records, more) = records.list(&prefix, after.as_ref(), limit)?;
             *cost += records.len();
             Reply::Listed { records: records.into_iter().map(current).collect(), more }
+        }
+        Request::Runs { within, after } => {
+            // Each run takes a seek and a lookup.
+            *cost += 2 * MAX_PAGE_RUNS;
+            Reply::Runs(records.runs(within.as_ref(), after.as_ref(), MAX_PAGE_RUNS)?)
         }
         Request::Follow { prefix, from } => follow(machine, &prefix, from, cost)?,
         Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    RecoveryReply, RecoveryRequest, Registration, Retirement, Seat, ServerId, Session, Space,
-    Vitals,
+    RecoveryReply, RecoveryRequest, Registration, Retirement, Run, RunPage, Seat, ServerId,
+    Session, Space, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -152,6 +152,11 @@ pub enum Request {
     /// To a server: what it tells an operator about itself.
     Vitals,
     Recovery(RecoveryRequest),
+    /// To a voter, like `List`: the runs directly within a run, or the outermost ones.
+    Runs {
+        within: Option<Run>,
+        after: Option<Run>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,6 +198,7 @@ pub enum Reply {
         newest: u64,
     },
     Recovery(RecoveryReply),
+    Runs(RunPage),
 }
 
 /// A place in the order of all commits.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Location, REPLICAS, ServerId};
+use crate::{Chunk, CommitTime, Location, REPLICAS, ServerId};
 
 /// Counts a server's registrations. Only claims of its newest session count.
 pub type Session = u32;
@@ -108,6 +108,15 @@ impl Suspects {
 pub struct Record {
     pub chunk: Chunk,
     pub placement: Placement,
+    /// Only voters know it, and not of chunks that were committed before times were kept.
+    pub committed_at: Option<CommitTime>,
+}
+
+impl Record {
+    /// A record as a holder or a writer knows it, without its time.
+    pub fn new(chunk: Chunk, placement: Placement) -> Record {
+        Record { chunk, placement, committed_at: None }
+    }
 }
 
 /// Asks the log for a new session. A server does so after each start, and when its session ends.

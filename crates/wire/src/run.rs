@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadChunk, ChunkId};
+use crate::{BadChunk, ChunkId, CommitTime};
 
 /// The run `a/b` is every ID that starts with `a/b/`. So `run1` does not include `run10/0`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,6 +29,25 @@ impl Run {
     pub fn first_id(&self) -> ChunkId {
         ChunkId::new(&self.0).expect("checked when it was made")
     }
+}
+
+/// What a run holds, with all the runs within it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunSummary {
+    pub run: Run,
+    pub chunks: u64,
+    pub bytes: u64,
+    /// These two still count the chunks of inner runs that have been retired.
+    pub first_commit: Option<CommitTime>,
+    pub last_commit: Option<CommitTime>,
+}
+
+/// One page of runs, in order of their prefixes. It may be empty although more follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunPage {
+    pub runs: Vec<RunSummary>,
+    /// What to pass as `after` for the next page, if there may be one.
+    pub next: Option<Run>,
 }
 
 impl FromStr for Run {

@@ -1,5 +1,33 @@
 use std::ops::{Add, AddAssign, Sub};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+/// When a chunk was first committed, in milliseconds since 1970 by the clock of the log's leader.
+///
+/// It is for people only. That clock may be wrong, and may differ from the next leader's, so no rule
+/// depends on it and a later commit may have an earlier time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitTime(std::num::NonZeroU64);
+
+impl CommitTime {
+    /// The last moment of the year 9999, beyond which dates cannot be written.
+    const MAX_MILLIS: u64 = 253_402_300_799_999;
+
+    pub fn from_millis(millis: u64) -> Option<CommitTime> {
+        millis.try_into().ok().map(CommitTime)
+    }
+
+    pub fn millis(self) -> u64 {
+        self.0.get().min(Self::MAX_MILLIS)
+    }
+}
+
+impl From<CommitTime> for SystemTime {
+    fn from(time: CommitTime) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(time.millis())
+    }
+}
 
 /// A reading of one node's monotonic clock, in nanoseconds. Two nodes' readings do not compare.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

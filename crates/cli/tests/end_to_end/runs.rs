@@ -130,3 +130,28 @@ fn a_file_larger_than_a_chunk_is_one_file_to_every_command() {
     lab.run("retire run --yes").ok();
     lab.await_status("the parts were retired too", |status| status["chunks"] == 0);
 }
+
+#[test]
+fn runs_are_listed_with_times_that_outlast_a_retry_and_a_restart() {
+    let lab = Lab::up("--servers 3");
+    let now = || humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string();
+    let before = now();
+    for id in ["beam/a/0", "beam/a/1", "beam/b/0", "old/0"] {
+        lab.put(id, b"frame");
+    }
+    lab.run("retire old --yes").ok();
+    let (runs, listed) = (lab.run("runs --json").ok().json(), lab.run("ls --json").ok().json());
+    let [first, last] = [0, 2].map(|n| listed[n]["committed_at"].as_str().unwrap());
+    assert!([&*before, first, last, &*now()].is_sorted());
+    let beam = serde_json::json!([
+        { "run": "beam", "chunks": 3, "bytes": 15, "first_commit": first, "last_commit": last }
+    ]);
+    assert_eq!(runs, beam);
+    assert!(lab.run("runs beam").ok().text().contains("\nbeam/a  2 "));
+
+    lab.run("dev down .").ok();
+    lab.run("dev up .").ok();
+    lab.put("beam/a/0", b"frame");
+    assert_eq!(lab.run("runs --json").ok().json(), beam);
+    assert_eq!(lab.run("ls --json").ok().json()[0]["committed_at"], first);
+}

@@ -229,7 +229,7 @@ mod tests {
         put.on_verdict(Time::ZERO, ServerId(5), Verdict::Found(old));
         assert_eq!(suspects(&put), [0, 1, 2]);
         put.on_answer(ServerId(0), &Holding::Verified(put.chunk.digest));
-        let record = Record { chunk: put.chunk.clone(), placement: old };
+        let record = Record::new(put.chunk.clone(), old);
         put.on_answer(ServerId(1), &Holding::Noted(record));
         assert_eq!(suspects(&put), [1, 2]);
 

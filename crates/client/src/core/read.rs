@@ -222,7 +222,7 @@ mod tests {
     fn the_record_of_another_id_is_no_answer() {
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
         let chunk = Chunk::of(ChunkId::new("run/2").unwrap(), b"").unwrap();
-        let record = Record { chunk, placement: Placement { generation: 1, holders } };
+        let record = Record::new(chunk, Placement { generation: 1, holders });
         let mut read = Read::new(Time::ZERO, ChunkId::new("run/1").unwrap(), true);
         read.on_unconfirmed(record);
         assert_eq!(read.unconfirmed, None);

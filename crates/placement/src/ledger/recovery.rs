@@ -206,7 +206,7 @@ impl Ledger {
         notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
         let (digest, size) = claim.content;
         let placement = Placement { generation: self.counter_base(), holders };
-        let entry = Entry { digest, size, placement, damaged: 0 };
+        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
         self.insert(id.clone(), entry, records)?;
         Ok(self.revise(id, entry, claim.holder, kind, records, notices))
     }

@@ -13,7 +13,13 @@ fn entry(generation: u32) -> Entry {
     let holders =
         [997, 998, 999].map(|server| Holder { server: ServerId(server), incarnation: 200 });
     let placement = Placement { generation, holders };
-    Entry { digest: Digest([7; 32]), size: MAX_CHUNK_BYTES as u32, placement, damaged: 0 }
+    Entry {
+        digest: Digest([7; 32]),
+        size: MAX_CHUNK_BYTES as u32,
+        placement,
+        damaged: 0,
+        committed_at: None,
+    }
 }
 
 fn ledger(index: u64) -> Ledger {
@@ -113,4 +119,36 @@ fn fuzz_table_values() {
         let _ = decode_entry(bytes);
         let _ = (codec::decode::<Ledger>(bytes), codec::decode::<format3::Ledger>(bytes));
     });
+}
+
+#[test]
+fn runs_are_listed_with_their_times_from_the_table_and_the_layers() {
+    let mut store = open(&SimDisk::new(1));
+    let names = ["a/1", "a/x/1", "a/x/y/1", "c/1", "loose", "a-/1", "a/z/1", "b/1", "d/1"];
+    for (name, millis) in names.into_iter().zip(1..) {
+        store.set_commit_time(CommitTime::from_millis(millis));
+        store.insert(id(name), entry(1)).unwrap();
+        if name == "loose" {
+            store.begin_checkpoint(&ledger(1)).unwrap().write(Vec::new()).unwrap();
+            store.end_checkpoint();
+        }
+    }
+    assert_eq!(store.find(&id("c/1")).unwrap().unwrap().committed_at, CommitTime::from_millis(4));
+    let list = |within: Option<&str>, limit| {
+        let (within, mut after, mut all) =
+            (within.map(|it| Run::new(it).unwrap()), None, Vec::new());
+        loop {
+            let page = store.runs(within.as_ref(), after.as_ref(), limit).unwrap();
+            for RunSummary { run, chunks, first_commit, last_commit, .. } in page.runs {
+                let [first, last] = [first_commit, last_commit].map(|it| it.unwrap().millis());
+                all.push(format!("{run} {chunks} {first}-{last}"));
+            }
+            let Some(next) = page.next else { return all };
+            after = Some(next);
+        }
+    };
+    for limit in [1, 2, 100] {
+        assert_eq!(list(None, limit), ["a- 1 6-6", "a 4 1-7", "b 1 8-8", "c 1 4-4", "d 1 9-9"]);
+        assert_eq!(list(Some("a"), limit), ["a/x 2 2-3", "a/z 1 7-7"]);
+    }
 }

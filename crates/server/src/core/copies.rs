@@ -373,7 +373,7 @@ impl Copies {
                 } else {
                     Verdict::Placed(placement)
                 };
-                let record = Record { chunk: chunk.clone(), placement };
+                let record = Record::new(chunk.clone(), placement);
                 jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
                 copy.phase = Phase::Noting { record, verdict };
                 return;

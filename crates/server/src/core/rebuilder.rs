@@ -159,7 +159,7 @@ mod tests {
     fn advised(ingest: bool) -> Rebuilder {
         let mut rebuilder = Rebuilder::new(ServerId(5), 1);
         let large = |n| Chunk { size: 4_000_000, ..chunk(n) };
-        let records = (0..3).map(|n| Record { chunk: large(n), placement: placement() });
+        let records = (0..3).map(|n| Record::new(large(n), placement()));
         rebuilder.advise(ms(0), records.collect());
         if ingest {
             rebuilder.on_ingest(ms(0));

@@ -112,7 +112,7 @@ fn voter(message: Message) -> Message {
         }
         // Of all chunks, only the first is committed.
         Message::Request { number, request: Request::Locate(id) } => {
-            let record = Record { chunk: chunk(0), placement: placement() };
+            let record = Record::new(chunk(0), placement());
             Message::Reply { number, reply: Reply::Located((id == chunk(0).id).then_some(record)) }
         }
         _ => {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use chunkcast_disk::Disk;
@@ -183,12 +183,19 @@ impl SeatHost<'_> {
             })?);
         }
         let (events, space) = (self.events.clone(), self.space.clone());
+        let read_calendar = {
+            let handle = handle.clone();
+            move || handle.send(VoterInput::Calendar(UNIX_EPOCH.elapsed().unwrap_or_default()))
+        };
+        read_calendar();
         threads.push(spawn("voter", move || {
             let tell = |event| drop(events.send(event));
             let result = driver.run(core, |effect| match effect {
                 VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {
-                    space.set(used_bytes, reserve_bytes)
+                    space.set(used_bytes, reserve_bytes);
+                    // This comes about once a second, which suits for noticing that the clock was set.
+                    read_calendar();
                 }
                 VoterEffect::Unseated => tell(Event::LeaveSeatBelow(SeatId(seat.0 + 1))),
                 VoterEffect::Failed(reason) => tell(Event::VoterFailed(seat, reason)),

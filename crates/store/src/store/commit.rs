@@ -191,7 +191,7 @@ impl<'a> Batch<'a> {
             Change::Stored { chunk, extent, .. } => self.replace(chunk, |old| {
                 Ok(Some(Slot { extent: *extent, noted: old.and_then(|old| old.noted) }))
             }),
-            Change::Note(Record { chunk, placement }) => self.replace(chunk, |old| {
+            Change::Note(Record { chunk, placement, .. }) => self.replace(chunk, |old| {
                 let old = old.ok_or(Failure::Missing)?;
                 let newer = old.noted.filter(|noted| noted.generation > placement.generation);
                 Ok(Some(Slot { noted: newer.or(Some(*placement)), ..old }))

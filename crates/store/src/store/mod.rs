@@ -137,8 +137,7 @@ impl Store {
             }
             Errand::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
-                let record =
-                    |(chunk, slot): (_, Slot)| Some(Record { chunk, placement: slot.noted? });
+                let record = |(chunk, slot): (_, Slot)| Some(Record::new(chunk, slot.noted?));
                 Ok(Done::Found(rivals.into_iter().find_map(record)))
             }
             Errand::List { after, limit } => {

@@ -22,7 +22,7 @@ fn jobs_keep_their_contract() {
     one(&store, frame.note(1)).unwrap();
     one(&store, frame.keep()).unwrap();
     assert_eq!(store.meter().bytes_written(), written);
-    let record = Record { chunk: frame.chunk.clone(), placement: placement(2) };
+    let record = Record::new(frame.chunk.clone(), placement(2));
     assert_eq!(lookup(), Ok(Done::Found(Some(record))));
 
     one(&store, Job::SaveMap("a long map".into())).unwrap();

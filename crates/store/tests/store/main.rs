@@ -71,7 +71,7 @@ impl Frame {
     }
 
     fn note(&self, generation: u32) -> Job {
-        Job::Note(Record { chunk: self.chunk.clone(), placement: placement(generation) })
+        Job::Note(Record::new(self.chunk.clone(), placement(generation)))
     }
 
     fn free(&self) -> Job {

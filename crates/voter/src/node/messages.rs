@@ -156,6 +156,7 @@ impl VoterCore {
             }
             Request::Locate(_)
             | Request::List { .. }
+            | Request::Runs { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::Retire(_) => {

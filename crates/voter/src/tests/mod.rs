@@ -25,7 +25,7 @@ fn every_voter_gives_the_same_placement() {
         panic!()
     };
     for voter in 0..5 {
-        let record = Record { chunk: chunk(0), placement };
+        let record = Record::new(chunk(0), placement);
         assert_eq!(cluster.ask(voter, Request::Locate(chunk(0).id)), Reply::Located(Some(record)));
         assert_eq!(cluster.ask(voter, Request::Locate(chunk(1).id)), Reply::Located(None));
     }

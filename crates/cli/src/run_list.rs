@@ -1,0 +1,62 @@
+//! `runs`: the runs in a cluster, with their sizes and times.
+
+use anyhow::Result;
+use chunkcast_client::{CommitTime, Run, RunSummary};
+use chunkcast_testbed::block_on;
+use indicatif::{DecimalBytes, HumanCount};
+use serde_json::json;
+
+use crate::connection::{Connection, Patience};
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A run counts all that is in the runs within it, and each part of a large file counts as a chunk.
+Times are by the clock of the log's leader. Chunks from before times were kept have none.")]
+pub struct Runs {
+    /// List the runs directly within this one, such as a detector's series [default: the outermost]
+    within: Option<Run>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Runs {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let client = connection.connect(self.patience.timeout)?;
+        let (mut runs, mut after) = (Vec::new(), None);
+        loop {
+            let page = block_on(client.runs(self.within.clone(), after))?;
+            runs.extend(page.runs);
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        if json {
+            return output::json(&Vec::from_iter(runs.iter().map(to_json)));
+        }
+        let heading = ["RUN", "CHUNKS", "SIZE", "FIRST COMMIT", "LAST COMMIT"];
+        output::line(output::table(heading, runs.iter().map(to_row).collect()))
+    }
+}
+
+fn to_json(run: &RunSummary) -> serde_json::Value {
+    json!({
+        "run": run.run.to_string(),
+        "chunks": run.chunks,
+        "bytes": run.bytes,
+        "first_commit": run.first_commit.map(output::time),
+        "last_commit": run.last_commit.map(output::time),
+    })
+}
+
+fn to_row(run: &RunSummary) -> [String; 5] {
+    let time = |time: Option<CommitTime>| time.map_or("-".into(), output::time);
+    [
+        run.run.to_string(),
+        HumanCount(run.chunks).to_string(),
+        DecimalBytes(run.bytes).to_string(),
+        time(run.first_commit),
+        time(run.last_commit),
+    ]
+}
