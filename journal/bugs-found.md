@@ -454,3 +454,12 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** the exhaustive model of old disks lost a committed entry, with five voters and one rollback. No run of real code ever did.
 - **Fix:** a voter compares the candidate's log again before it confirms its vote; `a_vote_for_an_earlier_boots_log_is_not_confirmed_for_a_shorter_one`.
   [Old disks](old-disks.md#what-an-exhaustive-model-found) has the steps.
+
+
+## A mostly full cluster lost frames although there was room
+
+- **Showed:** in the simulator, with 60 of 600 servers having room, one writer lost 1,144 of 1,248 frames.
+- **Cause:** full servers forgot that they were full, so they answered every probe with "ready", took the next transfer whole, and refused it only then.
+- **Fix:** they stay full until they are measured to have room, which alone brings the loss to 0. The voters also tell writers which servers are
+  full, so that a new writer wastes no transfer on finding out, and does not probe 540 servers twice a second;
+  `no_frame_is_lost_while_a_tenth_of_the_servers_have_room`.

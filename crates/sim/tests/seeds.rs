@@ -205,3 +205,19 @@ fn bytes_served_before_commit_are_caught() {
 fn a_retry_that_is_acknowledged_with_no_living_copy_is_caught() {
     is_caught(Flaw::RetryTrustsSilentHolders, &[Rule::Survives]);
 }
+
+/// Nine servers in ten are full, as the old ones are after a cluster has grown. The voters keep their room.
+#[test]
+fn no_frame_is_lost_while_a_tenth_of_the_servers_have_room() {
+    let full = (5..150).filter(|server| server % 14 != 0).map(|server| format!("server:{server}"));
+    let text = format!(
+        r#"duration_s = 4
+        cluster = {{ servers = 150, racks = 15 }}
+        fabric = {{ writer_link_mbit = 25000, server_link_mbit = 25000 }}
+        writers = {{ count = 1, chunks_per_s = 208 }}
+        fault = [{{ at_s = 0.5, kind = "disk_full", target = "{}" }}]"#,
+        Vec::from_iter(full).join(",")
+    );
+    let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.first_violations, report.frames_lost), (vec![], 0));
+}

@@ -293,6 +293,9 @@ impl Core for ClientCore {
             Heard::FromVoter(Message::Reply { number, reply }) => {
                 return self.on_reply(number, reply);
             }
+            Heard::FromVoter(Message::FullServers(full)) => {
+                return self.sender.set_full_servers(now, &full);
+            }
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
         };

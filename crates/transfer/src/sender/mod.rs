@@ -157,6 +157,12 @@ impl Sender {
         self.stuck_until = Time::ZERO;
     }
 
+    /// Takes the voters' word on which servers have no room, so that no transfer is wasted on them.
+    pub fn set_full_servers(&mut self, now: Time, full: &[ServerId]) {
+        self.shared.peers.set_full(now, full);
+        self.stuck_until = Time::ZERO;
+    }
+
     /// Queues a chunk, which is retried and re-routed until [`Sender::finish`]. A `token` that is in
     /// use is ignored.
     pub fn start(&mut self, now: Time, token: u64, chunk: Chunk, bytes: Bytes) {

@@ -1,5 +1,6 @@
 //! What a writer remembers of each server between transfers.
 
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ const REPORT_LIFE: Duration = Duration::from_secs(2);
 const FIRST_REST: Duration = Duration::from_millis(4);
 const LONGEST_REST_IF_BUSY: Duration = Duration::from_millis(16);
 const LONGEST_REST: Duration = Duration::from_millis(512);
+/// The voters say when a full server has room again, so probing it is only a safeguard.
+const REST_IF_FULL: Duration = Duration::from_secs(8);
 /// A server is slow if its whole port is under this part of the pace that the best three allow, or
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
@@ -38,6 +41,8 @@ pub struct Peer {
     pub addr: Addr,
     pub rack: u16,
     takes_writes: bool,
+    /// The voters have said that it has no room.
+    listed_as_full: bool,
     health: Health,
     /// It is left alone until then, and if it is not in good health, probed next.
     rests_until: Time,
@@ -66,6 +71,7 @@ impl Peer {
             addr: Addr::new(0.into(), 0),
             rack: 0,
             takes_writes: false,
+            listed_as_full: false,
             health: Health::Good,
             rests_until: Time::ZERO,
             rest: FIRST_REST,
@@ -149,7 +155,24 @@ impl Peer {
         due
     }
 
+    fn set_listed_as_full(&mut self, now: Time, full: bool) {
+        if std::mem::replace(&mut self.listed_as_full, full) == full {
+            return;
+        }
+        if full {
+            self.health = Health::Refusing(Refusal::NoSpace);
+            self.begin_rest(now);
+        } else if self.health == Health::Refusing(Refusal::NoSpace) {
+            self.health = Health::Good;
+            self.rests_until = now;
+        }
+    }
+
     fn begin_rest(&mut self, now: Time) {
+        if self.listed_as_full && self.health == Health::Refusing(Refusal::NoSpace) {
+            self.rests_until = now + REST_IF_FULL;
+            return;
+        }
         let busy = self.health == Health::Refusing(Refusal::Busy);
         let rest = self.rest.min(if busy { LONGEST_REST_IF_BUSY } else { LONGEST_REST });
         (self.rests_until, self.rest) = (now + rest, 2 * rest);
@@ -198,7 +221,23 @@ impl Peers {
             (peer.addr, peer.rack) = (member.location.addr, member.location.rack);
             peer.takes_writes = member.takes_writes();
         }
-        self.writable = self.peers.iter().filter(|peer| peer.takes_writes).count();
+        self.count_writable();
+    }
+
+    /// `full` may name servers that the map does not have yet.
+    pub fn set_full(&mut self, now: Time, full: &[ServerId]) {
+        let full = BTreeSet::from_iter(full.iter().map(|server| usize::from(server.0)));
+        let count = full.last().map_or(0, |last| last + 1);
+        self.peers.resize(count.max(self.peers.len()), Peer::unknown());
+        for (number, peer) in self.peers.iter_mut().enumerate() {
+            peer.set_listed_as_full(now, full.contains(&number));
+        }
+        self.count_writable();
+    }
+
+    fn count_writable(&mut self) {
+        let is_writable = |peer: &&Peer| peer.takes_writes && !peer.listed_as_full;
+        self.writable = self.peers.iter().filter(is_writable).count();
     }
 
     /// Counts a copy for each of a new transfer's keepers.
@@ -246,6 +285,9 @@ impl Peers {
             peer.round_trip =
                 (peer.round_trip * 7 + took.min(2 * peer.round_trip + FIRST_REST)) / 8;
         }
+        if peer.listed_as_full && report.refusal != Some(Refusal::NoSpace) {
+            peer.rests_until = now;
+        }
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
         self.crowd += (self[report.server].crowd() - self.crowd) / 64.0;
         took
@@ -290,5 +332,24 @@ impl Index<ServerId> for Peers {
 impl IndexMut<ServerId> for Peers {
     fn index_mut(&mut self, server: ServerId) -> &mut Peer {
         &mut self.peers[usize::from(server.0)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::Location;
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_the_voters_list_as_full_is_left_alone_until_they_take_it_off() {
+        let at = Location { server: ServerId(0), rack: 0, addr: "10.0.0.1:1".parse().unwrap() };
+        let (mut peers, later) = (Peers::default(), Time::ZERO + 4 * LONGEST_REST);
+        peers.set_full(Time::ZERO, &[at.server]);
+        peers.set_map(&ClusterMap::seed(at.addr, &[at], &[]));
+        assert!(!peers[at.server].is_usable(later) && !peers[at.server].take_probe(later));
+        assert_eq!(peers[at.server].refusal(), Some(Refusal::NoSpace));
+        peers.set_full(later, &[]);
+        assert!(peers[at.server].is_usable(later));
     }
 }
