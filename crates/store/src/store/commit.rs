@@ -63,14 +63,15 @@ impl Store {
             Some(error) => self.fail_unless_full(error),
             None => self.check_writable().err().unwrap_or(Failure::Full),
         };
+        // Each new segment brings the store closer to needing compaction.
+        if places.iter().any(|place| place.as_ref().is_none_or(|(extent, _)| extent.start == 0)) {
+            self.request_maintenance();
+        }
         let mut written = new.iter().zip(places).map(|((chunk, _), place)| match place {
             Some((extent, pin)) => {
                 Staged::Written(Change::Stored { chunk: chunk.clone(), extent, _pin: pin })
             }
-            None => {
-                self.request_maintenance();
-                Staged::Finished(Err(failure.clone()))
-            }
+            None => Staged::Finished(Err(failure.clone())),
         });
         settled
             .into_iter()
