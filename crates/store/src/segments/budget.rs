@@ -31,6 +31,8 @@ pub(crate) struct Budget {
     /// The size to which a file grows.
     pub segment_bytes: u64,
     pub max_open_segments: usize,
+    /// By how much compaction may make files grow even when they should shrink.
+    overdraft_bytes: u64,
 }
 
 /// What the store takes now.
@@ -59,7 +61,9 @@ impl Budget {
             .max(MIN_SEGMENT_BYTES)
             .next_multiple_of(BLOCK);
         let max_open = (capacity_bytes / OPEN_SHARE / segment_bytes).clamp(1, MAX_OPEN_SEGMENTS);
+        let untouchable = config.reserve_bytes / 2 + voter.reserve_bytes();
         Budget {
+            overdraft_bytes: file_system_free_bytes.saturating_sub(untouchable).min(segment_bytes),
             capacity_bytes,
             growth_bytes,
             free_file_bytes: taken.free_file_bytes,
@@ -68,7 +72,14 @@ impl Budget {
         }
     }
 
-    /// What compaction may write. It is negative if the store is over its limits.
+    /// The index or the voter may have grown into the segment that is kept back for compaction.
+    /// Compaction is then the only way to get back under the limits, so it may exceed them for a
+    /// while, as far as half the file system's reserve.
+    pub fn for_compaction(self) -> Budget {
+        Budget { growth_bytes: self.growth_bytes.max(self.overdraft_bytes as i64), ..self }
+    }
+
+    /// What may be written to free files and by growth. It is negative over the limits.
     pub fn available_bytes(&self) -> i64 {
         self.growth_bytes.saturating_add_unsigned(self.free_file_bytes)
     }

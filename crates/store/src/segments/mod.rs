@@ -243,9 +243,11 @@ impl Segments {
         let file_system_free_bytes = self.disk.free_bytes()?;
         let mut allocator = lock(&self.allocator);
         let budget = self.budget_of(&allocator, file_system_free_bytes);
-        let allowance = match writer {
-            Writer::Ingest => budget.spare_bytes(),
-            Writer::Compaction => budget.available_bytes(),
+        let (budget, allowance) = match writer {
+            Writer::Ingest => (budget, budget.spare_bytes()),
+            Writer::Compaction => {
+                (budget.for_compaction(), budget.for_compaction().available_bytes())
+            }
         };
         let Ok(allowance) = u64::try_from(allowance) else { return Ok(None) };
         Ok(allocator.grant(directory, &chunks, &budget, allowance))

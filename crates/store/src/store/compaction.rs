@@ -70,6 +70,7 @@ impl Candidate {
 impl Store {
     /// The space for chunks, and how much of it can be written now or after maintenance.
     pub(super) fn measure(&self) -> io::Result<Space> {
+        self.segments.set_index_bytes(self.index.table_bytes());
         let budget = self.segments.budget()?;
         let occupancies = self.index.occupancies();
         let stuck = lock(&self.stuck);
@@ -79,7 +80,8 @@ impl Store {
                 (FileState::Free | FileState::Busy, _) => 0,
                 (_, Some(&occupancy)) if !occupancy.is_dead => {
                     let candidate = Candidate::new(occupancy, size, state);
-                    let can_compact = budget.available_bytes() > 0 && !is_stuck(&stuck, &occupancy);
+                    let can_compact = budget.for_compaction().available_bytes() > 0
+                        && !is_stuck(&stuck, &occupancy);
                     let gain =
                         if can_compact && candidate.pays_when_short() { candidate.gain } else { 0 };
                     match state {
@@ -118,7 +120,7 @@ impl Store {
 
     fn choose_victim(&self) -> io::Result<Option<SegmentId>> {
         let budget = self.segments.budget()?;
-        if budget.available_bytes() <= 0 {
+        if budget.for_compaction().available_bytes() <= 0 {
             return Ok(None);
         }
         let is_short = budget.spare_bytes() < (budget.capacity_bytes / SHORT_OF_SPACE) as i64;

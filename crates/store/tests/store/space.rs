@@ -96,6 +96,16 @@ fn the_voters_space_comes_before_chunks() {
 }
 
 #[test]
+fn mixed_segments_are_compacted_even_after_the_voter_has_taken_the_last_room() {
+    let config = small_config(CAPACITY);
+    let (store, _) = Store::open(SimDisk::new(0).shared(), config.clone()).unwrap();
+    fill(&store, 1000, |n| format!("{}/{n}/data", ["old", "kept"][n % 2]));
+    config.voter_space.set(CAPACITY / 8, 0);
+    one(&store, retire("old")).unwrap();
+    assert!(fill(&store, 30_000, |n| format!("new/{n}")).len() as u64 * 30_000 > CAPACITY / 4);
+}
+
+#[test]
 fn a_chunk_larger_than_every_free_file_is_stored_after_one_refusal_at_most() {
     let store = small_store(&SimDisk::new(0));
     fill(&store, 30_000, |n| format!("old/{n}"));
