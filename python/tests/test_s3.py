@@ -229,6 +229,7 @@ def test_strangers_cannot_lock_the_gateway(cluster, run):
 def test_signatures_expire(url, run, version):
     s3, at = connect(url, signature_version=version), {"Bucket": run, "Key": "0"}
     s3.put_object(**at, Body=b"frame")
+    assert s3.list_objects(Bucket=run)["Contents"][0]["Key"] == "0"
 
     def presigned(seconds):
         return fetch(s3.generate_presigned_url("get_object", at, ExpiresIn=seconds))[0]

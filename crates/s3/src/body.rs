@@ -44,6 +44,8 @@ impl Body {
             let digest = base64_simd::STANDARD.decode_to_vec(text).ok().filter(|it| it.len() == 16);
             digest.ok_or_else(|| s3_error!(InvalidDigest))
         };
+        // The library takes an empty header for none.
+        let md5 = md5.or(request.headers.get("content-md5").map(|_| ""));
         Ok(Body {
             stream,
             size: size.ok_or_else(|| s3_error!(MissingContentLength))?,

@@ -15,6 +15,7 @@ use s3s::{Body, HttpError, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
+use crate::dialect;
 use crate::metrics::Counters;
 use crate::signatures::check_expiry;
 
@@ -130,7 +131,7 @@ impl Connections {
             return refuse(error);
         }
         if !is_form_upload(&request) {
-            return self.service.call(request).await;
+            return dialect::call(&self.service, request).await;
         }
         let Ok(_turn) = self.form_uploads.try_acquire() else {
             return refuse(s3_error!(SlowDown, "too many form uploads at once"));
@@ -153,7 +154,7 @@ impl Connection {
             let all = self.all.clone();
             request.extensions_mut().insert(self.clone());
             async move {
-                let response = all.respond(request.map(Body::from)).await;
+                let response = all.respond(request.map(Body::from)).await.map(dialect::finish);
                 response.inspect(|response| all.counters.count_response(response.status()))
             }
         });

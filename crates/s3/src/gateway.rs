@@ -367,7 +367,10 @@ impl S3 for Gateway {
         refuse_unsupported(&request.headers)?;
         let CreateBucketInput { bucket, object_lock_enabled_for_bucket, .. } = request.input;
         refuse_if(object_lock_enabled_for_bucket == Some(true), "object locks")?;
-        if !s3s::path::check_bucket_name(&bucket) && self.is_empty(&bucket).await? {
+        let is_valid = s3s::path::check_bucket_name(&bucket)
+            && !bucket.contains(".-")
+            && !bucket.contains("-.");
+        if !is_valid && self.is_empty(&bucket).await? {
             return Err(s3_error!(InvalidBucketName));
         }
         Ok(S3Response::new(CreateBucketOutput::default()))

@@ -5,6 +5,7 @@
 
 mod body;
 mod connections;
+mod dialect;
 mod errors;
 mod gateway;
 mod listing;

@@ -44,6 +44,7 @@ fn check_date(headers: &HeaderMap, now: SystemTime) -> S3Result<()> {
         [only] => only.to_str().ok().and_then(parse_date),
         _ => None,
     };
+    let date = date.filter(|date| *date >= Timestamp::from(SystemTime::UNIX_EPOCH));
     let date = date.ok_or_else(|| s3_error!(AccessDenied, "the request needs one valid date"))?;
     let allowed = Timestamp::from(now - MAX_CLOCK_SKEW)..=Timestamp::from(now + MAX_CLOCK_SKEW);
     if allowed.contains(&date) { Ok(()) } else { Err(s3_error!(RequestTimeTooSkewed)) }

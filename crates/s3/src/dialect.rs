@@ -1,0 +1,59 @@
+//! Small differences between `s3s` and Amazon that clients notice, mended around the library.
+
+use http::{HeaderValue, Request, StatusCode, Uri};
+use hyper::body::Body as _;
+use s3s::service::S3Service;
+use s3s::{Body, HttpError, HttpResponse};
+
+/// Has the library answer a request.
+pub async fn call(service: &S3Service, request: Request<Body>) -> Result<HttpResponse, HttpError> {
+    let other_spelling = with_closing_slash(&request);
+    let response = service.call(request).await?;
+    match other_spelling.filter(|_| says(&response, "<Code>SignatureDoesNotMatch<")) {
+        Some(request) => service.call(request).await,
+        None => Ok(response),
+    }
+}
+
+/// With Signature Version 2, boto3 asks for `/bucket` but signs `/bucket/`. Both name one thing.
+fn with_closing_slash(request: &Request<Body>) -> Option<Request<Body>> {
+    let (uri, headers) = (request.uri(), request.headers());
+    let is_version_2 = headers.get("authorization")?.as_bytes().starts_with(b"AWS ");
+    let is_bucket = uri.path().len() > 1 && uri.path().rfind('/') == Some(0);
+    if !is_version_2 || !is_bucket || request.body().size_hint().exact() != Some(0) {
+        return None;
+    }
+    let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
+    let mut copy = Request::new(Body::empty());
+    *copy.uri_mut() = Uri::try_from(format!("{}/{query}", uri.path())).ok()?;
+    *copy.method_mut() = request.method().clone();
+    *copy.headers_mut() = headers.clone();
+    *copy.extensions_mut() = request.extensions().clone();
+    Some(copy)
+}
+
+/// Gives a response the request ID that clients quote in their logs. And a form that breaks its
+/// policy is denied, where the library calls the policy itself invalid.
+pub fn finish(mut response: HttpResponse) -> HttpResponse {
+    let id = format!("{:016X}", rand::random::<u64>());
+    if let Some(mut error) = error_document(&response) {
+        if says(&response, "<Message>Policy condition ") {
+            error = error.replace("InvalidPolicyDocument", "AccessDenied");
+            *response.status_mut() = StatusCode::FORBIDDEN;
+        }
+        let error = error.replace("</Error>", &format!("<RequestId>{id}</RequestId></Error>"));
+        *response.body_mut() = Body::from(error);
+    }
+    let id = HeaderValue::try_from(id).expect("it is all ASCII");
+    response.headers_mut().insert("x-amz-request-id", id);
+    response
+}
+
+fn error_document(response: &HttpResponse) -> Option<String> {
+    let bytes = response.body().bytes().filter(|_| response.status().as_u16() >= 400)?;
+    String::from_utf8(bytes.into()).ok()
+}
+
+fn says(response: &HttpResponse, words: &str) -> bool {
+    error_document(response).is_some_and(|document| document.contains(words))
+}
