@@ -36,6 +36,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A voter on an old disk](old-disks.md)
 - [When a voter's own disk hangs, rots or fills](voters-own-disks.md)
 - [Finding what a dead server held](healing-and-fencing.md)
+- [Healing small chunks beside the writers](healing-under-load.md)
 - [Retiring a run, and following one](retire-and-follow.md)
 - [Signed retirements, without limit](signed-retirements.md)
 - [An identity for each founding](foundings.md)

@@ -113,6 +113,9 @@ impl World {
             most_used_bytes = self.used_bytes().max(most_used_bytes);
             let rebuilt = self.voters().map(|(_, core)| core.ledger().counters().rebuilt).max();
             rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
+            if let Some(healing) = self.voters().find_map(|(_, core)| core.healing()) {
+                rebuilds.observe_last_copies(self.elapsed(), &healing);
+            }
             let fault_at = schedule.next_at().map_or(Time::NEVER, |at| Time(self.origin.0 + at));
             self.run_to(fault_at.min(self.now + LOOK_EVERY));
             let council = self.council();

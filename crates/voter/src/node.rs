@@ -145,6 +145,11 @@ impl VoterCore {
         &self.machine.ledger
     }
 
+    /// What is left to heal, if this voter leads.
+    pub fn healing(&self) -> Option<chunkcast_wire::Healing> {
+        self.office.as_ref().map(|office| office.healer.report(&self.machine))
+    }
+
     fn stop(&mut self, last_word: VoterEffect, out: &mut Out) {
         if !std::mem::replace(&mut self.stopped, true) {
             out.effects.push(last_word);

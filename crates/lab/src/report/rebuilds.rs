@@ -1,5 +1,7 @@
 //! How fast lost copies were rebuilt while the load ran.
 
+use chunkcast_wire::Healing;
+
 use crate::{Nanos, seconds};
 
 /// Follows the log's count of rebuilt copies, from the look before its first rise to its last.
@@ -25,7 +27,12 @@ impl Rebuilds {
     }
 
     /// Takes the leader's count of the chunks that have one copy left.
-    pub fn observe_last_copies(&mut self, at: Nanos, count: u64) {
+    pub fn observe_last_copies(&mut self, at: Nanos, healing: &Healing) {
+        let count = healing.short[1];
+        if count == 0 && !healing.surveyed {
+            // The survey may not have come to them yet.
+            return;
+        }
         if count > 0 || self.endangered.1 > 0 {
             self.most_endangered = self.most_endangered.max(count);
             self.endangered = (at, count);
@@ -70,7 +77,8 @@ mod tests {
     fn last_copies_count_from_the_look_before_the_first_to_the_look_after_the_last() {
         let mut rebuilds = Rebuilds::default();
         for (second, count) in (0..).zip([0, 0, 0, 40, 90, 0, 0, 0]) {
-            rebuilds.observe_last_copies(second * SECOND, count);
+            let healing = Healing { surveyed: true, short: [0, count, 0], ..Healing::default() };
+            rebuilds.observe_last_copies(second * SECOND, &healing);
         }
         assert_eq!(rebuilds.last_copies_per_s(), Some(30.0));
     }

@@ -421,10 +421,10 @@ impl ServerCore {
         // Damaged copies can fill the table, and rebuilding may be the only way to mend them.
         let only_crowded =
             |refusal| refusal == Refusal::Busy && self.in_touch(now) && !self.log_is_behind(now);
-        if self.refusal(now).is_none_or(only_crowded) {
-            wake = wake.min(self.rebuilder.start_fetches(now, rate, &self.copies));
-        }
         let map = self.attachment.map();
+        if self.refusal(now).is_none_or(only_crowded) {
+            wake = wake.min(self.rebuilder.start_fetches(now, rate, map, &self.copies));
+        }
         wake.min(self.rebuilder.poll(now, map, &mut self.copies, &mut self.jobs, net))
     }
 

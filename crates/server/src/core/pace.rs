@@ -2,8 +2,6 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-/// What a chunk is charged at least: small ones cost seeks and claims, not bytes.
-pub const MIN_CHARGE_BYTES: u32 = 32 << 10;
 /// How much unused time may be made up for, so that timers can be coarse.
 const SLACK: Duration = Duration::from_millis(10);
 
@@ -19,7 +17,7 @@ impl Pace {
     }
 
     pub fn charge(&mut self, now: Time, size: u32, bytes_per_s: u64) {
-        let nanos = u64::from(size.max(MIN_CHARGE_BYTES)) * 1_000_000_000 / bytes_per_s.max(1);
+        let nanos = u64::from(size) * 1_000_000_000 / bytes_per_s.max(1);
         let earliest = Time(now.0.saturating_sub(SLACK.as_nanos() as u64));
         self.ready_at = self.ready_at.max(earliest) + Duration::from_nanos(nanos);
     }

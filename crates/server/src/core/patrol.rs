@@ -15,6 +15,8 @@ use super::jobs::{Jobs, Purpose};
 use super::pace::Pace;
 
 const PAGE_COPIES: usize = 256;
+/// What a copy is charged at least against the rate: small ones cost seeks and claims, not bytes.
+const MIN_CHARGE_BYTES: u32 = 32 << 10;
 const MAX_OPEN: usize = 64;
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 const REST_BETWEEN_ROUTINE_WALKS: Duration = Duration::from_secs(60);
@@ -171,7 +173,7 @@ impl Patrol {
                 }
                 Errand::Report { .. } => (noted.map_or(Want::Reclaim, Want::Report), u64::MAX),
             };
-            self.pace.charge(now, chunk.size, rate);
+            self.pace.charge(now, chunk.size.max(MIN_CHARGE_BYTES), rate);
             walk.open.push(chunk.clone());
             self.cursor = Some(chunk.clone());
             copies.want(chunk, want, jobs);
@@ -245,7 +247,6 @@ mod tests {
     use chunkcast_store::Done;
 
     use super::*;
-    use crate::core::pace::MIN_CHARGE_BYTES;
     use crate::core::tests::{chunk, placement};
 
     /// Walks a disk of 1,000 copies, and returns the copies verified and the last cursor saved.

@@ -1,20 +1,26 @@
 //! Fetching the chunks that the leader says are short of copies.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_links::{Fetched, Fetcher};
-use chunkcast_wire::{Chunk, ClusterMap, NetOut, Record, ServerId, StreamEvent, StreamId, Time};
+use chunkcast_wire::{
+    Chunk, ClusterMap, Holder, NetOut, Record, ServerId, StreamEvent, StreamId, Time,
+};
 
 use super::copies::{Copies, Want};
 use super::jobs::Jobs;
-use super::pace::{MIN_CHARGE_BYTES, Pace};
+use super::pace::Pace;
 
 /// Further advice is dropped. The leader gives it again, or to another server.
 const MAX_ADVISED: usize = 1024;
 /// By now the leader has advised another server, and acting too would make a surplus copy.
 const ADVICE_LIFE: Duration = Duration::from_secs(3);
-const MAX_OPEN: usize = 64;
+/// Small chunks share round trips, fsyncs and log entries, so hundreds cost little more time than one.
+const MAX_OPEN: usize = 512;
+/// What a rebuilt chunk is charged at least, against the rate and the turn: one block of the disk.
+const MIN_CHARGE_BYTES: u32 = 4 << 10;
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 /// For this long after a writer's chunk, rebuilding goes in short turns with rests between.
 const INGEST_LASTS: Duration = Duration::from_secs(1);
@@ -23,6 +29,8 @@ const TURN_BYTES: u64 = 2 << 20;
 /// A rest is so many times as long as the turn before it. Whatever the turn waited for, be it a
 /// link or a disk, here or at the source, it thus leaves to the writers for most of the time.
 const REST_PER_TURN: u32 = 3;
+/// A chunk with one copy left is one more failure from being lost, so it takes half of the time.
+const REST_PER_TURN_FOR_A_LAST_COPY: u32 = 1;
 /// One turn may have waited for a frozen holder or an election, which says nothing of the load.
 const LONGEST_REST: Duration = Duration::from_secs(1);
 
@@ -32,14 +40,17 @@ pub struct Rebuilder {
     me: ServerId,
     advised: VecDeque<(Time, Record)>,
     fetcher: Fetcher,
-    fetching: BTreeMap<u64, Chunk>,
-    storing: Vec<Chunk>,
+    /// The chunks that are being fetched or stored, and their total size.
+    open: BTreeSet<Chunk>,
+    open_bytes: u64,
+    /// Those that have been fetched, in that order.
+    storing: VecDeque<Chunk>,
     last_token: u64,
     pace: Pace,
     ingest_until: Time,
     /// When the turn under way began, and the bytes that it has started.
     turn: Option<(Time, u64)>,
-    rest_until: Time,
+    last_turn: Range<Time>,
 }
 
 impl Rebuilder {
@@ -48,13 +59,14 @@ impl Rebuilder {
             me,
             advised: VecDeque::new(),
             fetcher: Fetcher::new(seed),
-            fetching: BTreeMap::new(),
-            storing: Vec::new(),
+            open: BTreeSet::new(),
+            open_bytes: 0,
+            storing: VecDeque::new(),
             last_token: 0,
             pace: Pace::default(),
             ingest_until: Time::ZERO,
             turn: None,
-            rest_until: Time::ZERO,
+            last_turn: Time::ZERO..Time::ZERO,
         }
     }
 
@@ -66,7 +78,7 @@ impl Rebuilder {
 
     /// Whether no copy is on its way here, or about to be fetched.
     pub fn is_idle(&self) -> bool {
-        self.advised.is_empty() && self.fetching.is_empty()
+        self.advised.is_empty() && self.open.len() == self.storing.len()
     }
 
     /// A writer's chunk has come to this server.
@@ -79,29 +91,40 @@ impl Rebuilder {
     }
 
     /// Starts what the rate and the bounds allow. Returns when the rate allows more.
-    pub fn start_fetches(&mut self, now: Time, bytes_per_s: u64, copies: &Copies) -> Time {
-        self.storing.retain(|chunk| copies.in_progress(chunk));
+    pub fn start_fetches(
+        &mut self,
+        now: Time,
+        bytes_per_s: u64,
+        map: &ClusterMap,
+        copies: &Copies,
+    ) -> Time {
+        // They finish in nearly the order in which they came, so only the oldest is looked at.
+        while let Some(chunk) = self.storing.pop_front_if(|chunk| !copies.in_progress(chunk)) {
+            self.close(&chunk);
+        }
         let yielding = now < self.ingest_until;
-        if (!yielding || self.open().next().is_none())
+        if (!yielding || self.open.is_empty())
             && let Some((began, _)) = self.turn.take()
         {
-            self.rest_until = now + ((now - began) * REST_PER_TURN).min(LONGEST_REST);
+            self.last_turn = began..now;
         }
-        while !self.advised.is_empty() && self.has_room() {
-            let rest_until = if yielding { self.rest_until } else { Time::ZERO };
+        while self.has_room()
+            && let Some((_, next)) = self.advised.front()
+        {
+            let rest_until = if yielding { self.rest_before(next, map) } else { Time::ZERO };
             let ready_at = self.pace.ready_at().max(rest_until);
             if now < ready_at {
                 return ready_at;
             }
             let Some((at, record)) = self.advised.pop_front() else { break };
-            if now - at < ADVICE_LIFE && self.open().all(|open| *open != record.chunk) {
-                self.pace.charge(now, record.chunk.size, bytes_per_s);
+            if now - at < ADVICE_LIFE && self.open.insert(record.chunk.clone()) {
+                self.open_bytes += u64::from(record.chunk.size);
+                let charge = record.chunk.size.max(MIN_CHARGE_BYTES);
+                self.pace.charge(now, charge, bytes_per_s);
                 if yielding {
-                    self.turn.get_or_insert((now, 0)).1 +=
-                        u64::from(record.chunk.size.max(MIN_CHARGE_BYTES));
+                    self.turn.get_or_insert((now, 0)).1 += u64::from(charge);
                 }
                 self.last_token += 1;
-                self.fetching.insert(self.last_token, record.chunk.clone());
                 self.fetcher.start(self.last_token, record, Some(self.me));
             }
         }
@@ -118,42 +141,87 @@ impl Rebuilder {
         net: &mut NetOut,
     ) -> Time {
         let mut wake = self.fetcher.poll(now, map, net);
-        while let Some(Fetched { token, record, bytes, .. }) = self.fetcher.next_fetched() {
-            self.fetching.remove(&token);
+        while let Some(Fetched { record, bytes, .. }) = self.fetcher.next_fetched() {
             match bytes {
                 Some(bytes) => {
-                    self.storing.push(record.chunk.clone());
+                    self.storing.push_back(record.chunk.clone());
                     copies.want(
                         record.chunk,
                         Want::Keep { bytes, ticket: None, suspects: None },
                         jobs,
                     );
                 }
-                None => wake = now,
+                None => {
+                    self.close(&record.chunk);
+                    wake = now;
+                }
             }
         }
         wake
     }
 
-    fn open(&self) -> impl Iterator<Item = &Chunk> {
-        self.fetching.values().chain(&self.storing)
+    /// When the rest after the last turn ends, if `next` is to be fetched next.
+    fn rest_before(&self, next: &Record, map: &ClusterMap) -> Time {
+        let is_in_reach = |holder: &&Holder| {
+            let member = map.members.get(&holder.server);
+            member.is_some_and(|it| !it.fenced && it.incarnations.contains(holder.incarnation))
+        };
+        let is_last_copy = next.placement.holders.iter().filter(is_in_reach).count() == 1;
+        let factor = if is_last_copy { REST_PER_TURN_FOR_A_LAST_COPY } else { REST_PER_TURN };
+        let Range { start, end } = self.last_turn;
+        end + ((end - start) * factor).min(LONGEST_REST)
+    }
+
+    fn close(&mut self, chunk: &Chunk) {
+        assert!(self.open.remove(chunk), "only an open chunk is fetched or stored");
+        self.open_bytes -= u64::from(chunk.size);
     }
 
     fn has_room(&self) -> bool {
-        let bytes: u64 = self.open().map(|chunk| u64::from(chunk.size)).sum();
-        self.fetching.len() + self.storing.len() < MAX_OPEN
-            && bytes < MAX_OPEN_BYTES
+        self.open.len() < MAX_OPEN
+            && self.open_bytes < MAX_OPEN_BYTES
             && self.turn.is_none_or(|(_, started)| started < TURN_BYTES)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use chunkcast_wire::{Incarnations, Location};
+
     use super::*;
     use crate::core::tests::{chunk, placement};
 
     fn ms(millis: u64) -> Time {
         Time::ZERO + Duration::from_millis(millis)
+    }
+
+    /// A map in which only the first so many of the three holders are not fenced.
+    fn map(unfenced: u16) -> ClusterMap {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let servers = [0, 1, 2].map(|rack| Location { server: ServerId(rack), rack, addr });
+        let mut map = ClusterMap::seed(addr, &servers, &[]);
+        for (server, member) in &mut map.members {
+            member.incarnations = Incarnations::one(1);
+            member.fenced = server.0 >= unfenced;
+        }
+        map
+    }
+
+    #[test]
+    fn beside_writers_small_chunks_go_by_the_hundred_and_last_copies_rest_less() {
+        let (mut rebuilder, copies) = (Rebuilder::new(ServerId(5), 1), &Copies::default());
+        let records = (0..600).map(|n| Record {
+            chunk: chunk(n),
+            placement: placement(),
+            committed_at: None,
+        });
+        rebuilder.advise(ms(0), records.collect());
+        rebuilder.on_ingest(ms(0));
+        rebuilder.start_fetches(ms(0), u64::MAX, &map(1), copies);
+        assert_eq!(rebuilder.open.len(), 512);
+        (0..512).for_each(|n| rebuilder.close(&chunk(n)));
+        assert_eq!(rebuilder.start_fetches(ms(20), u64::MAX, &map(1), copies), ms(40));
+        assert_eq!(rebuilder.start_fetches(ms(20), u64::MAX, &map(2), copies), ms(80));
     }
 
     fn advised(ingest: bool) -> Rebuilder {
@@ -164,20 +232,20 @@ mod tests {
         if ingest {
             rebuilder.on_ingest(ms(0));
         }
-        rebuilder.start_fetches(ms(0), u64::MAX, &Copies::default());
+        rebuilder.start_fetches(ms(0), u64::MAX, &map(2), &Copies::default());
         rebuilder
     }
 
     #[test]
     fn beside_writers_it_takes_one_chunk_at_a_time_and_rests_in_proportion() {
-        assert_eq!(advised(false).open().count(), 3);
+        assert_eq!(advised(false).open.len(), 3);
         let (mut rebuilder, copies) = (advised(true), &Copies::default());
-        assert_eq!(rebuilder.open().count(), 1);
-        rebuilder.fetching.clear();
-        assert_eq!(rebuilder.start_fetches(ms(20), u64::MAX, copies), ms(80));
-        rebuilder.start_fetches(ms(80), u64::MAX, copies);
-        assert_eq!(rebuilder.open().count(), 1);
-        rebuilder.start_fetches(ms(0) + INGEST_LASTS, u64::MAX, copies);
-        assert_eq!(rebuilder.open().count(), 2);
+        assert_eq!(rebuilder.open.len(), 1);
+        rebuilder.close(&Chunk { size: 4_000_000, ..chunk(0) });
+        assert_eq!(rebuilder.start_fetches(ms(20), u64::MAX, &map(2), copies), ms(80));
+        rebuilder.start_fetches(ms(80), u64::MAX, &map(2), copies);
+        assert_eq!(rebuilder.open.len(), 1);
+        rebuilder.start_fetches(ms(0) + INGEST_LASTS, u64::MAX, &map(2), copies);
+        assert_eq!(rebuilder.open.len(), 2);
     }
 }

@@ -81,10 +81,7 @@ impl Meter {
 
     pub fn on_status(&mut self, at: Nanos, status: &ClusterStatus) {
         self.measured.rebuilds.observe(at, status.healing.rebuilt);
-        // Until the survey has ended, a count of 0 shows nothing.
-        if status.healing.surveyed || status.healing.short[1] > 0 {
-            self.measured.rebuilds.observe_last_copies(at, status.healing.short[1]);
-        }
+        self.measured.rebuilds.observe_last_copies(at, &status.healing);
     }
 
     fn server_cpu(&self) -> Duration {

@@ -8,8 +8,9 @@ use chunkcast_wire::{ChunkId, ClusterMap, Location, Retirable, ServerId, Time};
 
 use super::backlog::History;
 
-const MAX_ERRANDS: usize = 8192;
-const MAX_CHUNKS_PER_SERVER: u32 = 64;
+const MAX_ERRANDS: usize = 32_768;
+/// As many small chunks as a server takes in one turn between writes.
+const MAX_CHUNKS_PER_SERVER: u32 = 512;
 const MAX_BYTES_PER_SERVER: u64 = 32 << 20;
 /// A server that finishes nothing for this long may be full, or cut off from the holders.
 const PATIENCE: Duration = Duration::from_secs(3);

@@ -265,3 +265,17 @@ fn seats_spread_over_racks_again_when_the_racks_are_back() {
     cluster.run(SECOND * 40);
     assert_eq!(cluster.status().seats, seats, "the seats come to rest");
 }
+
+#[test]
+fn errands_for_a_retired_run_end_at_once_and_not_by_timing_out() {
+    let mut cluster = Cluster::start(6, 11);
+    cluster.write(0..60, &[3, 4, 5]);
+    (0..6).for_each(|server| cluster.guest(server).follows_advice = false);
+    cluster.kill(5);
+    cluster
+        .until("the advice", |c| c.guests.values().map(|it| it.advised.len()).sum::<usize>() >= 60);
+    let run = Retirable::Run(Run::new("run").unwrap());
+    let retire = Request::Retire(SimulatedAdmin.retire(ClusterId(1), run));
+    assert_eq!(cluster.ask(0, retire), Reply::Done);
+    assert!(cluster.until_status("the end of the errands", healed) < SECOND / 2);
+}
