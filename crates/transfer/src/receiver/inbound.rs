@@ -9,9 +9,9 @@ use chunkcast_wire::{
 };
 use rand::rngs::SmallRng;
 
+use super::congestion::Usage;
 use super::gaps::Gaps;
 use super::kept::KeptChunks;
-use super::port::Usage;
 use crate::MOST_STAMP_LEAD;
 
 /// A queue that gives up none of a writer's data for this long is taken to hold no more of it.

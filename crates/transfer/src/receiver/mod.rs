@@ -1,13 +1,12 @@
 //! A server's side of every transfer.
 
 mod backlog;
+mod congestion;
 mod gaps;
 mod inbound;
 mod kept;
-mod port;
 mod replies;
 mod shares;
-mod signs;
 mod strain;
 mod strays;
 
@@ -24,9 +23,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::backlog::Backlog;
+use self::congestion::CongestionController;
 use self::inbound::{Allowance, Inbound, State};
 use self::kept::KeptChunks;
-use self::port::Port;
 use self::replies::Replies;
 use self::shares::MemoryShares;
 use self::strain::Strain;
@@ -87,7 +86,7 @@ pub struct Receiver {
 struct Host {
     config: ReceiverConfig,
     refusal: Option<Refusal>,
-    port: Port,
+    port: CongestionController,
     strain: Strain,
     arrivals: Arrivals,
     backlog: Backlog,
@@ -112,7 +111,7 @@ impl Receiver {
         let host = Host {
             config,
             refusal: None,
-            port: Port::new(config.link_bits),
+            port: CongestionController::new(config.link_bits),
             strain: Strain::default(),
             arrivals: Arrivals::default(),
             backlog: Backlog::default(),
