@@ -78,7 +78,7 @@ const TARGET_LOAD: f64 = 0.98;
 const MOST_OVERBOOKING: f64 = 8.0;
 const OVERBOOKING_GAIN: f64 = 0.1;
 /// What is left of the overbooking after an interval with a standing queue.
-const OVERBOOKING_DECREASE: f64 = 0.93;
+const OVERBOOKING_DECREASE: f64 = 0.97;
 /// A writer that is held back sends at its share, give or take this factor.
 const PACING_SLACK: f64 = 1.1;
 
