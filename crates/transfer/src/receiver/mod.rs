@@ -41,6 +41,8 @@ const MAX_FLOWING_PER_WRITER: usize = 128;
 const NEARLY_WHOLE: Duration = Duration::from_secs(1);
 /// A disk that is this far behind takes no more.
 const MAX_DISK_WAIT: Duration = Duration::from_millis(750);
+/// For this long after a chunk found no room, the disk's queue is shared equally among writers.
+const CONTENTION_MEMORY: Duration = Duration::from_secs(1);
 const MAX_TIMERS_PER_POLL: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
@@ -94,6 +96,8 @@ struct Host {
     /// The size of the last chunk that we could not keep for want of memory. We are busy until it
     /// would fit, so that writers wait instead of offering again, and large chunks get their turn.
     wanted_bytes: usize,
+    /// Until when writers count as competing for our memory.
+    contended_until: Time,
     /// How many transfers still expect new data, in all and by writer.
     flowing: usize,
     writers: BTreeMap<Source, usize>,
@@ -117,6 +121,7 @@ impl Receiver {
             backlog: Backlog::default(),
             memory: MemoryShares::new(config.memory_bytes, MAX_TRANSFERS),
             wanted_bytes: 0,
+            contended_until: Time::ZERO,
             flowing: 0,
             writers: BTreeMap::new(),
             keeps: VecDeque::new(),
@@ -341,6 +346,9 @@ impl Receiver {
         let memory_bytes = self.host.config.memory_bytes;
         let waits_for_disk = self.host.memory.reserved_bytes() + size <= memory_bytes / 4 * 3;
         self.host.wanted_bytes = if !fits && waits_for_disk { size } else { 0 };
+        if self.host.wanted_bytes > 0 {
+            self.host.contended_until = now + CONTENTION_MEMORY;
+        }
         (!fits).then_some(Refusal::Busy)
     }
 
@@ -418,7 +426,12 @@ impl Host {
             && held > 0
             && held + self.wanted_bytes > self.config.memory_bytes;
         let behind = self.backlog.longest_wait(now) > MAX_DISK_WAIT;
-        self.refusal.or((full || behind).then_some(Refusal::Busy))
+        // Room that comes free would go to whoever asks first, and that is mostly a writer that hears
+        // from us because it has chunks here already. Half of the memory keeps the disk busy anyway.
+        let must_yield = now < self.contended_until
+            && self.backlog.bytes() > self.config.memory_bytes / 2
+            && self.backlog.is_over_share(writer);
+        self.refusal.or((full || behind || must_yield).then_some(Refusal::Busy))
     }
 
     fn report(&self, now: Time, writer: Source, echo: Option<Stamp>) -> Report {
@@ -477,7 +490,7 @@ impl Host {
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);
                 let bytes = rest.split_to(chunk.size as usize);
-                self.backlog.add(now, ticket, bytes.len());
+                self.backlog.add(now, ticket, key.0, bytes.len());
                 self.keeps.push_back(Keep { ticket, chunk, bytes, suspects: inbound.suspects });
             }
         }
