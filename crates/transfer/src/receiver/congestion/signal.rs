@@ -42,8 +42,10 @@ const PEAK_DELAY_HALF_LIFE: Duration = Duration::from_millis(200);
 
 /// A packet has waited if it is this much later than the base delay. Less may be the hosts' jitter.
 const WAIT_THRESHOLD_SECONDS: f64 = 200e-6;
-/// The bottleneck is busy if more than this fraction of the recent bursts have waited.
-const BUSY_FRACTION: f64 = 0.5;
+/// The bottleneck is busy if more than this fraction of the recent bursts have waited. It is
+/// under a half because a loaded host reads offers late, which makes its data seem early. Erring the
+/// other way takes overflow for the path's own loss, and that feeds on itself.
+const BUSY_FRACTION: f64 = 0.35;
 const WAITED_MEMORY_BURSTS: f64 = 64.0;
 /// A quiet port has few bursts, so there the fraction fades with time instead.
 const WAITED_MEMORY_SECONDS: f64 = 0.5;
@@ -58,7 +60,7 @@ const MOST_LOSSES_IN_A_GAP: u32 = 3;
 /// repaired for the losses of three keepers, so repairs come to about three times this.
 const TOLERATED_LOSS_IF_BUSY: f64 = 0.009;
 /// The same while no queue shows. Loss this heavy comes from a policer, or a very shallow buffer.
-const TOLERATED_LOSS_IF_IDLE: f64 = 0.125;
+const TOLERATED_LOSS_IF_IDLE: f64 = 0.08;
 /// The path's own loss is tolerated with this margin, since it is only an estimate.
 const RANDOM_LOSS_MARGIN: f64 = 1.5;
 const RANDOM_LOSS_MEMORY_PACKETS: f64 = 2048.0;
@@ -79,7 +81,7 @@ pub struct CongestionSignal {
     pub fastest_rate: f64,
     /// The queue that even the luckiest packet met, as a multiple of the longest allowed.
     pub standing_queue: f64,
-    /// Whether most packets have lately had to wait in some queue.
+    /// Whether many packets have lately had to wait in some queue.
     pub busy: bool,
     /// The packets lost beyond what is tolerated. It is negative if fewer were lost.
     pub excess_losses: f64,

@@ -85,3 +85,58 @@ fn lasting_heavy_loss_cuts_the_share_until_it_ends() {
     (1..30).for_each(|second| port.age(Time(second * 1_000_000_000)));
     assert!(port.share() >= TARGET_LOAD * 125e6);
 }
+
+/// One interval of a writer that uses its whole limit, on a path whose bottleneck is busy.
+fn busy_interval(limit: &RateLimit, excess_losses: f64) -> CongestionSignal {
+    let rate = limit.value;
+    CongestionSignal {
+        seconds: 0.03,
+        packets: 12.0,
+        rate,
+        fastest_rate: rate,
+        standing_queue: 0.0,
+        busy: true,
+        excess_losses,
+    }
+}
+
+fn settled_at(rate: f64) -> RateLimit {
+    RateLimit { value: rate, smoothed_rate: rate, in_startup: false, ..RateLimit::new(None) }
+}
+
+#[test]
+fn ports_that_see_the_same_losses_come_to_the_same_limit() {
+    let mut limits = [settled_at(1e6), settled_at(8e6)];
+    for interval in 0..2000 {
+        for limit in &mut limits {
+            let excess_losses = if interval % 8 == 0 { 1.0 } else { 0.0 };
+            limit.update(&busy_interval(limit, excess_losses), 0, 10.0);
+        }
+    }
+    let [low, high] = limits.map(|limit| limit.value);
+    assert!(high < 1.05 * low, "{low} and {high}");
+}
+
+#[test]
+fn one_loss_costs_little_and_many_cost_a_fifth_at_most() {
+    for (excess_losses, least) in [(1.0, 0.95), (100.0, 0.8)] {
+        let mut limit = settled_at(10e6);
+        limit.update(&busy_interval(&limit, excess_losses), 0, 1.0);
+        assert!((least * 10e6..10e6).contains(&limit.value), "{}", limit.value);
+    }
+}
+
+#[test]
+fn loss_in_a_shallow_queue_that_never_stands_cuts_the_share() {
+    let mut port = CongestionController::new(None);
+    port.set_writers(1);
+    feed(&mut port, 1000, |n| ((n % 5 * 400) as u32, u32::from(n % 20 == 0)));
+    assert!(port.share() < 11e6, "{}", port.share());
+}
+
+#[test]
+fn a_queue_that_lasts_brings_the_share_far_under_the_capacity() {
+    let mut port = CongestionController::new(None);
+    feed(&mut port, 600, |_| (5000, 0));
+    assert!(port.share() < port.capacity() / 4.0, "{}", port.share());
+}
