@@ -78,7 +78,7 @@ const TARGET_LOAD: f64 = 0.98;
 const MOST_OVERBOOKING: f64 = 8.0;
 const OVERBOOKING_GAIN: f64 = 0.1;
 /// What is left of the overbooking after an interval with a standing queue.
-const OVERBOOKING_DECREASE: f64 = 0.97;
+const OVERBOOKING_DECREASE: f64 = 0.94;
 /// A writer that is held back sends at its share, give or take this factor.
 const PACING_SLACK: f64 = 1.1;
 
@@ -234,7 +234,7 @@ impl RateLimit {
             in_startup: true,
             smoothed_rate: 0.0,
             previous_rate: 0.0,
-            seconds_since_congestion: 0.0,
+            seconds_since_congestion: f64::INFINITY,
         }
     }
 
@@ -278,8 +278,9 @@ impl RateLimit {
             (-LOSS_GAIN * signal.excess_losses).min(MOST_GAIN_PER_SECOND * signal.seconds).exp();
         self.value = floor + (self.value - floor) * factor;
         self.value += ADDITIVE_INCREASE * writers * signal.seconds;
-        if signal.excess_losses > 0.0 && self.value < STARTUP_EXIT * rate {
+        if self.in_startup && signal.excess_losses > 0.0 && self.value < STARTUP_EXIT * rate {
             self.in_startup = false;
+            self.seconds_since_congestion = 0.0;
         }
     }
 
@@ -287,7 +288,10 @@ impl RateLimit {
     fn probe(&mut self, signal: &CongestionSignal, is_used: bool) {
         let (expires_after, fastest_after) = EXPIRY_SECONDS;
         if self.in_startup {
-            self.value = self.value.max(STARTUP_GAIN * signal.rate);
+            // Cuts must get time to add up, or moderate loss would never end the startup.
+            if !signal.busy || self.seconds_since_congestion > RATE_MEMORY_SECONDS {
+                self.value = self.value.max(STARTUP_GAIN * signal.rate);
+            }
         } else if !signal.busy || self.seconds_since_congestion > expires_after {
             let age = self.seconds_since_congestion.clamp(expires_after, fastest_after);
             self.value *= 1.0 + EXPIRY_PER_SECOND * age.powi(2) * signal.seconds;
