@@ -16,6 +16,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Credit: a limit and a pace](credit.md)
 - [Credit against an advertised rate with loss-driven windows](rate-against-credit.md)
 - [Rate control outside its own harness](rate-control-under-noise.md)
+- [A congestion controller that passes on every seed](congestion-control.md)
 - [Who asks for repairs, and by which path](nack-path.md)
 - [Resending against Reed-Solomon parity](parity.md)
 - [When a spare is promoted](hedging.md)

@@ -455,7 +455,6 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** a voter compares the candidate's log again before it confirms its vote; `a_vote_for_an_earlier_boots_log_is_not_confirmed_for_a_shorter_one`.
   [Old disks](old-disks.md#what-an-exhaustive-model-found) has the steps.
 
-
 ## A mostly full cluster lost frames although there was room
 
 - **Showed:** in the simulator, with 60 of 600 servers having room, one writer lost 1,144 of 1,248 frames.
@@ -463,3 +462,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** they stay full until they are measured to have room, which alone brings the loss to 0. The voters also tell writers which servers are
   full, so that a new writer wastes no transfer on finding out, and does not probe 540 servers twice a second;
   `no_frame_is_lost_while_a_tenth_of_the_servers_have_room`.
+
+## The transport's tests passed on one seed only, and writers herded
+
+- **Showed:** on seeds 1 to 20, five of the tests failed with their limits unchanged. On many machines, a few servers took nearly all unicast copies.
+- **Cause and fix:** see [congestion-control.md](congestion-control.md). The tests now run on a range of seeds, and
+  `no_server_takes_over_twice_the_mean_load` is new.

@@ -1,0 +1,70 @@
+# A congestion controller that passes on every seed
+
+Figures are from `crates/transfer/tests/network`, in virtual time, unless they name real processes.
+
+## The problem
+
+The transport's tests had only ever run on seed 1. On seeds 1 to 20, with the same limits, five of them failed:
+
+| Test | Failed on | Cause |
+|---|---|---|
+| A full uplink | 9 seeds: repairs up to 5.8% against 5% | The controller oscillated. |
+| First light at an MTU of 1,500 | 3: a wait of 625 ms against 300 | The controller took chance loss for overflow. |
+| A cold writer | 11: 295 ms against 200 | It waited out each pause of its sweep before it believed that a group was silent. |
+| A keeper whose claims are stuck | 1: 526 ms against 500 | The keeper was chosen again until the writer had no hedges left. |
+| Slow disks | 1: Jain's index 0.87 against 0.9 | Free memory went to whoever asked first. |
+
+Traces showed one fault behind the first two. The old controller ([credit.md](credit.md)) cut its capacity by an eighth in
+*every* lossy sample, and regrew it exponentially. Behind an uplink, ports that should each have had 3 MB/s spread from 1.3
+to 44, and a multicast obeys the lowest. On idle gigabit ports with 1% loss and no overflow at all, capacities fell to 20 MB/s.
+
+## What replaced it
+
+Additive increase and multiplicative decrease, with a small step for each packet lost beyond a tolerance.
+[../docs/transfer.md](../docs/transfer.md#credit) has the rules. The response to a standing queue is as it was.
+It is not shorter than the old code, but each of its parts is a known one.
+
+| Mean or median MB/s, and repairs in the worst run | Old | New |
+|---|---|---|
+| Full uplink, six wide (limits: 20 and 5%) | 20.5, 5.8% | 21.6, 4.0% |
+| Full uplink, default transport | 44.6, 4.9% | 45.4, 4.2% |
+| Gigabit ports behind uplinks whose buffer holds 0.3 ms, two seeds | 300, **61%** | 422, 10% |
+| Collapse with 1% random loss, link rates configured, two seeds | 170 | 174 |
+| The same with 3% | 122 | 125 |
+| 1% and 3%, link rates not configured | 175, 140 | **139, 46** |
+
+The last row is the price. On a busy 100 Mb/s port packets always wait, so unless its rate is configured, random loss looks like overflow. We
+chose to err that way, because the other error feeds on itself, as the third row shows.
+
+## What we tried
+
+These are steps on the way, each on two to four seeds, and each against the version before it.
+
+| Tried | Result |
+|---|---|
+| No additive increase | Six wide 19 to 20 MB/s: ports that the cold start had cut most stayed low. |
+| Damping by the trend of the mean delay | Nothing at a gain of 0.1, and worse above. |
+| Slower changes to the overbooking (kept) | 20.8 to 21.6 MB/s. Intervals of 12 packets are mostly noise. |
+| The path's own loss as the least of recent windows, with no use of delay | Up to 141 MB/s at 3% random loss, but repairs of 8.6% behind the uplink. |
+| A threshold for waiting that grows with the base delay | 151 MB/s at 3% random loss, but repairs of 50% behind 400 Mb/s uplinks. |
+| A threshold for busy that grows with the loss | Repairs of 63% with the shallow buffer. |
+| Delay against the transfer's own luckiest packet | Little gain for more state. |
+| Growth for each packet, with no bound in time | Thousands of overflow drops at an MTU of 1,500. With the bound, none. |
+
+**A wrong guess.** We set the threshold for busy at half of the packets, and the model agreed. Real processes on a loaded machine
+did not: full-uplink.toml sent 1.32 and 1.43 bytes for each byte written, with violations (the old controller sent 1.82, also with one). We think that
+such hosts read offers late, so that data seems early and overflow passes for the path's own loss. At 35% one run sent 1.06,
+with no violation. Taking an offer's time in the socket off its delay, as is done for data, should be the real cure.
+
+## Herding
+
+Writers that all take the best few of a dozen servers, by the same reports, all take the same ones. Fewer choices would bound
+that for unicast, but not for groups, which need their eight choices to keep up with `fanout`. So each writer counts its own copies,
+and a server costs more from 1.4 times the mean on. A bound that every writer keeps holds for their sum, and needs no reports.
+With one disk in twelve much quicker than the rest, the busiest server takes at most 1.5 times the mean over 40 seeds.
+It costs the default transport about 0.5% on the collapse workload.
+
+## Slow disks
+
+Making every writer ask a busy server equally often changed nothing (Jain's index 0.90 at worst). So the server decides: while
+chunks find no room, it is busy to a writer that has more than an equal part of the disk's queue. The worst of 16 seeds is 0.98.
