@@ -12,7 +12,7 @@ Two things were wrong, and each is mended by itself: a server could not tell two
 |---|---|
 | A field of `cluster.toml` | A second `init` reads the same file. |
 | Drawn by `init` | `init` runs on five machines that do not talk, so they would draw five. |
-| `init` asks the servers first, and refuses | It helps only while the servers run and can be reached. It was the tempting fix, and it protects nothing at the moment of deleting. |
+| `init` asks the servers first, and refuses | It helps only while the servers run and can be reached. It protects nothing at the moment of deleting. We added it afterwards, to catch the slip early. |
 | **Drawn by the first leader, as the log's first command** | The log serves nobody for one more commit, once in its life. |
 
 A log that already has registered servers when it meets that command is from an older release. It takes the fixed identity 0, which is also what a

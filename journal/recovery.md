@@ -52,3 +52,22 @@ the successor's leader keeps sending its map to every server that has not regist
 Nobody knows the highest generation, session, seat or cursor that the lost log gave out, and a maximum over the survivors is not enough. Each counter therefore carries the count of recoveries in its high bits.
 An inherited record's generation is raised when it is read, so the table is not rewritten. Old cursors are below the feed's start, and are refused as too old. Old seats are below the new ones,
 so the code that retires a removed seat retires them too.
+
+## What it did under load
+
+Twelve real servers on one busy machine, with tmpfs, the relay and a debug build. Four writers wrote chunks of 1 kB, with retries and conflicts, and went on trying throughout. After 15 s every server
+lost power, and the voters' folders were deleted. The chunk folders were kept, so every acknowledged chunk had to come back. Each history was then read back, audited and checked, with the outage
+recorded as one fault that lasted until `recover` returned. Each row is one run.
+
+| Voters lost | Besides | Chunks and retirements in the new log | `recover` took | Violations |
+|---|---|---|---|---|
+| 5 | | 124,037 and 0 | 11.9 s | 0 in 433,283 calls |
+| 5 | About 200 runs were being retired a second | 13,635 and 3,091 | 4.8 s | 0 in 183,553 |
+| 5 | Two servers were killed during it | 5,444 and 14 | 5.6 s | 0 in 250,741 |
+| 4 | It was interrupted, every server lost power again, and it was repeated | 41 and 16 | 2.4 s the second time | 0 in 242,811 |
+| 3 | | 5,773 and 14 | 5.6 s | 0 in 244,068 |
+
+An earlier run of the last row was checked with no fault recorded. Besides the outage's refusals, the checker then reported one read of a run after it was retired, at about the time that the new
+log came up. The checker allows that to a client with no majority in reach, but we did not trace it.
+
+Nothing larger was tried. At that rate, on one machine, a shift would take hours, and writes of new IDs wait for all of it.

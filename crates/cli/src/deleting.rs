@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
+use chunkcast_files::Files;
 use chunkcast_testbed::block_on;
 use chunkcast_wire::Retirable;
 use serde_json::json;
 
-use crate::connection::{Connection, Patience, seconds};
+use crate::connection::{Connection, Patience, run_tasks, seconds};
 use crate::exit::bad_input;
 use crate::output;
 
@@ -40,6 +41,7 @@ impl Retire {
         if !self.yes {
             confirm(&target.to_string(), || describe(&client, &target))?;
         }
+        let parts = parts_that_stay(&client, &target)?;
         let outcome = match target.clone() {
             Retirable::Run(run) => block_on(client.retire(run)),
             Retirable::Chunk(id) => block_on(client.retire_chunk(id)),
@@ -49,7 +51,14 @@ impl Retire {
         }
         outcome?;
         if json {
-            return output::json(&json!({ "retired": target.to_string() }));
+            return output::json(&json!({ "retired": target.to_string(), "parts_kept": parts }));
+        }
+        if !parts.is_empty() {
+            output::note(format_args!(
+                "{target} is retired, but its parts keep their space, because other files with no \
+                 run may share them. If none does, retire each of these with --chunk:"
+            ));
+            return parts.iter().try_for_each(output::line);
         }
         output::line(format_args!("{target} is retired; the servers are freeing its space"))
     }
@@ -67,6 +76,19 @@ impl Retire {
             None => anyhow::Error::new(Error::NotFound)
                 .context(format!("nothing was retired, and the name {target} is still free")),
         }
+    }
+}
+
+/// A run takes the parts of its files with it. A file with no run is only the chunk that lists them.
+fn parts_that_stay(client: &Client, target: &Retirable) -> Result<Vec<ChunkId>> {
+    match target {
+        Retirable::Chunk(id) if target.is_valid() => {
+            match run_tasks(Files::new(client.clone()).internal_ids(id)) {
+                Err(Error::NotFound | Error::Retired) => Ok(Vec::new()),
+                parts => Ok(parts?),
+            }
+        }
+        _ => Ok(Vec::new()),
     }
 }
 

@@ -1,5 +1,7 @@
 //! `init`, `server` and `relay`: one node each, from a configuration file.
 
+mod earlier_life;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -42,6 +44,19 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<()> {
         let file = ServerFile::load(self.config.path())?;
+        match earlier_life::witness(&file) {
+            Ok(None) => {}
+            Ok(Some(witness)) => {
+                return Err(bad_input(format_args!(
+                    "{witness} remembers {}, and `init` is only for a new cluster, so just start \
+                     the server. If most voters have lost their disks, then run `chunkcast recover`",
+                    file.id
+                )));
+            }
+            Err(error) => output::note(format_args!(
+                "Could not ask the other servers whether the cluster is new: {error}"
+            )),
+        }
         chunkcast_server::init(&file)?;
         let user = rustix::process::geteuid().as_raw();
         if let Some(owner) = std::fs::metadata(&file.data)

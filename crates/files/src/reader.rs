@@ -81,6 +81,21 @@ impl Files {
         }
     }
 
+    /// The IDs of the chunks that hold the file's bytes and list its parts. There are none if the
+    /// file is a single chunk. Files in one folder share the parts that have the same bytes.
+    pub async fn internal_ids(&self, id: &ChunkId) -> Result<Vec<ChunkId>, Error> {
+        if !self.locate(id.clone()).await?.has_parts() {
+            return Ok(Vec::new());
+        }
+        let bytes = self.client.get(id.clone()).await?;
+        let Manifest { size, part_list, .. } =
+            Manifest::decode(id, &bytes).ok_or(Error::Unavailable)?;
+        let parts = self.parts(id, part_list, size).await?;
+        let digests: std::collections::BTreeSet<_> =
+            parts.iter().map(|part| part.digest).chain([part_list]).collect();
+        Ok(digests.into_iter().map(|digest| internal_id(id, digest)).collect::<Result<_, _>>()?)
+    }
+
     pub(crate) async fn parts(
         &self,
         file: &ChunkId,

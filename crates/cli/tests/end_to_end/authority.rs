@@ -22,8 +22,16 @@ fn a_second_init_deletes_nothing_and_denies_no_chunk() {
     lab.run("dev up .").ok();
 
     lab.run(&format!("dev fault . wipe {VOTERS}")).ok();
+    lab.run("init server-0/server.toml").fails(2, "chunkcast recover");
+    // With the others stopped, nobody can tell `init` that the cluster is not new.
+    (5..9).for_each(|n| lab.kill(&format!("server:{n}")));
     (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
-    (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
+    std::thread::scope(|scope| {
+        for n in 0..9 {
+            let lab = &lab;
+            scope.spawn(move || lab.run(&format!("dev start . server:{n}")));
+        }
+    });
     lab.await_status("the other servers are reported, and have been fenced", |status| {
         let servers = status["servers"].as_array().unwrap();
         status["health"] == "foreign-servers"
@@ -64,6 +72,18 @@ fn retire_deletes_only_what_exists_and_can_delete_a_chunk_with_no_run() {
         lab.run("dev up .").ok();
         !ids.contains("frame.raw") && ids.len() == 6
     });
+}
+
+#[test]
+fn retiring_a_large_file_with_no_run_names_the_parts_that_stay() {
+    let lab = Lab::up("--servers 5");
+    lab.put("movie", &frame(1, 65 << 20));
+    let report = lab.run("retire movie --chunk --yes --json").ok().json();
+    let parts = report["parts_kept"].as_array().unwrap();
+    for part in parts {
+        lab.run(&format!("retire {} --chunk --yes", part.as_str().unwrap())).ok();
+    }
+    assert!(!parts.is_empty() && lab.run("status --json").ok().json()["chunks"] == 0);
 }
 
 /// The voters go back to a backup that lacks a chunk, which is more than the log can survive.
