@@ -16,7 +16,7 @@ use clap::Parser;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
-/// A store that has taken or written nothing for this long is full, or has come to rest.
+/// A store that has written nothing for this long has come to rest, and is full if it refuses chunks.
 const QUIET: Duration = Duration::from_millis(700);
 
 #[derive(Parser)]
@@ -123,8 +123,12 @@ impl Bench {
         let placement = Placement { generation: 1, holders };
         let (start, disk_before) = (Instant::now(), self.workers.meter().bytes_written());
         let (mut phase, mut open) = (Phase::default(), HashMap::new());
+        let (mut active_at, mut written) = (start, disk_before);
         loop {
-            let going = phase.bytes < goal && start.elapsed() < phase.took + QUIET;
+            if self.workers.meter().bytes_written() != written {
+                (active_at, written) = (Instant::now(), self.workers.meter().bytes_written());
+            }
+            let going = phase.bytes < goal && active_at.elapsed() < QUIET;
             while going && open.len() < self.options.in_flight {
                 open.extend([self.start_chunk()]);
             }

@@ -15,7 +15,7 @@ use std::sync::{Arc, Weak};
 use chunkcast_disk::File;
 use chunkcast_wire::Chunk;
 
-use super::{Budget, Pin};
+use super::{Budget, Pin, Writer};
 use crate::BLOCK;
 use crate::record::{SegmentId, end_after, shared_directory};
 
@@ -33,6 +33,8 @@ pub(super) struct OpenSegment {
     pub end: u64,
     pub writes: u64,
     directory: String,
+    /// What compaction has packed stays apart from new writes, whose padding would have it moved again.
+    writer: Writer,
 }
 
 /// The right to append the first `chunks` of a write to `segment`.
@@ -91,6 +93,7 @@ impl Allocator {
     pub fn grant(
         &mut self,
         directory: &str,
+        writer: Writer,
         chunks: &[&Chunk],
         budget: &Budget,
         allowance: u64,
@@ -106,8 +109,8 @@ impl Allocator {
         let fits = |size: u64, end: u64| end_after(end, chunks[0]) <= limit(size, end);
 
         let files_before = self.files.len();
-        let segment = self.choose(directory, budget.max_open_segments, allowance, &fits)?;
-        let segment = OpenSegment { directory: directory.into(), ..segment };
+        let segment = self.choose(directory, writer, budget.max_open_segments, allowance, &fits)?;
+        let segment = OpenSegment { directory: directory.into(), writer, ..segment };
         self.busy += 1;
 
         let size = self.size(segment.id.file);
@@ -131,12 +134,14 @@ impl Allocator {
     fn choose(
         &mut self,
         directory: &str,
+        writer: Writer,
         max_open: usize,
         allowance: u64,
         fits: &dyn Fn(u64, u64) -> bool,
     ) -> Option<OpenSegment> {
         // The most recently used comes first, so that a store with little to do fills one segment.
-        while let Some(place) = self.idle.iter().rposition(|open| open.directory == directory) {
+        let is_own = |open: &OpenSegment| open.directory == directory && open.writer == writer;
+        while let Some(place) = self.idle.iter().rposition(is_own) {
             let own = self.idle.remove(place);
             if fits(self.size(own.id.file), own.end) {
                 return Some(own);
@@ -172,7 +177,15 @@ impl Allocator {
         let pin = Pin::default();
         let info = self.files.entry(id.file).or_insert(FileInfo { size: 0, pin: Weak::new() });
         info.pin = Arc::downgrade(&pin);
-        Some(OpenSegment { id, file: None, pin, end: 0, writes: 0, directory: String::new() })
+        Some(OpenSegment {
+            id,
+            file: None,
+            pin,
+            end: 0,
+            writes: 0,
+            directory: String::new(),
+            writer: Writer::Ingest,
+        })
     }
 
     /// Continues another directory's segment. Those used recently are left to their owners. Of the

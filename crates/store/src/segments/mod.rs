@@ -250,7 +250,7 @@ impl Segments {
             }
         };
         let Ok(allowance) = u64::try_from(allowance) else { return Ok(None) };
-        Ok(allocator.grant(directory, &chunks, &budget, allowance))
+        Ok(allocator.grant(directory, writer, &chunks, &budget, allowance))
     }
 
     fn write(

@@ -123,11 +123,18 @@ impl Store {
         if budget.for_compaction().available_bytes() <= 0 {
             return Ok(None);
         }
-        let is_short = budget.spare_bytes() < (budget.capacity_bytes / SHORT_OF_SPACE) as i64;
+        let survey = self.segments.survey();
+        let room = |&(_, state): &(u64, FileState)| match state {
+            FileState::Open { room } => room as i64,
+            _ => 0,
+        };
+        let spare_bytes = budget.spare_bytes() + survey.values().map(room).sum::<i64>();
+        let is_short = budget.spare_bytes() < 0
+            || spare_bytes < (budget.capacity_bytes / SHORT_OF_SPACE) as i64;
         let occupancies = self.index.occupancies();
         let mut stuck = lock(&self.stuck);
         stuck.retain(|id, _| occupancies.get(&id.file).is_some_and(|it| it.segment == *id));
-        let candidates = self.segments.survey().into_iter().filter_map(|(file, (size, state))| {
+        let candidates = survey.into_iter().filter_map(|(file, (size, state))| {
             let occupancy = *occupancies.get(&file)?;
             let is_idle = matches!(state, FileState::Open { .. } | FileState::Closed);
             (is_idle && !occupancy.is_dead && !is_stuck(&stuck, &occupancy))
