@@ -45,9 +45,6 @@ struct Options {
     refills: f64,
     #[arg(long, default_value_t = 8)]
     in_flight: usize,
-    /// Give large chunks extents in fixed files.
-    #[arg(long)]
-    extents: bool,
 }
 
 struct Bench {
@@ -197,7 +194,7 @@ fn main() {
     let folder = tempfile::tempdir_in(&options.folder).unwrap();
     let capacity = (options.disk_gb * 1e9) as u64;
     let usual = StoreConfig::new(ClusterId(1), ServerId(1));
-    let config = StoreConfig { capacity_bytes: Some(capacity), extents: options.extents, ..usual };
+    let config = StoreConfig { capacity_bytes: Some(capacity), ..usual };
     let open =
         || Store::open(Arc::new(RealDisk::open(&folder).unwrap()), config.clone()).unwrap().0;
     let (sender, outcomes) = mpsc::channel();

@@ -17,8 +17,6 @@ pub struct StoreConfig {
     pub reserve_bytes: u64,
     /// What a voter on the same disk needs.
     pub voter_space: VoterSpace,
-    /// Gives large chunks extents in fixed files, instead of giving each run segments of its own.
-    pub extents: bool,
     /// The index is checkpointed after so many changes. It bounds memory and restart time.
     pub checkpoint_changes: usize,
     pub index_memory_bytes: u64,
@@ -35,7 +33,6 @@ impl StoreConfig {
             segment_bytes: 256 << 20,
             reserve_bytes: 128 << 20,
             voter_space: VoterSpace::default(),
-            extents: false,
             checkpoint_changes: 16_384,
             index_memory_bytes: 32 << 20,
             write_lanes: 3,

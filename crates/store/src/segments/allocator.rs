@@ -237,14 +237,6 @@ impl Allocator {
         Some(file)
     }
 
-    /// Accounts for a new file that holds extents.
-    pub fn add_file(&mut self, size: u64) -> u32 {
-        self.files.insert(self.next_file, FileInfo { size, pin: Weak::new() });
-        self.total_bytes += size;
-        self.next_file += 1;
-        self.next_file - 1
-    }
-
     pub fn forget(&mut self, file: u32) {
         self.total_bytes -= self.files.remove(&file).map_or(0, |info| info.size);
     }

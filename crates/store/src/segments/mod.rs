@@ -9,7 +9,6 @@
 
 mod allocator;
 mod budget;
-mod extents;
 mod scan;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -28,13 +27,9 @@ pub(crate) use self::allocator::FileState;
 use self::allocator::{Allocator, Grant};
 pub(crate) use self::budget::Budget;
 use self::budget::Taken;
-pub(crate) use self::extents::holds_extents;
-use self::extents::{EXTENT_GENERATION, FILE_BYTES, FreeMap};
 pub(crate) use self::scan::{Scanned, scan};
 use crate::buffer::Buffers;
-use crate::record::{
-    Extent, LARGE_BYTES, Layout, SegmentId, directory_of, end_after, shared_directory,
-};
+use crate::record::{Extent, LARGE_BYTES, Layout, SegmentId, directory_of, shared_directory};
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
 const MAX_FILES_OPEN_FOR_READING: usize = 64;
@@ -98,7 +93,6 @@ pub(crate) struct Segments {
     meter: Meter,
     buffers: Buffers,
     allocator: Mutex<Allocator>,
-    free_map: Mutex<FreeMap>,
     readers: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
     index_bytes: AtomicU64,
     /// The largest chunk that found no room since [`Segments::take_surplus_file`] last looked.
@@ -123,7 +117,6 @@ impl Segments {
             meter,
             buffers: Buffers::default(),
             readers: Mutex::default(),
-            free_map: Mutex::default(),
             index_bytes: AtomicU64::new(0),
             refused_bytes: AtomicU64::new(0),
         })
@@ -151,19 +144,7 @@ impl Segments {
     /// Writes and syncs `chunks`, each directory's together.
     pub fn append(&self, chunks: &[&(Chunk, Bytes)], writer: Writer) -> Appended {
         let mut places = vec![None; chunks.len()];
-        let mut streams = streams(chunks);
-        if self.config.extents {
-            let (large, small): (Vec<_>, Vec<_>) =
-                (0..chunks.len()).partition(|&place| chunks[place].1.len() >= LARGE_BYTES);
-            streams = vec![("", small)];
-            for place in large {
-                match self.write_extent(chunks[place]) {
-                    Ok(extent) => places[place] = extent.map(|extent| (extent, Pin::default())),
-                    Err(error) => return Appended { places, error: Some(error) },
-                }
-            }
-        }
-        let written = streams.into_iter().try_for_each(|(directory, members)| {
+        let written = streams(chunks).into_iter().try_for_each(|(directory, members)| {
             let stream = Vec::from_iter(members.iter().map(|&member| chunks[member]));
             let mut done = 0;
             while done < stream.len() {
@@ -179,58 +160,6 @@ impl Segments {
             Ok(())
         });
         Appended { places, error: written.err() }
-    }
-
-    fn write_extent(&self, chunk: &(Chunk, Bytes)) -> io::Result<Option<Extent>> {
-        let len = end_after(0, &chunk.0);
-        let mut free_map = lock(&self.free_map);
-        let mut place = free_map.take(len);
-        if place.is_none() {
-            let budget = self.budget()?;
-            let room = budget.growth_bytes.min(budget.spare_bytes()).max(0) as u64;
-            let size = room.min(FILE_BYTES) / BLOCK * BLOCK;
-            if size >= len {
-                let file = lock(&self.allocator).add_file(size);
-                self.disk.open(&file_name(file), Access::Direct)?.allocate(size)?;
-                self.disk.sync_names()?;
-                free_map.files.insert(file);
-                free_map.give_back(file, len, size - len);
-                place = Some((file, 0));
-            }
-        }
-        drop(free_map);
-        let Some((number, start)) = place else { return Ok(None) };
-        let segment = SegmentId { file: number, generation: EXTENT_GENERATION };
-        let layout = Layout::new(segment, start, &[chunk], &self.buffers);
-        // A handle of its own, so that no other thread is told of a failed sync in its place.
-        let file = self.disk.open(&file_name(number), Access::Direct)?;
-        file.write_at(start, &layout.parts())?;
-        self.meter.add(len);
-        file.sync()?;
-        Ok(Some(layout.extents[0]))
-    }
-
-    /// Takes back the extent of a copy that the journal has freed.
-    pub fn release(&self, extent: Extent) {
-        if holds_extents(extent.segment) {
-            let len = extent.end() - extent.start;
-            lock(&self.free_map).give_back(extent.segment.file, extent.start, len);
-        }
-    }
-
-    /// `used` has every copy in `file`, in order.
-    pub fn restore_free_map(&self, file: u32, size: u64, used: &[Extent]) {
-        let (mut free_map, mut at) = (lock(&self.free_map), 0);
-        free_map.files.insert(file);
-        for extent in used {
-            free_map.give_back(file, at, extent.start - at);
-            at = extent.end();
-        }
-        free_map.give_back(file, at, size.saturating_sub(at));
-    }
-
-    pub fn free_extent_bytes(&self) -> u64 {
-        lock(&self.free_map).free_bytes(4 << 20)
     }
 
     fn grant(
@@ -342,10 +271,7 @@ impl Segments {
 
     /// Every file's size and state.
     pub fn survey(&self) -> BTreeMap<u32, (u64, FileState)> {
-        let free_map = lock(&self.free_map);
-        let mut survey = lock(&self.allocator).survey();
-        survey.retain(|file, _| !free_map.files.contains(file));
-        survey
+        lock(&self.allocator).survey()
     }
 
     /// Closes the segment in `file` if it is idle. Returns whether it is now closed and the index

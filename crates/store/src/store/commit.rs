@@ -152,17 +152,7 @@ impl Store {
             });
         }
         if saved.is_ok() {
-            let freed = Vec::from_iter(updates.iter().filter_map(|update| {
-                match &update.entry {
-                    Entry::Copy(_, new) => update
-                        .old
-                        .map(|old| old.extent)
-                        .filter(|old| Some(*old) != new.map(|new| new.extent)),
-                    _ => None,
-                }
-            }));
             self.index.apply(updates, journal.next_page());
-            freed.into_iter().for_each(|extent| self.segments.release(extent));
         }
         drop(journal);
 

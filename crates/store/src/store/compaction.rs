@@ -74,7 +74,7 @@ impl Store {
         let budget = self.segments.budget()?;
         let occupancies = self.index.occupancies();
         let stuck = lock(&self.stuck);
-        let mut free = budget.spare_bytes() + self.segments.free_extent_bytes() as i64;
+        let mut free = budget.spare_bytes();
         for (file, (size, state)) in self.segments.survey() {
             let bytes = match (state, occupancies.get(&file)) {
                 (FileState::Free | FileState::Busy, _) => 0,

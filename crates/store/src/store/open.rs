@@ -99,21 +99,6 @@ impl Store {
         for file in index.occupancies().into_keys().filter(|file| !files.contains_key(file)) {
             index.forget_file(file);
         }
-        if config.extents {
-            let mut used =
-                Vec::from_iter(index.list(None, usize::MAX)?.iter().map(|it| it.1.extent));
-            used.sort_by_key(|extent| (extent.segment, extent.start));
-            for occupancy in index.occupancies().into_values() {
-                let segment = occupancy.segment;
-                if let Some(&(size, _)) =
-                    files.get(&segment.file).filter(|_| segments::holds_extents(segment))
-                {
-                    let from = used.partition_point(|extent| extent.segment < segment);
-                    let to = used.partition_point(|extent| extent.segment <= segment);
-                    segments.restore_free_map(segment.file, size, &used[from..to]);
-                }
-            }
-        }
         let store = Store {
             standing: Mutex::new(SavedStanding::load(&*disk)?),
             disk,

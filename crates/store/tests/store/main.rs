@@ -15,12 +15,7 @@ use rand::{RngCore, SeedableRng};
 /// Small enough that short tests fill segments and reach checkpoints.
 fn config() -> StoreConfig {
     let usual = StoreConfig::new(ClusterId(1), ServerId(2));
-    StoreConfig {
-        segment_bytes: 512 << 10,
-        checkpoint_changes: 40,
-        extents: std::env::var_os("CHUNKCAST_EXTENTS").is_some(),
-        ..usual
-    }
+    StoreConfig { segment_bytes: 512 << 10, checkpoint_changes: 40, ..usual }
 }
 
 fn open(disk: &SimDisk) -> (Store, Recovered) {
