@@ -65,8 +65,6 @@ pub trait File: Send + Sync {
     fn used_bytes(&self) -> io::Result<u64>;
     /// Reserves space up to `size`, where the file system allows. New space reads as zeros.
     fn allocate(&self, size: u64) -> io::Result<()>;
-    /// Gives a range's space back. It then reads as zeros.
-    fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
 }
 
 /// Keys to set, or with `None` to remove. No key is empty.

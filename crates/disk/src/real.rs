@@ -186,7 +186,8 @@ struct RealFile(fs::File);
 
 impl RealFile {
     /// False if the file system cannot do it.
-    fn fallocate(&self, flags: FallocateFlags, offset: u64, len: u64) -> io::Result<bool> {
+    fn fallocate(&self, offset: u64, len: u64) -> io::Result<bool> {
+        let flags = FallocateFlags::empty();
         match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.0, flags, offset, len)) {
             Ok(()) => Ok(true),
             Err(Errno::OPNOTSUPP) => Ok(false),
@@ -235,18 +236,10 @@ impl File for RealFile {
         }
         let sparse = size - old > MAX_TMPFS_RESERVATION_BYTES
             && rustix::fs::fstatfs(&self.0)?.f_type == TMPFS_MAGIC;
-        if sparse || !self.fallocate(FallocateFlags::empty(), old, size - old)? {
+        if sparse || !self.fallocate(old, size - old)? {
             self.0.set_len(size)?;
         }
         Ok(())
-    }
-
-    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match len == 0 || self.fallocate(flags, offset, len)? {
-            true => Ok(()),
-            false => Err(io::ErrorKind::Unsupported.into()),
-        }
     }
 }
 
@@ -268,16 +261,14 @@ mod tests {
     }
 
     #[test]
-    fn direct_files_take_many_parts_and_holes() {
+    fn direct_files_take_many_parts() {
         let folder = tempfile::tempdir().unwrap();
         let file = RealDisk::open(&folder).unwrap().open("f", Access::Direct).unwrap();
         file.allocate(8 << 20).unwrap();
         file.write_at(0, &[&Aligned::padded(&[7])[..]; 1500]).unwrap();
-        file.punch(0, 1499 * 4096).unwrap();
         let mut blocks = Aligned::zeroed(8192);
-        file.read_at(1498 * 4096, &mut blocks).unwrap();
-        assert_eq!((blocks[0], blocks[4096], file.size().unwrap()), (0, 7, 8 << 20));
-        assert!(file.used_bytes().unwrap() < 4 << 20);
+        file.read_at(1499 * 4096, &mut blocks).unwrap();
+        assert_eq!((blocks[0], blocks[4096], file.size().unwrap()), (7, 0, 8 << 20));
     }
 
     #[test]

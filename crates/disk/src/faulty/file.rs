@@ -17,20 +17,17 @@ impl Node {
     }
 }
 
-/// A write, or with no bytes a hole, that the real file has not seen.
+/// A write that the real file has not seen.
 struct Held {
     through: Arc<dyn File>,
     offset: u64,
     len: u64,
-    bytes: Option<Aligned>,
+    bytes: Aligned,
 }
 
 impl Held {
     fn release(self) -> io::Result<()> {
-        match &self.bytes {
-            Some(bytes) => self.through.write_at(self.offset, &[&bytes[..self.len as usize]]),
-            None => self.through.punch(self.offset, self.len),
-        }
+        self.through.write_at(self.offset, &[&self.bytes[..self.len as usize]])
     }
 
     fn show_in(&self, offset: u64, buffer: &mut [u8]) {
@@ -40,12 +37,7 @@ impl Held {
             return;
         }
         let shown = &mut buffer[(start - offset) as usize..(end - offset) as usize];
-        match &self.bytes {
-            Some(bytes) => {
-                shown.copy_from_slice(&bytes[(start - self.offset) as usize..][..shown.len()])
-            }
-            None => shown.fill(0),
-        }
+        shown.copy_from_slice(&self.bytes[(start - self.offset) as usize..][..shown.len()]);
     }
 }
 
@@ -60,12 +52,12 @@ impl FaultyFile {
         lock(&self.node.held).drain(..).try_for_each(Held::release)
     }
 
-    fn hold(&self, offset: u64, len: u64, bytes: Option<Aligned>) {
+    fn hold(&self, offset: u64, len: u64, bytes: Aligned) {
         lock(&self.node.held).push(Held { through: self.inner.clone(), offset, len, bytes });
     }
 
     fn size_with(&self, held: &[Held]) -> io::Result<u64> {
-        let ends = held.iter().filter(|held| held.bytes.is_some()).map(|h| h.offset + h.len);
+        let ends = held.iter().map(|held| held.offset + held.len);
         Ok(ends.fold(self.inner.size()?, u64::max))
     }
 
@@ -110,7 +102,7 @@ impl File for FaultyFile {
             bytes[filled..filled + part.len()].copy_from_slice(part);
             filled += part.len();
         }
-        self.hold(offset, len as u64, Some(bytes));
+        self.hold(offset, len as u64, bytes);
         Ok(())
     }
 
@@ -129,15 +121,5 @@ impl File for FaultyFile {
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.check_room(size)?;
         self.inner.allocate(size)
-    }
-
-    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
-        // With nothing held the hole is made at once, which a power cut allows too. Otherwise a
-        // file that is never synced again would never give its space back.
-        if lock(&self.node.held).is_empty() {
-            return self.inner.punch(offset, len);
-        }
-        self.hold(offset, len, None);
-        Ok(())
     }
 }

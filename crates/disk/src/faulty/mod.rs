@@ -247,10 +247,9 @@ mod tests {
         disk.rename("new", "kept").unwrap();
         disk.sync_names().unwrap();
         file.write_at(3, &[b"est"]).unwrap();
-        file.punch(0, 1).unwrap();
         disk.rename("kept", "moved").unwrap();
         disk.open("nameless", Access::Buffered).unwrap().sync().unwrap();
-        assert_eq!(contents(&disk, "moved"), b"\0ldest");
+        assert_eq!(contents(&disk, "moved"), b"oldest");
         drop((disk, file));
 
         let disk = start();

@@ -102,13 +102,6 @@ impl File for SimFile {
         state.inode(self.inode).grow(size);
         Ok(())
     }
-
-    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
-        let mut state = self.disk.state();
-        state.begin_change(self.process)?;
-        state.inode(self.inode).punch(offset, len);
-        Ok(())
-    }
 }
 
 impl Drop for SimFile {

@@ -1,6 +1,6 @@
 //! One simulated file: what reads see, and what else a power cut could leave.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,7 +22,6 @@ pub(super) struct Inode {
     unsynced: BTreeMap<u64, History>,
     /// Blocks that a failed sync gave up on. No later sync covers them.
     abandoned: BTreeMap<u64, History>,
-    punched: BTreeSet<u64>,
     size: u64,
     synced_size: u64,
 }
@@ -45,7 +44,7 @@ impl Inode {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.size.saturating_sub(self.punched.len() as u64 * BLOCK)
+        self.size
     }
 
     pub fn grow(&mut self, size: u64) {
@@ -68,21 +67,8 @@ impl Inode {
             let old = self.set(number, (block != [0; BLOCK_BYTES]).then(|| Arc::new(block)));
             let earlier = self.abandoned.remove(&number);
             self.unsynced.entry(number).or_insert(earlier.unwrap_or_default()).push(old);
-            self.punched.remove(&number);
         }
         self.grow(offset + bytes.len() as u64);
-    }
-
-    pub fn punch(&mut self, offset: u64, len: u64) {
-        let len = len.min(self.size.saturating_sub(offset));
-        for (number, within, _) in pieces(offset, len as usize) {
-            if self.blocks.contains_key(&number) {
-                self.write(number * BLOCK + within.start as u64, &[0; BLOCK_BYTES][within.clone()]);
-            }
-            if within.len() == BLOCK_BYTES {
-                self.punched.insert(number);
-            }
-        }
     }
 
     fn set(&mut self, number: u64, block: Option<Block>) -> Option<Block> {
@@ -129,7 +115,6 @@ impl Inode {
     fn shrink(&mut self, size: u64) {
         self.size = size;
         self.blocks.split_off(&size.div_ceil(BLOCK));
-        self.punched.split_off(&(size / BLOCK));
         if let Some(last) = self.blocks.get_mut(&(size / BLOCK)) {
             Arc::make_mut(last)[(size % BLOCK) as usize..].fill(0);
         }

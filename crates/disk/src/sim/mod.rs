@@ -2,7 +2,7 @@
 //!
 //! # Fault model
 //!
-//! - **Power loss.** Each block written or punched since its file's last sync is left with any one
+//! - **Power loss.** Each block written since its file's last sync is left with any one
 //!   of the contents that it has had since, whatever becomes of its neighbours. A file that grew
 //!   has any size from the synced one on. Any subset of the unsynced name changes happens, each
 //!   atomically. Syncing a file does not sync its name. Direct writes are no safer than others.
@@ -166,7 +166,7 @@ impl SimDisk {
         self.state().counters
     }
 
-    /// The space that files take, holes not counted.
+    /// The space that files take.
     pub fn used_bytes(&self) -> u64 {
         self.state().used_bytes()
     }

@@ -77,7 +77,7 @@ fn a_scheduled_power_loss_lasts_until_revived() {
 fn a_snapshot_brings_back_files_and_tables() {
     let (disk, file) = half_synced(0);
     let snapshot = disk.snapshot();
-    file.punch(0, 1 << 20).unwrap();
+    file.write_at(0, &[&[0; 3 * BLOCK_BYTES]]).unwrap();
     disk.table("t", 0).unwrap().commit(vec![(vec![1], Some(vec![2]))]).unwrap();
     disk.restore(&snapshot);
     assert_eq!(first_bytes(&disk), [1, 2, 2]);
@@ -90,7 +90,7 @@ fn a_full_disk_takes_writes_only_to_allocated_space() {
     disk.set_full(true);
     file.write_at(0, &[&[5]]).unwrap();
     assert_eq!(file.allocate(4 * 4096).unwrap_err().kind(), io::ErrorKind::StorageFull);
-    file.punch(0, 4096).unwrap();
+    disk.set_full(false);
     file.allocate(4 * 4096).unwrap();
 }
 

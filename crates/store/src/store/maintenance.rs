@@ -105,7 +105,7 @@ impl Store {
             dead.into_iter().partition(|segment| segment.is_of_first_format());
         reusable.into_iter().for_each(|segment| self.segments.add_free(segment.next()));
         unknown.extend(with_holes.into_iter().map(|segment| segment.file));
-        unknown.into_iter().for_each(|file| self.delete_file(file));
+        unknown.into_iter().try_for_each(|file| self.delete_file(file))?;
         Ok(progress)
     }
 
@@ -120,12 +120,14 @@ impl Store {
 
     fn delete_surplus_file(&self) -> Progress {
         let surplus = self.segments.take_surplus_file().map_err(|error| self.fail(error))?;
-        Ok(surplus.inspect(|&file| self.delete_file(file)).is_some())
+        surplus.map_or(Ok(false), |file| self.delete_file(file).map(|()| true))
     }
 
-    fn delete_file(&self, file: u32) {
+    fn delete_file(&self, file: u32) -> Result<(), Failure> {
         tolerate(self.segments.remove(file));
         self.index.forget_file(file);
+        // A file system may not hand the blocks out again until the deletion is durable.
+        self.disk.sync_names().map_err(|error| self.fail_unless_full(error))
     }
 }
 

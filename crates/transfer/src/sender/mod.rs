@@ -22,8 +22,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, ClusterMap, Control, DATA_OVERHEAD_BYTES, MAX_POLLED_TRANSFERS, NetOut,
-    Refusal, Report, ServerId, Source, Status, Suspects, Time, TransferId, Verdict,
+    Addr, Chunk, ClusterMap, Control, DATA_OVERHEAD_BYTES, MAX_POLLED_TRANSFERS, NetOut, Refusal,
+    Report, ServerId, Source, Status, Suspects, Time, TransferId, Verdict,
 };
 
 use self::batcher::Batcher;
@@ -248,11 +248,6 @@ impl Sender {
 
     pub fn next_event(&mut self) -> Option<SenderEvent> {
         self.shared.events.pop_front()
-    }
-
-    /// Where a write of `id` goes unless something is amiss. A server may be named twice.
-    pub fn likely_holders(&self, id: &ChunkId) -> impl Iterator<Item = ServerId> {
-        self.shared.router.likely_holders(id)
     }
 
     pub fn counters(&self) -> SenderCounters {

@@ -84,12 +84,6 @@ impl Router {
         Router { groups: groups.collect(), servers: map.members.keys().copied().collect() }
     }
 
-    /// The members of the groups that `id` ranks first.
-    pub fn likely_holders(&self, id: &ChunkId) -> impl Iterator<Item = ServerId> {
-        let groups = first_few(hash_of(id), self.groups.iter());
-        groups.into_iter().flat_map(|group| group.members.iter().copied())
-    }
-
     /// The idlest usable group of those that `id` ranks first.
     pub fn group(&self, id: &ChunkId, may_narrow: bool, outlook: &mut Outlook) -> Option<Route> {
         let hash = hash_of(id);
