@@ -16,7 +16,7 @@ from ._writer import Writer
 
 _READ_BYTES = 8 << 20
 # The arguments of `_native.Connection`.
-_Settings = tuple[str, str | None, float, int | None, str | None]
+_Settings = tuple[str, str | None, float, int | None, str | None, str | None]
 
 
 class Client:
@@ -34,6 +34,8 @@ class Client:
         timeout: Seconds for which a call keeps trying.
         rate_limit_mbit: A bound on what this client sends, repairs included.
         host: Its place in a local cluster, such as "writer:0". By default, $CHUNKCAST_HOST.
+        transport: "fanout" sends three unicast copies, for a machine that multicast does not
+            leave. By default "multicast", unless the cluster has none.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class Client:
         timeout: float = 10.0,
         rate_limit_mbit: float | None = None,
         host: str | None = None,
+        transport: Literal["multicast", "wide", "fanout"] | None = None,
     ) -> None:
         cluster = cluster or os.environ.get("CHUNKCAST_CLUSTER")
         if not cluster:
@@ -51,12 +54,13 @@ class Client:
         if rate_limit_mbit is not None and not 1 <= rate_limit_mbit <= 1e7:
             raise BadInput("set rate_limit_mbit from 1 to 1e7, or to None for no limit")
         key = key or os.environ.get("CHUNKCAST_KEY")
-        self._settings = (
+        self._settings: _Settings = (
             os.path.abspath(cluster),
             os.path.abspath(key) if key else None,
             timeout,
             None if rate_limit_mbit is None else round(rate_limit_mbit * 1e6),
             host or os.environ.get("CHUNKCAST_HOST") or None,
+            transport,
         )
         self._connection: _native.Connection | None = _native.Connection(*self._settings)
 

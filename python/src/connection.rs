@@ -39,13 +39,22 @@ impl Connection {
         timeout: f64,
         rate_limit_bits: Option<u64>,
         place: Option<String>,
+        transport: Option<&str>,
     ) -> PyResult<Connection> {
         let timeout = duration(timeout)?;
         py.detach(|| {
             let file = ClusterFile::load(&cluster).map_err(bad_input)?;
-            let transport = match file.fabric {
-                Fabric::Unicast {} => Transport::Fanout,
-                _ => Transport::default(),
+            let has_multicast = !matches!(file.fabric, Fabric::Unicast {});
+            let transport = match transport {
+                None | Some("multicast") if has_multicast => Transport::default(),
+                Some("wide") if has_multicast => Transport::Wide,
+                None | Some("fanout") => Transport::Fanout,
+                Some(_) => {
+                    return Err(bad_input(
+                        "set transport to \"fanout\", or if the cluster has multicast to \
+                         \"multicast\" or \"wide\"",
+                    ));
+                }
             };
             let options =
                 Options { key, timeout, rate_limit_bits, transport, place, ..Options::default() };

@@ -18,6 +18,12 @@ def test_what_is_put_is_read_back(client, run, size):
     assert client.get(f"{run}/0") == data
 
 
+def test_a_client_can_do_without_multicast(cluster, run):
+    with cluster.connect(transport="fanout") as client:
+        client.put(f"{run}/0", b"frame")
+        assert client.get(f"{run}/0") == b"frame"
+
+
 def test_the_command_and_the_package_agree(cluster, client, run):
     cluster.command("put", f"{run}/0", "-", "--timeout", 60, input=b"from the shell")
     assert client.get(f"{run}/0") == b"from the shell"
@@ -75,6 +81,7 @@ def test_bad_input_names_the_remedy(cluster, client, run, tmp_path, monkeypatch)
         "a cursor": lambda: client.follow(run, start="latest"),
         "CHUNKCAST_CLUSTER": lambda: chunkcast.Client(),
         "none.toml": lambda: chunkcast.Client(tmp_path / "none.toml"),
+        "fanout": lambda: cluster.connect(transport="pigeon"),
         "rate_limit_mbit": lambda: cluster.connect(rate_limit_mbit=0),
     }.items():
         with pytest.raises(chunkcast.BadInput, match=words):

@@ -82,7 +82,7 @@ def receiving(cluster, port, run, spool, *options):
 def detector():
     """A socket like a detector's, and its port."""
     with zmq.Context() as context, context.socket(zmq.PUSH) as push:
-        push.linger = 0
+        push.linger = push.sndhwm = 0
         yield push, push.bind_to_random_port("tcp://127.0.0.1")
 
 
@@ -187,6 +187,25 @@ def test_every_frame_arrives_after_an_outage_and_a_crash(own_cluster, detector, 
     assert list(spool.rglob("*.message")) == []
     with own_cluster.connect() as client:
         assert list(open_array(client, "run/1-X")[:, 0, 0]) == list(range(total))
+
+
+def test_a_receiver_with_no_room_makes_the_detector_wait_and_drops_nothing(
+    own_cluster, detector, tmp_path
+):
+    push, port = detector
+    # More than its memory, which holds 4,096 messages, and this spool, which holds 12.
+    total, options = 4200, ["--spool-gb", "0.0001", "--series", "1"]
+    voters = [it["name"] for it in own_cluster.servers() if it["voter"]]
+    with receiving(own_cluster, port, "run", tmp_path / "spool", *options) as receiver:
+        own_cluster.dev("fault", "kill", ",".join(voters[:3]))
+        for it in [message("start", number_of_images=total), *map(image, range(total))]:
+            push.send(it)
+        push.send(message("end"))
+        receiver.await_log("the spool is full")
+        assert receiver.metric("spool_bytes") <= 100_000
+        own_cluster.dev("up")
+        verdict = receiver.verdict()
+        assert (verdict["complete"], verdict["images"], receiver.process.wait()) == (True, total, 0)
 
 
 def test_a_growing_run_is_an_array_for_zarr_dask_and_xarray(client, run):

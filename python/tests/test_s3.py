@@ -202,7 +202,7 @@ def test_only_one_taker_of_a_lock_wins(s3, run):
 
 
 def test_parts_that_wait_for_their_completion_take_no_memory(cluster, run):
-    with gateway(cluster, "--metrics", "127.0.0.1:0") as (url, metrics):
+    with gateway(cluster, "--metrics", "127.0.0.1:0", "--transport", "fanout") as (url, metrics):
         s3 = connect(url)
         upload_parts(s3, {"Bucket": run, "Key": "0"}, bytes(MIB))
         sheet = fetch(metrics)[1]

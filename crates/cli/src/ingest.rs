@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, Error, Options, Run};
 use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
 use chunkcast_net::{ClusterFile, Credential};
-use chunkcast_testbed::block_on;
+use chunkcast_testbed::{TransportKind, block_on};
 use indicatif::DecimalBytes;
 
 use crate::connection::{Connection, Patience, listen};
@@ -51,6 +51,9 @@ pub struct Dectris {
     /// Serve /metrics and /live here, to all who can reach it
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    /// [default: multicast, or fanout where the network has none]
+    #[arg(long)]
+    transport: Option<TransportKind>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -100,7 +103,7 @@ impl Dectris {
         let options = Options {
             timeout: self.patience.timeout,
             memory_bytes: CLIENT_MEMORY_BYTES,
-            ..connection.options(&file, None)?
+            ..connection.options(&file, self.transport)?
         };
         let client = connection.connect_with(&file, options)?;
         self.check_may_write(connection, &file, &client)?;

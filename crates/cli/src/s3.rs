@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 use anyhow::Result;
+use chunkcast_client::Options;
 use chunkcast_s3::AccessKey;
+use chunkcast_testbed::TransportKind;
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
@@ -23,6 +25,9 @@ pub struct S3 {
     /// Serve /metrics and /live here, to all who can reach it
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
+    /// [default: multicast, or fanout where the network has none]
+    #[arg(long)]
+    transport: Option<TransportKind>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -32,7 +37,12 @@ impl S3 {
         let keys = self.keys()?;
         let listener = listen(self.listen)?;
         let metrics = self.metrics.map(listen).transpose()?;
-        let client = connection.connect(self.patience.timeout)?;
+        let file = connection.file()?;
+        let options = Options {
+            timeout: self.patience.timeout,
+            ..connection.options(&file, self.transport)?
+        };
+        let client = connection.connect_with(&file, options)?;
         output::line(format_args!("http://{}", listener.local_addr()?))?;
         if let Some(metrics) = &metrics {
             output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
