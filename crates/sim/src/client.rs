@@ -17,6 +17,7 @@ use chunkcast_wire::{
 use rand::Rng;
 
 use crate::costs::{Bill, Cost};
+use crate::following::Follower;
 use crate::hollow;
 use crate::machine::{CLUSTER, seed_map};
 use crate::network::Socket;
@@ -40,12 +41,18 @@ pub struct ClientHost {
     pub counters: SenderCounters,
     /// The answers to [`World::start_errand`], and when they came.
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
+    pub follower: Follower,
     errands: u64,
     puts: BTreeMap<u64, Chunk>,
     /// The tokens of the open orders to retire a run.
     retirements: BTreeSet<u64>,
     /// The open errands of [`World::pry`], and when they began.
     pryings: BTreeMap<u64, (ChunkId, Time)>,
+}
+
+pub fn retire_call(prefix: &str) -> Call {
+    let run = Run::new(prefix).expect("a load names only valid runs");
+    Call::AskVoter(Request::Retire(SimulatedAdmin.retire(CLUSTER, Retirable::Run(run))))
 }
 
 impl World {
@@ -87,6 +94,7 @@ impl World {
         let client = self.client(host);
         client.puts.clear();
         client.pryings.clear();
+        client.follower.token = None;
         client.load.iter_mut().for_each(|load| load.abandon(now));
         if let Some(pid) = client.pid.take() {
             self.end_process(pid);
@@ -130,10 +138,8 @@ impl World {
                 Action::Get => Call::Get(request.id),
                 Action::Locate => Call::Locate(request.id),
                 Action::Retire => {
-                    let run = Run::new(request.id.as_str()).expect("a load names only valid runs");
                     self.client(host).retirements.insert(request.token);
-                    let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::Run(run));
-                    Call::AskVoter(Request::Retire(retirement))
+                    retire_call(request.id.as_str())
                 }
             };
             self.start_call(host, request.token, call, request.timeout);
@@ -160,6 +166,9 @@ impl World {
             }
             return;
         }
+        if client.follower.token == Some(token) {
+            return self.on_followed(host, result);
+        }
         if token > FIRST_ERRAND {
             client.answers.insert(token, (now, result));
             return;
@@ -169,10 +178,9 @@ impl World {
             (Some(chunk), Err(Error::NoMajority)) => self.pry(host, chunk),
             _ => {}
         }
-        let outcome = match (self.client(host).retirements.remove(&token), result) {
-            (true, Ok(Answer::Reply(Reply::Done))) => Outcome::Retired,
-            (true, Ok(Answer::Reply(Reply::Located(None)))) => Outcome::NotFound,
-            (_, result) => self.outcome(result),
+        let outcome = match self.client(host).retirements.remove(&token) {
+            true => self.outcome_of_retiring(result),
+            false => self.outcome(result),
         };
         tracing::debug!("token {token} ends: {outcome:?}");
         self.client(host)
@@ -199,6 +207,14 @@ impl World {
                 Content { digest: check::Digest(hollow::digest(payload).0), size: payload.size }
             }
             false => payload.content(),
+        }
+    }
+
+    pub fn outcome_of_retiring(&self, result: Result<Answer, Error>) -> Outcome {
+        match result {
+            Ok(Answer::Reply(Reply::Done)) => Outcome::Retired,
+            Ok(Answer::Reply(Reply::Located(None))) => Outcome::NotFound,
+            result => self.outcome(result),
         }
     }
 

@@ -7,6 +7,10 @@
 //! copies. One of them may lose its disk again and again, whatever else fails; both do so only in
 //! runs where no other voter restarts, as that one would then find too few to vouch for it. The one
 //! exception is a storyline in which three servers that do not vote lose their disks together.
+//!
+//! Almost half of the seeds also have a [`Theme`], and one of those does need an operator.
+
+mod themes;
 
 use chunkcast_lab::{
     Cluster, Disk, Fabric, FaultKind, FaultSpec, Host, Pick, Readers, Target, Targets, Workload,
@@ -16,6 +20,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use self::themes::Theme;
 use crate::Hazards;
 
 /// Long enough for the last fault to end, and for the checker to insist that every write settles.
@@ -60,7 +65,12 @@ pub fn draw(seed: u64) -> Workload {
     };
     workload.faults = dice.faults(&workload);
     Dice(SmallRng::seed_from_u64(mix(&[seed, 1]))).add_storylines(&mut workload);
-    Dice(SmallRng::seed_from_u64(mix(&[seed, 11]))).add_late_retries(&mut workload);
+    match Theme::of(seed) {
+        Theme::Plain => {
+            Dice(SmallRng::seed_from_u64(mix(&[seed, 11]))).add_late_retries(&mut workload)
+        }
+        theme => Dice(SmallRng::seed_from_u64(mix(&[seed, 21]))).add_theme(theme, &mut workload),
+    }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload
 }
@@ -68,8 +78,9 @@ pub fn draw(seed: u64) -> Workload {
 /// A quarter of the seeds have no hazards.
 pub fn draw_hazards(seed: u64) -> Hazards {
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
+    let operator = Theme::of(seed) == Theme::TwoLostDisksAndARestart;
     if dice.0.random_bool(0.25) {
-        return Hazards::default();
+        return Hazards { operator, ..Hazards::default() };
     }
     Hazards {
         disk_errors: dice.0.random_bool(0.7),
@@ -80,6 +91,8 @@ pub fn draw_hazards(seed: u64) -> Hazards {
         short_log: dice.0.random_bool(0.7),
         routine_scrub: dice.0.random_bool(0.3),
         extra_disks: dice.one_of(&[0, 0, 1, 2]),
+        followers: dice.0.random_bool(0.5),
+        operator,
     }
 }
 

@@ -10,6 +10,7 @@ use chunkcast_lab::{self as lab, FaultKind, Host, Payload, READ_TIMEOUT};
 use chunkcast_wire::{ChunkId, ClusterStatus, MAX_PAGE_RECORDS, Reply, Request, ServerId};
 use rand::Rng;
 
+use crate::client::retire_call;
 use crate::process::Program;
 use crate::world::World;
 
@@ -17,6 +18,7 @@ const HEAL_WITHIN: Duration = Duration::from_secs(120);
 /// A server rests for a minute between walks, and walks a simulated disk in a few seconds.
 const ROUTINE_SCRUB_WITHIN: Duration = Duration::from_secs(70);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+const OPERATOR_WAITS: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const AWAIT_EVERY: Duration = Duration::from_micros(500);
 const MAX_OPEN_READS: usize = 64;
@@ -25,7 +27,13 @@ const LAST_WRITE_BYTES: u32 = 20_000;
 impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
+        if self.hazards.operator {
+            self.vouch_for_disks_if_leaderless();
+        }
         self.history.healed_ns = Some(self.elapsed());
+        if self.workload.disk_bytes().is_some() {
+            self.make_room();
+        }
         self.await_healing();
         // Rot lies still until something reads it, and on a real disk the routine scrub takes days.
         let rot = self.history.faults.iter().filter(|fault| fault.kind == FaultKind::BitRot);
@@ -43,10 +51,44 @@ impl World {
         (0..self.workload.writers.count).for_each(|writer| self.write_once(Host::Writer(writer)));
         self.await_healing();
         self.read_back();
+        self.check_followers();
         self.await_healing();
         match self.audit() {
             Ok(audit) => self.history.audit = Some(audit),
             Err(why) => self.complain("audit", why),
+        }
+    }
+
+    fn vouch_for_disks_if_leaderless(&mut self) {
+        if self.run_until(LOOK_EVERY, OPERATOR_WAITS, |world| world.council().leader.is_some()) {
+            return;
+        }
+        for number in self.voters().map(|(number, _)| number).collect::<Vec<_>>() {
+            tracing::info!("an operator vouches for the disk of server:{number}");
+            self.end_voter(number);
+            self.machine(number).voter_folder.kill();
+            self.machine(number).voter_folder.revive();
+            self.machine(number).trust_disk = true;
+            self.start_processes(number);
+        }
+    }
+
+    /// A cluster that may be full can neither heal nor take writes. It must still give every chunk
+    /// back, and let every run be retired.
+    fn make_room(&mut self) {
+        self.run_to(self.now + OPERATOR_WAITS);
+        self.read_back();
+        self.check_followers();
+        let puts = self.history.ops.iter().filter(|op| matches!(op.call, check::Call::Put(_)));
+        let prefixes = puts.filter_map(|op| Some(op.id[..=op.id.rfind('/')?].to_owned()));
+        for prefix in prefixes.collect::<BTreeSet<_>>() {
+            let invoked = self.now;
+            let result = self.call(Host::Conductor, retire_call(&prefix), ANSWER_WITHIN);
+            let outcome = match result {
+                Err(why) => Outcome::Failed(format!("cannot be retired after healing: {why}")),
+                answer => self.outcome_of_retiring(answer),
+            };
+            self.record(Host::Conductor, &prefix, check::Call::Retire, invoked..self.now, outcome);
         }
     }
 

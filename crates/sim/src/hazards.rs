@@ -36,6 +36,11 @@ pub struct Hazards {
     pub routine_scrub: bool,
     /// Each server has so many more disks. Errors, wipes and rollbacks then strike only some folders.
     pub extra_disks: u8,
+    /// Each reader also follows the log's commits.
+    pub followers: bool,
+    /// If there is still no leader well after the faults, an operator restarts the voters and vouches
+    /// for their disks. That is needed after two have lost their disks and a third has restarted.
+    pub operator: bool,
 }
 
 /// What hazards have done to one machine.
@@ -131,6 +136,7 @@ impl World {
 
     /// Called twice a second.
     pub fn pursue_hazards(&mut self) {
+        self.keep_following();
         // An order can be lost or late, so the admin repeats it until the map agrees.
         for (server, draining) in self.drains_amiss() {
             let order = Call::AskVoter(Request::Drain { server, draining });

@@ -14,6 +14,7 @@ mod disk_work;
 mod draw;
 mod ending;
 mod faults;
+mod following;
 mod hazards;
 mod hollow;
 mod inbox;

@@ -38,6 +38,8 @@ pub struct Machine {
     pub full: bool,
     /// Whether the voter has had work done on a full disk since its last turn, and so may fail.
     pub met_full_disk: bool,
+    /// Whether an operator vouches for the voter's disk at its next start.
+    pub trust_disk: bool,
     pub ailments: Ailments,
     /// A share of the disk's normal speed.
     pub disk_speed: f64,
@@ -100,6 +102,7 @@ impl World {
             paused: false,
             full: false,
             met_full_disk: false,
+            trust_disk: false,
             ailments: Ailments::default(),
             disk_speed: 1.0,
             backups: VecDeque::new(),
@@ -178,10 +181,11 @@ impl World {
             verifier: SimulatedAdmin.verifier(CLUSTER),
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
-            trust_disk: false,
+            trust_disk: std::mem::take(&mut self.machine(number).trust_disk),
         };
         let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());
         let mut log = chunkcast_consensus::Config::new(CLUSTER, config.seed);
+        log.trust_disk = config.trust_disk;
         if self.hazards.short_log {
             (log.retain_bytes, log.segment_bytes) = (512, 8 << 10);
         }
@@ -202,7 +206,7 @@ impl World {
         }
     }
 
-    fn end_voter(&mut self, number: u16) {
+    pub fn end_voter(&mut self, number: u16) {
         let machine = self.machine(number);
         machine.queues.work = Default::default();
         if let Some((pid, _)) = machine.voter.take() {

@@ -118,7 +118,7 @@ fn a_voter_whose_disk_stays_full_or_hung_loses_its_seat() {
     }
 }
 
-/// Draws leave this out: until the two are replaced, a restart would find too few to vouch for it.
+/// This must need no operator, though until the two are replaced, a restart would find too few to vouch for it.
 const TWO_WIPES_THEN_A_POWER_CUT: &str = r#"
 duration_s = 10
 cluster = { servers = 7, repair_after_s = 2 }
