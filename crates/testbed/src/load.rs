@@ -26,10 +26,15 @@ pub(crate) const CRASH: Signal = Signal::USR1;
 pub(crate) const REVIVE: Signal = Signal::USR2;
 
 const WORKERS_MAX: usize = 4;
+/// Waking three threads for each call costs more than the call itself. So a writer with at least
+/// this many writes a second starts them in rounds, [`ROUND`] apart. Waits still count from when
+/// each write was due.
+const ROUNDS_FROM_PER_S: f64 = 4000.0;
+const ROUND: Duration = Duration::from_micros(500);
 const ATTACH_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Event {
-    Answer { token: u64, outcome: Outcome },
+    Answer { token: u64, at: lab::Nanos, outcome: Outcome },
     Crash,
     Revive,
 }
@@ -47,6 +52,7 @@ pub struct Runner {
     load: Load,
     drain_end: lab::Nanos,
     workers: usize,
+    works_in_rounds: bool,
     life: Option<Life>,
     buffers: Buffers,
     events: (Sender<Event>, Receiver<Event>),
@@ -75,6 +81,9 @@ impl Runner {
             load: Load::new(workload, host),
             drain_end: workload.drain_end_ns(),
             workers: (cores / workload.clients().count()).clamp(1, WORKERS_MAX),
+            works_in_rounds: writes
+                && workload.writers.chunks_per_s
+                    >= ROUNDS_FROM_PER_S * f64::from(workload.writers.count),
             life: None,
             buffers: Buffers::default(),
             events: mpsc::channel(),
@@ -117,22 +126,36 @@ impl Runner {
                 Some(life) => {
                     while let Some(request) = self.load.next(clock.now()) {
                         let (client, buffers) = (life.client.clone(), self.buffers.clone());
-                        life.workers.spawn(answer(client, buffers, request, self.events.0.clone()));
+                        life.workers.spawn(answer(
+                            client,
+                            buffers,
+                            request,
+                            clock,
+                            self.events.0.clone(),
+                        ));
                     }
                     self.load.wake_at()
                 }
                 None => self.drain_end,
             };
-            match self.events.1.recv_timeout(clock.until(wake)) {
-                Ok(Event::Answer { token, outcome }) => {
-                    self.load.answer(clock.now(), token, outcome);
+            let wait = if self.works_in_rounds {
+                std::thread::sleep(ROUND);
+                Duration::ZERO
+            } else {
+                clock.until(wake)
+            };
+            let mut next = self.events.1.recv_timeout(wait).ok();
+            while let Some(event) = next {
+                match event {
+                    Event::Answer { token, at, outcome } => self.load.answer(at, token, outcome),
+                    Event::Crash => {
+                        self.life = None;
+                        self.load.abandon(clock.now());
+                    }
+                    Event::Revive if self.life.is_none() => self.life = Some(self.be_born()?),
+                    Event::Revive => {}
                 }
-                Ok(Event::Crash) => {
-                    self.life = None;
-                    self.load.abandon(clock.now());
-                }
-                Ok(Event::Revive) if self.life.is_none() => self.life = Some(self.be_born()?),
-                Ok(Event::Revive) | Err(_) => {}
+                next = self.events.1.try_recv().ok();
             }
         }
         self.load.abandon(clock.now());
@@ -140,7 +163,13 @@ impl Runner {
     }
 }
 
-async fn answer(client: Client, buffers: Buffers, request: Request, events: Sender<Event>) {
+async fn answer(
+    client: Client,
+    buffers: Buffers,
+    request: Request,
+    clock: Clock,
+    events: Sender<Event>,
+) {
     let Request { token, id, action, timeout } = request;
     let client = client.with_timeout(timeout);
     let outcome = match action {
@@ -159,7 +188,7 @@ async fn answer(client: Client, buffers: Buffers, request: Request, events: Send
         }
     };
     // The host has stopped listening if its drain has ended.
-    let _ = events.send(Event::Answer { token, outcome });
+    let _ = events.send(Event::Answer { token, at: clock.now(), outcome });
 }
 
 /// Reads a chunk and hashes it anew, trusting nothing of the client's own check.
