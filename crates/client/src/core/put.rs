@@ -152,7 +152,8 @@ impl Put {
                     return Ending::Now(Ok(Answer::Placed(placement)));
                 }
                 self.state = State::StartOver(suspects);
-            } else if self.is_retry {
+            } else if self.is_retry || turn.majority_lost {
+                // A minority must answer within 2 s, and a slow holder may take longer than that.
                 wake_at = call.ask_at();
             } else {
                 // A first attempt is safe already, so no deadline fails it any more.
@@ -191,9 +192,11 @@ impl Put {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{ChunkId, Record};
+    use chunkcast_transfer::{SenderConfig, Transport};
+    use chunkcast_wire::{ChunkId, ClusterMap, NetOut, Record};
 
     use super::*;
+    use crate::core::{ClientConfig, ClientCore};
 
     fn placement(generation: u32, servers: [u16; 3]) -> Placement {
         let holders = servers.map(|n| Holder { server: ServerId(n), incarnation: 1 });
@@ -220,6 +223,35 @@ mod tests {
         assert!(suspects(&put).is_empty(), "a first attempt does without a silent holder");
         put.on_answer(ServerId(2), &Holding::Nothing);
         assert_eq!(suspects(&put), [2]);
+    }
+
+    #[test]
+    fn a_minority_does_not_wait_for_a_slow_holder() {
+        let sender = SenderConfig {
+            transport: Transport::Fanout,
+            mtu: 1500,
+            rate_limit_bits: None,
+            share_transfers: true,
+            seed: 1,
+        };
+        let map = ClusterMap::seed("239.192.0.0:7399".parse().unwrap(), &[], &[]);
+        let mut core = ClientCore::new(ClientConfig { sender, may_write: true }, map, Time::ZERO);
+        let means = &mut Means {
+            attachment: &core.attachment,
+            sender: &mut core.sender,
+            fetcher: &mut core.fetcher,
+            fallback: &mut core.fallback,
+            asked_of_voter: &mut core.asked_of_voter,
+            rng: &mut core.rng,
+            net: &mut NetOut::default(),
+        };
+        let mut put = sending();
+        put.on_verdict(Time::ZERO, ServerId(0), Verdict::Placed(placement(1, [0, 1, 2])));
+        let (now, deadline) = (Time::ZERO, Time::NEVER);
+        let turn = Turn { now, token: 1, started_at: now, deadline, majority_lost: false };
+        assert!(matches!(put.advance(&turn, means), Ending::NotBefore(_)));
+        let ending = put.advance(&Turn { majority_lost: true, ..turn }, means);
+        assert!(matches!(ending, Ending::Now(Err(Error::NoMajority))));
     }
 
     #[test]
