@@ -47,6 +47,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [A journal apart from the segments](store-journal.md)
 - [How the store writes](store-writes.md)
+- [Segments that belong to one run, against an allocator of extents](segments-or-extents.md)
+- [Knowing which servers are full](fullness.md)
 - [Several disks in one server](several-disks.md)
 
 ## Speed and scale

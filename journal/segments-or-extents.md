@@ -1,0 +1,59 @@
+# Segments that belong to one run, against an allocator of extents (trade-off 8)
+
+**Problem.** A facility retires as much as it writes, and the store could not. It journaled a free and punched a hole for every
+chunk, on the thread that also wrote checkpoints. Retiring 240,000 chunks on ext4 with `discard` stopped ingest for 138 s. Chunks of
+1 to 4 kB gave nothing back, because a hole frees only whole blocks. Every byte written went into newly allocated space.
+
+**Options.** Both overwrite space in place and punch no holes. Both were built on the same journal and index.
+
+1. *Segments.* Each directory of chunk IDs is written to segment files of its own. A file has a generation, and an index row counts
+   only while it names the present one. Retiring a run raises the generation of its files, one journal entry each. Compaction frees
+   what single releases leave, and the segments that several runs had to share.
+2. *Extents.* A chunk of 256 KiB or more gets an extent in a fixed file, by best fit, and gives it back when it is freed. Smaller
+   chunks of all runs share segments that are compacted. Retiring a run frees its chunks one by one, in the background.
+
+**Method.** `crates/store/examples/refill.rs` fills one store, retires a third of the runs, fills it again, and then writes run after run
+flat out at 70% full (1 kB: 60%; seven sizes: 80%), freeing 2% of the chunks singly. Commit `33430d7` has both, with `--extents`; `d6a24c8` removes the
+loser. The rows for large chunks were measured at `494f16d`, before three small changes to compaction. Each figure is the median of three
+runs, taken in turn, on a machine that other work kept at a load of 25 to 45. Each cell is **segments / extents**.
+
+| On tmpfs, three runs at once, 3.5 GB unless stated | Payload when full, % | Retiring: at rest after | Steady MB/s | Bytes written per byte | Restart, ms |
+|---|---|---|---|---|---|
+| Frames of 4 and 1.2 MB | 90.6 / 97.5 | 1 ms / 1 ms | 5,860 / 3,979 | 1.01 / 1.01 | 6 / 14 |
+| The same on ext4, 2 GB | 88.2 / 96.3 | 2 ms / 2 ms | 2,668 / 2,807 | 1.01 / 1.00 | 14 / 18 |
+| Seven sizes, 0.3 to 33 MB | 94.3 / 97.7 | 1 ms / 1 ms | 5,382 / 3,793 | 1.07 / 1.00 | 5 / 4 |
+| 300 kB, 8 GB | 96.2 / 96.2 | 21 ms / 39 ms | 5,086 / 2,688 | 1.03 / 1.03 | 5 / 23 |
+| 1 kB, 1 GB | 79.5 / 81.6 | 0.3 s / 8 s | 129 / 66 | 1.50 / 2.06 | 19 / 918 |
+| Frames, a directory for each chunk | 94.7 / 97.5 | 168 ms / 1 ms | 5,360 / 3,327 | 1.14 / 1.01 | 18 / 17 |
+| Frames, 300 runs at once | 93.5 / 97.5 | 2 s / 4 ms | 2,063 / 4,088 | 1.47 / 1.01 | 19 / 19 |
+
+In every run of this table, both sides could write at least 92% of the retired bytes again; the worst for segments was 93%. For 1 kB chunks that
+took 5 s with segments and 9 s with extents.
+
+Do not credit segments with their lead in MB/s for large chunks on tmpfs. Three threads that write to one file there take turns on its lock,
+and the extents lie in few files. On ext4 the two are level.
+
+**Choice: segments.** It is closer than we expected, and for large chunks alone extents are better: they hold 3 to 8 points more, and never
+compact. Segments won on what grows with the number of chunks.
+
+- With small chunks, extents' shared segments must be compacted after every retirement, at half the rate of ingest or worse.
+- Extents journal a free for each chunk. Their free map must be rebuilt from the whole index at a restart, as here, or be journaled too.
+- Extents need segments and compaction anyway, for small chunks, and a way to pass space between the two, which we did not build.
+- An extent can hold a stale record that looks live, so a scan cannot recover from a damaged journal. A generation in each header settles that.
+- The weak cases of segments shrink as the store grows. They lose half a record for each segment, which is 7% of the 27 MB segments here and
+  under 1% of the 256 MiB segments of a real disk. The 300 runs mixed because this store may open only about 60 segments; a large one opens 256.
+
+**What stays weak.** With more runs at once than open segments, a nearly full store that is written flat out refuses writes while compaction
+catches up, and writes each byte one and a half times.
+
+**Wrong guesses, and what failed.**
+
+- *"A run needs a declared owner for each segment."* The store does not know what a run is until one is retired, and names nest. Remembering the
+  deepest directory that all of a segment's chunks share needs no declaration, and works at any depth.
+- *"Few open segments waste less."* With a quarter of the capacity, a small store had seven for three runs and three threads, and runs took over
+  each other's segments. Retiring one then wrote 31 MB instead of 8. Unfilled room is not lost, since anyone may use it at the end, so the bound is now half.
+- *"One spare segment is enough for compaction."* The index of small chunks grew into it, compaction could not start, and in one run of the extents' side
+  nothing came back at all. Compaction may now overdraw by one segment.
+- *"Small chunks are written 2.8 times in a fill because compaction moves them again and again."* Keeping its output apart changed nothing. They are
+  moved once, near the end, to squeeze out the padding of small writes. It buys about five points of space, at a third of the rate while it lasts.
+- The benchmark sleeps after a refusal, so its longest waits in a full store, always about 165 ms, are its own.
