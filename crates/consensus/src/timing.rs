@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{BackoffPolicy, Time};
+use chunkcast_wire::{BackoffPolicy, Time, TimeoutBounds, TimeoutEstimator};
 
 /// Every timeout, as a multiple of the heartbeat. The comments give them at 50 ms.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +55,69 @@ impl Timing {
             stalled_disk: heartbeat * 40,
             absence: heartbeat * 200,
         }
+    }
+
+    /// The same timeouts, with those that wait for a heartbeat or its answer longer by `slack`.
+    pub fn with_slack(self, slack: Duration) -> Timing {
+        let BackoffPolicy { first_min, first_max, longest } = self.election;
+        Timing {
+            election: BackoffPolicy {
+                first_min: first_min + slack,
+                first_max: first_max + slack,
+                longest,
+            },
+            lease: self.lease + slack,
+            touch: self.touch + slack,
+            quorum: self.quorum + slack,
+            ..self
+        }
+    }
+}
+
+/// Learns how irregular the heartbeats are, or at the leader their answers.
+///
+/// On hosts that are short of processor time, heartbeats come in bursts with long gaps between. An
+/// election cures none of that and adds to the load, so the timeouts then get some slack. While the
+/// gaps stay under two heartbeats there is none, and a leader that stops is replaced as soon as ever.
+pub(crate) struct HeartbeatGaps {
+    heartbeat: Duration,
+    estimator: TimeoutEstimator,
+    /// The term in which the other side was last heard, and when.
+    heard: Option<(u64, Time)>,
+    /// Reads cause many extra heartbeats, so only the longest gap of each period is a sample.
+    longest: Duration,
+    sampled_at: Time,
+}
+
+impl HeartbeatGaps {
+    pub fn new(heartbeat: Duration) -> HeartbeatGaps {
+        let usual = heartbeat * 2;
+        let bounds = TimeoutBounds { min: usual, initial: usual, max: heartbeat * 14 };
+        let mut estimator = TimeoutEstimator::new(bounds);
+        // The first sample sets a wide deviation, which would give slack to a healthy new cluster.
+        estimator.on_sample(heartbeat / 2);
+        HeartbeatGaps {
+            heartbeat,
+            estimator,
+            heard: None,
+            longest: Duration::ZERO,
+            sampled_at: Time::ZERO,
+        }
+    }
+
+    pub fn on_heard(&mut self, term: u64, at: Time) {
+        if let Some((_, before)) = self.heard.replace((term, at)).filter(|(old, _)| *old == term) {
+            self.longest = self.longest.max(at - before);
+            if at - self.sampled_at >= self.heartbeat {
+                self.sampled_at = at;
+                self.estimator.on_sample(std::mem::take(&mut self.longest));
+            }
+        }
+    }
+
+    /// At most twelve heartbeats.
+    pub fn slack(&self) -> Duration {
+        self.estimator.timeout() - self.heartbeat * 2
     }
 }
 

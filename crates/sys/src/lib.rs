@@ -65,6 +65,13 @@ pub fn set_timer_slack(slack: Duration) {
     unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, slack.as_nanos() as libc::c_ulong) };
 }
 
+/// Gives this thread about nine times the share of a busy processor that an ordinary one gets.
+/// Returns whether that was allowed, which takes `CAP_SYS_NICE` or a raised `RLIMIT_NICE`.
+pub fn raise_thread_priority() -> bool {
+    // SAFETY: takes no pointers. On Linux, 0 names the calling thread and not its process.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) == 0 }
+}
+
 /// Raises the limit on open files, often 1,024, as far toward `wanted` as is allowed.
 pub fn allow_open_files(wanted: u64) {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };

@@ -34,7 +34,7 @@ pub use chunkcast_consensus::{OpenError, seat_on};
 use chunkcast_wire::{ClusterId, RetirementVerifier, ServerId};
 pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
-pub use work::{LANES, VoterDisk, Work, Worked};
+pub use work::{LANES, LOG_LANE, VoterDisk, Work, Worked};
 
 #[derive(Clone, Debug)]
 pub struct VoterConfig {

@@ -17,6 +17,8 @@ use crate::{Out, VoterEffect, machine};
 /// Work in one lane must run in order. Lanes run side by side, so that neither a checkpoint nor a
 /// survey delays a commit.
 pub const LANES: usize = 3;
+/// The lane that writes the log, for which every commit waits.
+pub const LOG_LANE: usize = 0;
 
 pub struct Work(Job);
 
@@ -65,7 +67,7 @@ impl Work {
     /// Below [`LANES`].
     pub fn lane(&self) -> usize {
         match self.0 {
-            Job::Log(_) => 0,
+            Job::Log(_) => LOG_LANE,
             // A snapshot relies on the order of its reads among the checkpoints.
             Job::Checkpoint { .. } | Job::ReadPage(_) | Job::Receive(_) => 1,
             Job::Survey(_) | Job::Measure(_) | Job::Scrub(_) | Job::MarkDamaged => 2,

@@ -146,8 +146,9 @@ pub const STALLED_READER_IN_THE_WAY: Duration = ms(2000);
 pub const FALLBACK_LOOKUP: Duration = ms(700);
 /// A `get` does the same when a voter that has a leader has not located it for this long.
 pub const SLOW_LOCATE: Duration = ms(1500);
-/// How long the voter's own table is waited for, before every server is asked as well.
-pub const VOTER_LOOKUP: Duration = ms(200);
+/// While a majority is still in reach, a read waits this long for each server of the cluster before
+/// it asks them all. The larger the cluster, the more that would add to whatever slows the log.
+pub const LOOKUP_DELAY_PER_SERVER: Duration = ms(5);
 /// How often a client sends its next few requests. It bounds the rate in a large cluster.
 pub const LOOKUP_STEP: Duration = ms(20);
 /// The least time between two requests to one server, so that each carries many IDs.

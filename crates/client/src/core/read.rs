@@ -40,7 +40,7 @@ enum State {
 #[derive(Clone, Copy)]
 enum Fallback {
     NotNeeded,
-    /// The servers are asked at this time, unless the voter's table has helped by then.
+    /// The servers are asked at this time, or as soon as the majority is lost.
     AskingVoter {
         until: Time,
     },
@@ -78,9 +78,6 @@ impl Read {
             (State::Locating, Reply::Located(record)) => self.state = State::Confirmed(record),
             (_, Reply::Retired) => self.state = State::Retired,
             (_, Reply::Unconfirmed(records)) => {
-                if records.is_empty() {
-                    self.stop_waiting_for_voter();
-                }
                 records.into_iter().for_each(|record| self.on_unconfirmed(record));
             }
             (_, reply) => {
@@ -99,12 +96,6 @@ impl Read {
         }
     }
 
-    fn stop_waiting_for_voter(&mut self) {
-        if let Fallback::AskingVoter { until } = &mut self.fallback {
-            *until = Time::ZERO;
-        }
-    }
-
     pub fn on_fetched(&mut self, Fetched { record, bytes, busy, .. }: Fetched) {
         if let Some(bytes) = bytes {
             self.state = State::Fetched(record, bytes);
@@ -112,7 +103,6 @@ impl Read {
         }
         self.state = State::Locating;
         self.refusal = Some(if busy { Refusal::Busy } else { Refusal::Unavailable });
-        self.stop_waiting_for_voter();
         self.question.repeat();
     }
 
@@ -185,19 +175,19 @@ impl Read {
     }
 
     fn ask_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
-        let mut until = turn.now;
         if let Some(stream) = means.attachment.stream() {
             let request = Request::Lookup(vec![self.id.clone()]);
             means.net.send(stream, Message::Request { number: turn.token, request });
-            until += timeouts::VOTER_LOOKUP;
         }
-        self.fallback = Fallback::AskingVoter { until };
+        let servers = means.attachment.map().members.len() as u32;
+        self.fallback =
+            Fallback::AskingVoter { until: turn.now + timeouts::LOOKUP_DELAY_PER_SERVER * servers };
     }
 
     /// Starts the search among the servers if its time has come. Returns when it will have.
     fn ask_servers_if_due(&mut self, now: Time, means: &mut Means<'_>) -> Time {
         let Fallback::AskingVoter { until } = self.fallback else { return Time::NEVER };
-        if now < until {
+        if now < until && !means.attachment.majority_lost(now) {
             return until;
         }
         let search = means.fallback.start(self.id.clone());

@@ -60,6 +60,7 @@ impl Replica {
             return;
         }
         let now = self.now();
+        self.note_heartbeat(now);
         self.election.fruitless = 0;
         self.election.lease_until = now + self.timing.lease;
         self.restart_election_timer();

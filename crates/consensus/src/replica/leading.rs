@@ -229,6 +229,7 @@ impl Replica {
         let (confirmed, wake) =
             (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
         self.settle();
+        self.note_heartbeat(heard);
         self.answer_reads(confirmed);
         if self.is_backlogged() || self.disk_has_stalled() {
             // Its own disk is what holds the log up, and another's may not.

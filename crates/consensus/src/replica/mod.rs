@@ -25,7 +25,7 @@ use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::{Question, Reads};
 use crate::segments::HardState;
 use crate::survey::Survey;
-use crate::timing::{AwakeClock, Timing};
+use crate::timing::{AwakeClock, HeartbeatGaps, Timing};
 use crate::writes::Writes;
 use crate::{Committed, Config, LogWriter, OpenError, Output, Position, Seats, Worked};
 
@@ -37,6 +37,7 @@ use crate::{Committed, Config, LogWriter, OpenError, Output, Position, Seats, Wo
 pub struct Replica {
     config: Config,
     timing: Timing,
+    gaps: HeartbeatGaps,
     clock: AwakeClock,
     rng: SmallRng,
     me: SeatId,
@@ -103,6 +104,7 @@ impl Replica {
         };
         let mut replica = Replica {
             timing,
+            gaps: HeartbeatGaps::new(timing.heartbeat),
             clock: AwakeClock::new(now, timing.heartbeat),
             me,
             boot: rng.random(),
@@ -238,7 +240,11 @@ impl Replica {
         } else {
             let state = HardState { commit: id.index, ..self.hard_state() };
             let state = state.raised_to(id.term, self.me);
+            let leader =
+                self.leader_seat().filter(|&it| it != self.me && state.term == self.term());
             self.raft = engine::start(self.me, state, Log::starting_after(id), &position);
+            // The leader is still the same, and this voter's clients should not hear that it is gone.
+            self.raft.leader_id = leader.map_or(raft::INVALID_ID, |seat| seat.0);
             self.seats = position.seats.clone();
             self.writes.log_changed_after(0);
         }
@@ -319,6 +325,12 @@ impl Replica {
 
     fn now(&self) -> Time {
         self.clock.now()
+    }
+
+    /// A follower has heard its leader at this time, or a leader a majority.
+    fn note_heartbeat(&mut self, at: Time) {
+        self.gaps.on_heard(self.raft.term, at);
+        self.timing = Timing::new(self.config.heartbeat).with_slack(self.gaps.slack());
     }
 
     fn log(&self) -> &Log {

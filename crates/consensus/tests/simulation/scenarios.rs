@@ -101,6 +101,20 @@ fn elections_that_failed_on_hung_disks_do_not_delay_the_next_outages_end() {
     }
 }
 
+/// A host that is short of processor time stops its leader again and again, for longer and longer.
+#[test]
+fn a_leader_that_grows_ever_more_irregular_is_kept() {
+    for seed in 0..20 {
+        let (mut world, [leader, ..]) = settled(seed);
+        let term = world.replica(leader).unwrap().term();
+        for pause_ms in (100..500).step_by(10) {
+            world.nodes[leader].paused_until = world.now + ms(pause_ms);
+            world.run(ms(pause_ms + 100));
+        }
+        assert_eq!(world.replica(leader).unwrap().leader_in_touch(), Some(term), "seed {seed}");
+    }
+}
+
 #[test]
 fn slow_disks_pauses_and_a_restarted_follower_cost_no_election() {
     for seed in 0..20 {

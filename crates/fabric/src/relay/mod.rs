@@ -180,6 +180,8 @@ impl Relay {
     ) -> io::Result<()> {
         let (hub, failures) = (self.hub.clone(), self.failures.0.clone());
         let thread = thread::Builder::new().name(format!("relay-{name}")).spawn(move || {
+            // A switch does not compete with its hosts for a processor, so neither should its model.
+            chunkcast_sys::raise_thread_priority();
             let result = panic::catch_unwind(panic::AssertUnwindSafe(|| work(&hub)));
             if let Err(error) = result.unwrap_or_else(|_| Err(io::Error::other("it panicked"))) {
                 let error = context(error, format_args!("the relay's {name} thread failed"));

@@ -9,7 +9,7 @@ use std::{fs, io};
 use chunkcast_disk::Disk;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
-use chunkcast_voter::{LANES, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
+use chunkcast_voter::{LANES, LOG_LANE, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::{Event, ServerError, exists, spawn};
@@ -172,11 +172,14 @@ impl SeatHost<'_> {
 
         // The core bounds the work that it has out. A lane ends when the voter's thread does.
         let (mut lanes, mut threads) = (Vec::new(), Vec::new());
-        for _ in 0..LANES {
+        for number in 0..LANES {
             let (lane, queue) = mpsc::channel::<Work>();
             let (disk, handle) = (voter_disk.clone(), handle.clone());
             lanes.push(lane);
             threads.push(spawn("voter-disk", move || {
+                if number == LOG_LANE {
+                    chunkcast_sys::raise_thread_priority();
+                }
                 for work in queue {
                     handle.send(VoterInput::Worked(disk.run(work)));
                 }
@@ -189,6 +192,12 @@ impl SeatHost<'_> {
         };
         read_calendar();
         threads.push(spawn("voter", move || {
+            // Every write in the cluster waits for this thread, and an election for its heartbeats.
+            if !chunkcast_sys::raise_thread_priority() {
+                tracing::info!(
+                    "the voter runs at ordinary priority; LimitNICE=-10 would let it go first"
+                );
+            }
             let tell = |event| drop(events.send(event));
             let result = driver.run(core, |effect| match effect {
                 VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
