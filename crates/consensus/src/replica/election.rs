@@ -24,10 +24,12 @@ pub(super) struct Election {
     pub in_touch_term: u64,
     /// The date of that leader's proof, in real time.
     pub proven_at: Option<Time>,
-    /// Votes cast since a leader was last heard.
+    /// Elections in a row that this voter has voted in since it last heard a leader.
     fruitless: u32,
-    /// The term of the last of them.
+    /// The term of the last of them, when it began, and until when it was given.
     voted_in: u64,
+    voted_at: Time,
+    awaited_until: Time,
     ballot: Ballot,
 }
 
@@ -90,6 +92,7 @@ impl Replica {
         let disks = (self.writes.latency() * 2).min(self.timing.long_grace);
         self.election.stand_at =
             self.now() + self.timing.election.pause(failed, &mut self.rng) + disks;
+        self.election.awaited_until = self.election.stand_at;
     }
 
     /// The term has been raised with no candidate, so an earlier election is not worth waiting for.
@@ -157,8 +160,20 @@ impl Replica {
         }
     }
 
+    /// Elections get more time only when one has run out of it and the next follows. Requests that
+    /// queued up during a pause come all at once, and a long time with no election at all shows that
+    /// a majority was missing. Neither says that elections are slow.
     fn on_vote_cast(&mut self) {
-        self.election.fruitless += 1;
+        let now = self.now();
+        let Election { fruitless, voted_at, awaited_until, .. } = self.election;
+        self.election.fruitless = if now - awaited_until >= self.timing.patience {
+            1
+        } else if now - voted_at < self.timing.retry {
+            fruitless.max(1)
+        } else {
+            fruitless + 1
+        };
+        self.election.voted_at = now;
         self.election.voted_in = self.raft.term;
         self.await_election();
     }
@@ -276,6 +291,22 @@ mod tests {
     use super::*;
     use crate::message::PeerMessage;
     use crate::{Config, Output, found};
+
+    #[test]
+    fn requests_for_votes_that_queued_up_during_a_pause_do_not_lengthen_the_next_wait() {
+        let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
+        found(&*disk, cluster, me, &[1, 2, 3].map(|n| (SeatId(n), ServerId(n as u16)))).unwrap();
+        let config = Config { trust_disk: true, ..Config::new(cluster, 1) };
+        let (mut replica, _) = Replica::open(disk, config, None, Time::ZERO).unwrap();
+        let last = replica.log().last();
+        for term in 2..9 {
+            let body = Body::AskVote { kind: VoteKind::Real, last, commit: last };
+            let message = PeerMessage { from: SeatId(2), to: me, boot: 1, term, body };
+            replica.on_message(Time::ZERO, ServerId(2), message);
+        }
+        assert_eq!((replica.term(), replica.raft.vote), (8, 2));
+        assert!(replica.election.stand_at - Time::ZERO <= replica.timing.election.first_max);
+    }
 
     /// Found by `tests/old_disk_model.rs`.
     #[test]
