@@ -133,6 +133,9 @@ enum Command {
     Lab(chunkcast_testbed::Invocation),
 }
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let is_node =
