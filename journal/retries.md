@@ -34,6 +34,11 @@ A suspect was silent, so it will probably miss any message that says its copy wa
 server in the log's state, with acknowledgements. We used a lapse instead, which exists already and survives restarts: the server claims all its copies again, at
 the rate of healing. That is a whole pass over a disk for one copy, but it is paced, and it happens once however many copies were replaced during the silence.
 
+**That was a wrong guess, and the list is what we have now.** We had thought of a suspect as a server that is away. On 40 machines past their capacity, the
+suspects were servers that were up and slow, and after an outage thousands of writes are retries. Six servers had their sessions ended 68 times, one of them
+17 times. Each time voided the server's pending claims and started a pass over its whole disk, which made it slower still. The log now keeps up to
+4,096 replaced copies for each server, and a voter names 64 of them in answer to each ping until the server has claimed them. The session stays open.
+
 ## What the draws needed
 
 The simulator never destroyed three holders, and its retries came straight after the first acknowledgement. Draws now delay retries

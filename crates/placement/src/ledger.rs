@@ -4,7 +4,7 @@ mod custody;
 mod recovery;
 mod retiring;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -18,6 +18,9 @@ use self::custody::Custody;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals, format3};
+
+/// With more replaced copies than this, a server claims everything on its disks again instead.
+const MAX_REPLACED_PER_SERVER: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
@@ -49,6 +52,8 @@ pub struct Ledger {
     custody: Custody,
     /// For how long each silent server that is not yet fenced has been silent, in milliseconds.
     silences: BTreeMap<ServerId, u64>,
+    /// The copies that retries have replaced, and that their servers have not claimed since.
+    replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
 }
 
 impl Ledger {
@@ -66,6 +71,7 @@ impl Ledger {
             ever_flagged: false,
             custody: Custody::default(),
             silences: BTreeMap::new(),
+            replaced: BTreeMap::new(),
         }
     }
 
@@ -83,6 +89,7 @@ impl Ledger {
             ever_flagged: old.ever_flagged,
             custody: Custody { unnumbered, ..Custody::default() },
             silences: BTreeMap::new(),
+            replaced: BTreeMap::new(),
         }
     }
 
@@ -110,8 +117,9 @@ impl Ledger {
         self.pending.chunks()
     }
 
+    /// The claims that wait for others, and those that servers owe for their replaced copies.
     pub fn pending_claims(&self) -> usize {
-        self.pending.claims().count()
+        self.pending.claims().count() + self.replaced.values().map(BTreeSet::len).sum::<usize>()
     }
 
     /// Whether [`Command::Expire`] would release anything.
@@ -122,6 +130,11 @@ impl Ledger {
     /// A server's newest session, and whether it is still open.
     pub fn session(&self, server: ServerId) -> (Session, bool) {
         self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
+    }
+
+    /// The copies of `server` that retries have replaced, and that it has yet to claim and free.
+    pub fn replaced_copies(&self, server: ServerId) -> impl Iterator<Item = &Chunk> {
+        self.replaced.get(&server).into_iter().flatten()
     }
 
     /// The silences that leaders have recorded with [`Command::Silent`].
@@ -237,6 +250,7 @@ impl Ledger {
             account.lapses += 1;
             notices.push(Notice::SessionEnded { server, session: account.session });
             self.pending.take(|claim| claim.holder.server == server);
+            self.replaced.remove(&server);
         }
     }
 
@@ -285,6 +299,12 @@ impl Ledger {
         let holder = Holder { server, incarnation };
         account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
+        if let Some(replaced) = self.replaced.get_mut(&server) {
+            claims.iter().for_each(|claim| _ = replaced.remove(&claim.chunk));
+            if replaced.is_empty() {
+                self.replaced.remove(&server);
+            }
+        }
         for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
@@ -425,12 +445,20 @@ impl Ledger {
             // After a lapse or with a new incarnation, it claims all its copies again anyway.
             return;
         }
+        let chunk = old.record(id.clone()).chunk;
         if old.standings(self.map())[place] == Standing::Settled {
-            // A retry found it silent. It may well miss a notice, so the log must remember.
-            self.lapse(server, notices);
-        } else {
-            notices.push(Notice::Replaced { server, chunk: old.record(id.clone()).chunk });
+            // A retry found it silent, so it may well miss the notice, and the log must remember. But
+            // it may only be overloaded, and then ending its session would overload it further.
+            let replaced = self.replaced.entry(server).or_default();
+            if replaced.len() >= MAX_REPLACED_PER_SERVER {
+                return self.lapse(server, notices);
+            }
+            replaced.insert(chunk.clone());
+            // If it stops between its claim and freeing the copy, nothing else would ever free that.
+            let account = self.accounts.get_mut(&server).expect("its session is open");
+            account.lapses = account.lapses.wrapping_add(1);
         }
+        notices.push(Notice::Replaced { server, chunk });
     }
 
     /// The holder in the worst standing, if `claimant` is better or the claim names that holder as

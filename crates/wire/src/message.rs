@@ -253,6 +253,7 @@ pub struct ClusterStatus {
     pub chunks: u64,
     pub bytes: u64,
     /// Claims that wait for others.
+    /// The claims that wait for others, and those that servers owe for their replaced copies.
     pub pending_claims: u64,
     /// Log entries that placed at least one chunk.
     pub batches: u64,

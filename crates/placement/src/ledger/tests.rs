@@ -209,3 +209,14 @@ fn each_fresh_copy_of_a_retry_replaces_one_suspect_and_no_other_holder() {
     assert_eq!(log.holders(), (3, [3, 1, 4]));
     assert_eq!(log.claim(5, 1, replaces), [(5, Outcome::Surplus { placement: log.placement() })]);
 }
+
+#[test]
+fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims_the_copy() {
+    let mut log = Log::with_chunk();
+    log.claim(3, 1, ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None])));
+    assert_eq!(log.ledger.session(ServerId(0)), (1, true));
+    assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 1);
+    let released = log.claim(0, 1, ClaimKind::Holds);
+    assert_eq!(released, [(0, Outcome::Surplus { placement: log.placement() })]);
+    assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 0);
+}

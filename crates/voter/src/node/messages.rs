@@ -15,6 +15,9 @@ use crate::council::{Council, Lane};
 use crate::liveness::REPORT_COVERS;
 use crate::queries::Asker;
 
+/// How many replaced copies a server is reminded of in answer to one ping.
+const REMINDERS_PER_PING: usize = 64;
+
 /// Three heartbeats. Operators wait for `status` before they take the next disk, so it errs early.
 const ABSENT_AFTER: Duration = Duration::from_millis(150);
 
@@ -106,6 +109,14 @@ impl VoterCore {
                     && let (session @ 1.., false) = self.machine.ledger.session(server)
                 {
                     self.guests.tell(server, Message::SessionEnded { session }, net);
+                }
+                // It may also have missed the word that some of its copies were replaced.
+                if let Role::Server(server) = role {
+                    let replaced = self.machine.ledger.replaced_copies(server);
+                    let chunks: Vec<_> = replaced.take(REMINDERS_PER_PING).cloned().collect();
+                    if !chunks.is_empty() {
+                        self.guests.tell(server, Message::Replaced(chunks), net);
+                    }
                 }
             }
             (Message::Request { number, request }, _) => {
