@@ -43,8 +43,6 @@ pub struct Options {
     /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
     /// chunks stand in for large ones in a test.
     pub share_transfers: bool,
-    /// Whether the newest chunk goes first once the oldest has waited for long.
-    pub newest_first: bool,
     /// Where the client sits in a relay's network, such as `writer:0`.
     pub place: Option<String>,
 }
@@ -58,7 +56,6 @@ impl Default for Options {
             rate_limit_bits: None,
             transport: Transport::default(),
             share_transfers: true,
-            newest_first: false,
             place: None,
         }
     }
@@ -124,10 +121,9 @@ impl Client {
         let place = options.place;
         let config = EndpointConfig { listen: None, datagrams: true, place, rack: None };
         let driver = Driver::new(Endpoint::bind(cluster, &credential, config)?);
-        let Options { transport, rate_limit_bits, share_transfers, newest_first, .. } = options;
+        let Options { transport, rate_limit_bits, share_transfers, .. } = options;
         let (mtu, seed) = (cluster.mtu.into(), rand::random());
-        let sender =
-            SenderConfig { transport, mtu, rate_limit_bits, share_transfers, newest_first, seed };
+        let sender = SenderConfig { transport, mtu, rate_limit_bits, share_transfers, seed };
         let config = ClientConfig { sender, may_write: credential.role().may_write() };
         let core = ClientCore::new(config, cluster.seed_map(), chunkcast_net::now());
 

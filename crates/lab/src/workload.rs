@@ -130,8 +130,6 @@ pub struct Writers {
     pub resend_after_ms: f64,
     /// With false, small chunks never share a transfer, and so stand in for large ones, which cannot.
     pub share_transfers: bool,
-    /// Whether the newest chunk goes first once the oldest has waited for long.
-    pub newest_first: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -251,7 +249,6 @@ impl Default for Writers {
             conflict_share: 0.0,
             resend_after_ms: 0.0,
             share_transfers: true,
-            newest_first: false,
         }
     }
 }

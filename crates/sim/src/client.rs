@@ -71,7 +71,6 @@ impl World {
             mtu: self.workload.fabric.mtu.into(),
             rate_limit_bits: self.workload.writer_bound_bits(),
             share_transfers: self.workload.writers.share_transfers,
-            newest_first: self.workload.writers.newest_first,
             seed: self.rng.random(),
         };
         let (config, clock) =

@@ -76,7 +76,6 @@ impl Runner {
                 place,
                 rate_limit_bits,
                 share_transfers: workload.writers.share_transfers,
-                newest_first: workload.writers.newest_first,
                 ..options
             },
             load: Load::new(workload, host),

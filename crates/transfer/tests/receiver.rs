@@ -170,7 +170,6 @@ fn a_chunk_that_waited_until_its_deadline_was_near_is_not_sent() {
         mtu: 1500,
         rate_limit_bits: None,
         share_transfers: false,
-        newest_first: false,
         seed: 1,
     });
     sender.set_map(&ClusterMap::seed(source(9, true).addr, &[at(0), at(1), at(2)], &[]));
@@ -195,7 +194,6 @@ fn fuzz_both_ends_with_damaged_packets() {
             mtu: 1500,
             rate_limit_bits: Some(1 << 30),
             share_transfers: true,
-            newest_first: false,
             seed: 1,
         };
         let (mut sender, mut net, mut now) = (Sender::new(config), NetOut::default(), Time::ZERO);

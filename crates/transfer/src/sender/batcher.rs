@@ -49,25 +49,14 @@ impl Batcher {
         (0..count).filter_map(|_| self.waiting.pop_first()).map(|(_, item)| item).collect()
     }
 
-    /// Takes the newest chunks, and returns them with the number of the first.
-    pub fn take_newest_batch(&mut self) -> (u64, Vec<Item>) {
-        let count = Self::count_fitting(self.waiting.values().rev());
-        let &first = self.waiting.keys().nth_back(count - 1).expect("a chunk is waiting");
-        (first, self.waiting.split_off(&first).into_values().collect())
-    }
-
-    fn fitting(&self) -> usize {
-        Self::count_fitting(self.waiting.values())
-    }
-
     /// Every offer names all the chunks of its transfer, and must fit one packet.
-    fn count_fitting<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
+    fn fitting(&self) -> usize {
         let (mut offer_bytes, mut data_bytes) = (OFFER_BYTES, 0);
         let fits = |item: &&Item| {
             offer_bytes += CHUNK_BYTES + item.chunk.id.as_str().len();
             data_bytes += item.bytes.len();
             offer_bytes <= MAX_CONTROL_BYTES && data_bytes <= MAX_BATCH_BYTES
         };
-        items.take(MAX_BATCH_CHUNKS).take_while(fits).count()
+        self.waiting.values().take(MAX_BATCH_CHUNKS).take_while(fits).count()
     }
 }

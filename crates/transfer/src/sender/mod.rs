@@ -41,8 +41,6 @@ const MAX_SENDING: usize = 4;
 /// More small ones may be sending, as each spends most of its time waiting a round trip: this
 /// many, and this many bytes for each large one.
 const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
-/// With `newest_first`, the queue becomes a stack while its oldest chunk has waited this long.
-const STALE_AFTER: Duration = Duration::from_millis(500);
 const MAX_BURSTS_PER_POLL: usize = 32;
 const MAX_REVIEWS_PER_POLL: usize = 256;
 /// How much of a late wake-up pacing makes up for.
@@ -70,8 +68,6 @@ pub struct SenderConfig {
     /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
     /// chunks stand in for large ones in a test.
     pub share_transfers: bool,
-    /// Whether the newest chunk goes first once the oldest has waited for long.
-    pub newest_first: bool,
     /// Must differ between runs, as transfer IDs are drawn from it.
     pub seed: u64,
 }
@@ -123,7 +119,6 @@ pub struct Sender {
     shared: Shared,
     writes: BTreeMap<u64, Box<Write>>,
     share_transfers: bool,
-    newest_first: bool,
     batcher: Batcher,
     /// For each token, the number of its write, or its own number while it is in the batcher.
     numbers: BTreeMap<u64, u64>,
@@ -144,7 +139,6 @@ impl Sender {
             shared: Shared::new(config),
             writes: BTreeMap::new(),
             share_transfers: config.share_transfers,
-            newest_first: config.newest_first,
             batcher: Batcher::default(),
             numbers: BTreeMap::new(),
             started: 0,
@@ -436,10 +430,7 @@ impl Sender {
             return Err(self.stuck_until);
         }
         let batch_due_at = self.queue_batch_if_due(now);
-        let &oldest = self.queue.first().ok_or(batch_due_at)?;
-        let is_stale =
-            self.newest_first && now - self.writes[&oldest].items[0].started_at > STALE_AFTER;
-        let number = self.queue.last().copied().filter(|_| is_stale).unwrap_or(oldest);
+        let &number = self.queue.first().ok_or(batch_due_at)?;
         self.drop_unwanted_items(now, number, net);
         let sending = self.sending.iter().map(|number| &self.writes[number]);
         let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
@@ -475,16 +466,11 @@ impl Sender {
     /// next batch is due.
     fn queue_batch_if_due(&mut self, now: Time) -> Time {
         let due_at = self.batcher.due_at(self.shared.window.open_shared());
-        if let Some((&number, oldest)) = self.batcher.waiting.first_key_value()
+        if let Some((&number, _)) = self.batcher.waiting.first_key_value()
             && due_at <= now
             && self.queue.first().is_none_or(|&first| number < first)
         {
-            let is_stale = self.newest_first && now - oldest.started_at > STALE_AFTER;
-            let (number, items) = if is_stale {
-                self.batcher.take_newest_batch()
-            } else {
-                (number, self.batcher.take_batch())
-            };
+            let items = self.batcher.take_batch();
             self.numbers.extend(items.iter().map(|item| (item.token, number)));
             self.writes.insert(number, Box::new(Write::batch(number, items)));
             self.queue.insert(number);

@@ -179,7 +179,6 @@ impl World {
             mtu: self.setup.fabric.mtu as usize,
             rate_limit_bits: self.setup.bound_bits(),
             share_transfers: self.setup.share_transfers,
-            newest_first: false,
             seed: self.rng.random(),
         });
         sender.set_map(&self.map);
