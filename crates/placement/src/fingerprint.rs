@@ -6,8 +6,9 @@
 use chunkcast_wire::ChunkId;
 
 pub(crate) fn fingerprint(id: &ChunkId) -> u64 {
-    id.as_str().as_bytes().chunks(8).fold(0, |sum: u64, bytes| {
-        let word = bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        (sum.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    })
+    let mix =
+        |sum: u64, word: u64| (sum.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let (words, rest) = id.as_str().as_bytes().as_chunks();
+    let rest = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    words.iter().map(|&word| u64::from_be_bytes(word)).chain([rest]).fold(0, mix)
 }

@@ -308,12 +308,13 @@ impl Ledger {
         for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
-            if records.is_retired(id.as_str())? {
+            // An ID with pending claims is neither retired nor committed, which spares two lookups
+            // in three.
+            let contested = self.pending.has(&id);
+            if !contested && records.is_retired(id.as_str())? {
                 notices.push(tell(&claim, Outcome::Retired));
                 continue;
             }
-            // An ID with pending claims is not committed, which spares two lookups in three.
-            let contested = self.pending.has(&id);
             let committed = if contested { None } else { records.get(&id)? };
             let outcome = match (committed, kind) {
                 (Some(entry), _) if (entry.digest, entry.size) != content => Outcome::Conflict,

@@ -1,16 +1,18 @@
 //! Claims on IDs that are not committed yet.
 
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::BTreeMap;
+use std::collections::hash_map::{Entry, HashMap};
+use std::hash::{Hash, Hasher};
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, Retirable, ServerId, Session};
-use serde::{Deserialize, Serialize};
-
-use crate::fingerprint::fingerprint;
+use serde::{Deserialize, Serialize, Serializer};
 
 /// The most IDs with pending claims. A claim on one more expires at once. Voters report overload
 /// long before, so only servers that ignore them get this far.
 pub const MAX_PENDING_CHUNKS: usize = 1 << 18;
+/// The map is not shrunk while it has room for no more than this many.
+const MIN_CAPACITY: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PendingClaim {
@@ -23,22 +25,21 @@ pub(crate) struct PendingClaim {
 }
 
 /// Each ID's claims are in the log's order, and from open sessions only.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Pending(BTreeMap<Key, Vec<PendingClaim>>);
+///
+/// Every claim looks its ID up here, so this is a hash map. Its order differs between voters, so
+/// whatever leaves it is sorted first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub(crate) struct Pending(HashMap<ChunkId, Vec<PendingClaim>>);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(from = "ChunkId", into = "ChunkId")]
-struct Key(u64, ChunkId);
-
-impl From<ChunkId> for Key {
-    fn from(id: ChunkId) -> Key {
-        Key(fingerprint(&id), id)
+impl Serialize for Pending {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        BTreeMap::from_iter(&self.0).serialize(serializer)
     }
 }
 
-impl From<Key> for ChunkId {
-    fn from(key: Key) -> ChunkId {
-        key.1
+impl Hash for Pending {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        BTreeMap::from_iter(&self.0).hash(state);
     }
 }
 
@@ -47,17 +48,18 @@ impl Pending {
         self.0.len()
     }
 
+    /// In no order.
     pub fn claims(&self) -> impl Iterator<Item = &PendingClaim> {
         self.0.values().flatten()
     }
 
     pub fn has(&self, id: &ChunkId) -> bool {
-        self.0.contains_key(&id.clone().into())
+        self.0.contains_key(id)
     }
 
     /// Counts a claim. If it is the third for its content, returns all the ID's claims.
     pub fn add(&mut self, id: &ChunkId, claim: PendingClaim) -> Option<Vec<PendingClaim>> {
-        let mut place = match self.0.entry(id.clone().into()) {
+        let mut place = match self.0.entry(id.clone()) {
             Entry::Occupied(place) => place,
             Entry::Vacant(place) => place.insert_entry(Vec::with_capacity(REPLICAS)),
         };
@@ -67,11 +69,16 @@ impl Pending {
         }
         claims.push(claim);
         let agreeing = claims.iter().filter(|other| other.content == claim.content).count();
-        (agreeing >= REPLICAS).then(|| place.remove())
+        let decided = (agreeing >= REPLICAS).then(|| place.remove());
+        // Checkpoints copy the whole map, so it must not stay as large as its worst backlog.
+        if self.0.capacity() > MIN_CAPACITY.max(8 * self.0.len()) {
+            self.0.shrink_to(2 * self.0.len());
+        }
+        decided
     }
 
     pub fn withdraw(&mut self, id: &ChunkId, server: ServerId, content: (Digest, u32)) {
-        if let Entry::Occupied(mut place) = self.0.entry(id.clone().into()) {
+        if let Entry::Occupied(mut place) = self.0.entry(id.clone()) {
             place.get_mut().retain(|claim| !claim.is(server, content));
             if place.get().is_empty() {
                 place.remove();
@@ -80,12 +87,12 @@ impl Pending {
     }
 
     pub fn take_id(&mut self, id: &ChunkId) -> Vec<PendingClaim> {
-        self.0.remove(&id.clone().into()).unwrap_or_default()
+        self.0.remove(id).unwrap_or_default()
     }
 
     pub fn take_under(&mut self, target: &Retirable) -> Vec<PendingClaim> {
-        let taken = self.0.extract_if(.., |key, _| target.covers(key.1.as_str()));
-        taken.flat_map(|(_, claims)| claims).collect()
+        let taken = self.0.extract_if(|id, _| target.covers(id.as_str()));
+        in_log_order(taken.flat_map(|(_, claims)| claims).collect())
     }
 
     /// Removes and returns the claims that `doomed` picks.
@@ -95,8 +102,13 @@ impl Pending {
             taken.extend(claims.extract_if(.., |claim| doomed(claim)));
             !claims.is_empty()
         });
-        taken
+        in_log_order(taken)
     }
+}
+
+fn in_log_order(mut claims: Vec<PendingClaim>) -> Vec<PendingClaim> {
+    claims.sort_by_key(|claim| (claim.index, claim.holder.server, claim.number));
+    claims
 }
 
 impl PendingClaim {
