@@ -112,8 +112,6 @@ pub trait Table: View {
     /// That costs in proportion to files, not keys, and slows no later read. The space comes back
     /// in the background.
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
-    /// The table as it is now, untouched by later commits.
-    fn freeze(&self) -> Arc<dyn View>;
     /// The space that the table's files take.
     fn used_bytes(&self) -> u64;
 }

@@ -309,15 +309,13 @@ mod tests {
     }
 
     #[test]
-    fn tables_freeze_reopen_and_go_away() {
+    fn tables_reopen_and_go_away() {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(&folder).unwrap();
         let table = disk.table("t", 1 << 20).unwrap();
         table.commit((1..4).map(|n| (vec![n], Some(vec![n]))).collect()).unwrap();
-        let frozen = table.freeze();
         table.commit(vec![(vec![2], None)]).unwrap();
-        assert_eq!(frozen.get(&[2]).unwrap(), Some(vec![2]));
-        drop((table, frozen));
+        drop(table);
 
         let mut keys = Vec::new();
         let mut visit = |key: &[u8], _: &[u8]| {

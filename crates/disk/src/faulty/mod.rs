@@ -212,10 +212,6 @@ impl Table for FaultyTable {
         self.write(|| self.inner.clear_and_commit(cleared, changes))
     }
 
-    fn freeze(&self) -> Arc<dyn View> {
-        self.inner.freeze()
-    }
-
     fn used_bytes(&self) -> u64 {
         self.inner.used_bytes()
     }

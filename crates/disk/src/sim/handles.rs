@@ -136,7 +136,7 @@ impl SimTable {
 
 impl View for SimTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Frozen(self.rows()?).get(key)
+        Ok(self.rows()?.get(key).cloned())
     }
 
     fn scan_range(
@@ -145,7 +145,11 @@ impl View for SimTable {
         until: Option<&[u8]>,
         visit: &mut Visitor<'_>,
     ) -> io::Result<()> {
-        Frozen(self.rows()?).scan_range(from, until, visit)
+        let all = self.rows()?;
+        let rows = all.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        let mut rows = rows.take_while(|(key, _)| until.is_none_or(|until| &key[..] < until));
+        let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        Ok(())
     }
 }
 
@@ -174,38 +178,8 @@ impl Table for SimTable {
         result
     }
 
-    fn freeze(&self) -> Arc<dyn View> {
-        match self.rows() {
-            Ok(rows) => Arc::new(Frozen(rows)),
-            // A view that fails as this handle does, rather than one that looks empty.
-            Err(_) => {
-                Arc::new(SimTable { disk: self.disk.clone(), name: self.name.clone(), ..*self })
-            }
-        }
-    }
-
     /// A simulated table takes none of its disk's capacity.
     fn used_bytes(&self) -> u64 {
         0
-    }
-}
-
-struct Frozen(Arc<Rows>);
-
-impl View for Frozen {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.get(key).cloned())
-    }
-
-    fn scan_range(
-        &self,
-        from: &[u8],
-        until: Option<&[u8]>,
-        visit: &mut Visitor<'_>,
-    ) -> io::Result<()> {
-        let rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        let mut rows = rows.take_while(|(key, _)| until.is_none_or(|until| &key[..] < until));
-        let _ = rows.try_for_each(|(key, value)| visit(key, value));
-        Ok(())
     }
 }

@@ -23,7 +23,7 @@ mod upgrade;
 mod version;
 
 use std::path::Path;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fmt, fs, io};
@@ -31,7 +31,7 @@ use std::{fmt, fs, io};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read_only::open_read_only;
-use self::tree::{Snapshot, Tree};
+use self::tree::Tree;
 use crate::{Changes, KeyRange, RealDisk, Table, View, Visitor};
 
 /// Names the format of a table's folder. The first format has a file of this name too, with other
@@ -53,7 +53,6 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct LsmTable {
     shared: Arc<Shared>,
     compactor: Option<JoinHandle<()>>,
-    this: Weak<LsmTable>,
 }
 
 struct Shared {
@@ -90,11 +89,7 @@ impl LsmTable {
             let shared = shared.clone();
             move || shared.run_compactor()
         })?;
-        Ok(Arc::new_cyclic(|this| LsmTable {
-            shared,
-            compactor: Some(compactor),
-            this: this.clone(),
-        }))
+        Ok(Arc::new(LsmTable { shared, compactor: Some(compactor) }))
     }
 }
 
@@ -194,34 +189,8 @@ impl Table for LsmTable {
         Ok(())
     }
 
-    fn freeze(&self) -> Arc<dyn View> {
-        let table = self.this.upgrade().expect("tables are only made inside an Arc");
-        Arc::new(Frozen { snapshot: self.shared.tree.snapshot(), _table: table })
-    }
-
     fn used_bytes(&self) -> u64 {
         self.shared.tree.used_bytes()
-    }
-}
-
-struct Frozen {
-    snapshot: Snapshot,
-    /// Keeps the table open, so that a second opening shares it and removes none of these files.
-    _table: Arc<LsmTable>,
-}
-
-impl View for Frozen {
-    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        self.snapshot.get(key)
-    }
-
-    fn scan_range(
-        &self,
-        from: &[u8],
-        until: Option<&[u8]>,
-        visit: &mut Visitor<'_>,
-    ) -> io::Result<()> {
-        self.snapshot.scan_range(from, until, visit)
     }
 }
 

@@ -13,12 +13,11 @@ use crate::{Changes, KeyRange, Table, View, Visitor};
 /// The usual temporary folder may be on the failed disk too, and then memory has to do.
 const FALLBACK_FOLDER: &str = "/dev/shm";
 
-#[derive(Clone)]
 struct ReadOnlyTable {
     snapshot: Snapshot,
     used_bytes: u64,
     /// A table of the first format cannot be upgraded in place here, so a temporary copy is.
-    _copy: Option<Arc<TempDir>>,
+    _copy: Option<TempDir>,
 }
 
 pub(crate) fn open_read_only(path: &Path, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
@@ -27,14 +26,14 @@ pub(crate) fn open_read_only(path: &Path, memory_bytes: u64) -> io::Result<Arc<d
         copy_folder(path, folder.path())?;
         upgrade::convert(folder.path())?;
         upgrade::remove_first_format(folder.path())?;
-        io::Result::Ok(Arc::new(folder))
+        io::Result::Ok(folder)
     };
     let copy = needs_upgrade(path)?
         .then(|| {
             upgrade_in(&std::env::temp_dir()).or_else(|_| upgrade_in(FALLBACK_FOLDER.as_ref()))
         })
         .transpose()?;
-    let tree = open_tree(copy.as_deref().map_or(path, TempDir::path), memory_bytes)?;
+    let tree = open_tree(copy.as_ref().map_or(path, TempDir::path), memory_bytes)?;
     Ok(Arc::new(ReadOnlyTable {
         snapshot: tree.snapshot(),
         used_bytes: tree.used_bytes(),
@@ -78,9 +77,5 @@ impl Table for ReadOnlyTable {
 
     fn used_bytes(&self) -> u64 {
         self.used_bytes
-    }
-
-    fn freeze(&self) -> Arc<dyn View> {
-        Arc::new(self.clone())
     }
 }
