@@ -32,6 +32,9 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A retry must hear from its holders](retries.md)
 - [Batching claims without a timer](claim-batching.md)
 - [Offering the log more than it can commit](log-overload.md)
+- [Slow is not dead](slow-is-not-dead.md)
+- [Reads without a leader](reads-without-a-leader.md)
+- [A share for each key](client-shares.md)
 - [Keeping 288 million records](placement-table.md)
 - [Driving raft-rs without its Ready loop](driving-raft.md)
 - [A voter on an old disk](old-disks.md)

@@ -53,7 +53,7 @@ Each with how it showed, its cause and its fix.
 - **Showed:** in 8 of the first 10,000 simulated seeds, and twice more after the first two fixes.
 - **First cause:** a voter's word that the leader was gone counted as proof that it had led until then, even when
   another cut had held that word up for a second. Only a word that is on time counts now;
-  `late_word_of_a_lost_leader_does_not_restart_the_wait_for_one`.
+  that rule has since given way to [dated proof](slow-is-not-dead.md), and its test to `a_lost_majority_is_known_within_1700_ms_however_late_the_pongs_are`.
 - **Second cause:** a new leader told every voter that it heard them, before it had. Behind a one-way cut, each
   election thus restarted the clients' wait. It now says so only after an answer, and then at once.
 - **Third cause:** a client behind a one-way cut took the pulses that a voter sends at each election for answers
@@ -468,3 +468,37 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** on seeds 1 to 20, five of the tests failed with their limits unchanged. On many machines, a few servers took nearly all unicast copies.
 - **Cause and fix:** see [congestion-control.md](congestion-control.md). The tests now run on a range of seeds, and
   `no_server_takes_over_twice_the_mean_load` is new.
+
+## A majority that was only slow was called `no-majority`
+
+- **Showed:** 327,507 times in `log-starved.toml`, with no partition, and in every collapse.
+- **Cause:** the answer rested on a timely word of a leader, which an election or one late ping took away.
+- **Fix:** [dated proof of a majority](slow-is-not-dead.md); `voters_that_are_a_second_late_are_not_taken_for_a_lost_majority`.
+
+## A read was `unavailable` with a holder in reach
+
+- **Showed:** during a collapse with the voters cut off.
+- **Cause, by reading:** the client gave up after six rounds of datagrams in 600 ms, whether or not any had been answered.
+- **Fix:** [lookups go over streams](reads-without-a-leader.md), and a server counts as out of reach only after 2 s of silence;
+  `a_slow_server_is_waited_for_and_a_silent_one_is_not`.
+
+## Elections waited for seconds with a majority up
+
+- **Showed:** in about one simulated seed in a thousand, once the checker allowed `no-majority` for only 2 s after an outage.
+- **Causes:** one write to a hung disk was taken for the disk's speed. Pre-votes kept the backoff of failed elections. Requests for votes that had
+  queued up during a pause each counted as a failed election.
+- **Fix:** each as named; `elections_that_failed_on_hung_disks_do_not_delay_the_next_outages_end`,
+  `requests_for_votes_that_queued_up_during_a_pause_do_not_lengthen_the_next_wait`.
+- **On the way,** new random draws made two older tests fail, and both had been passing by the luck of their seeds. A split vote took 640 ms against a
+  limit of 600, so one of two simultaneous candidates now withdraws; the longest of 3,000 seeds is 370 ms. And a voter forgot its leader whenever it installed a snapshot.
+
+## A server that returned to its voter could wait for ever
+
+- **Showed:** by reading, minutes after the timer that repeats claims was removed.
+- **Cause:** after a detour by a voter with no leader, the route looked unchanged, although no outcomes are sent on a stream in reserve.
+- **Fix:** every change of voter repeats the claims; `a_return_to_a_voter_by_way_of_one_without_a_leader_changes_the_route`.
+
+## One reader could take a voter's memory, or a server's reads
+
+- **Showed:** 11 kB of requests grew a voter by 940 MiB, four stalled streams blocked a server's reads, and reads of absent chunks became claims.
+- **Cause and fix:** see [a share for each key](client-shares.md).

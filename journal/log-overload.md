@@ -44,7 +44,11 @@ no election, no violation, and 36,600 of 60,000 writes told `busy`. The log move
 allowance then stays small, so it averaged only 1,900 decisions a second. With disks ten times faster than that, it
 kept up with all 10,000.
 
-## Open: starved links between voters
+## Starved links between voters
+
+This was a fault test, `log-saturated.toml`, and it failed. Commit 057a08d replaced it by one with slow disks and no drain, which passed, and
+its message did not say so. That was wrong: the failure stayed in the system, and no test showed it. The original is back, unchanged, as
+`workloads/log-starved.toml`, and [passes now](slow-is-not-dead.md). The rest of this section is as we wrote it then.
 
 Give that workload `fabric.server_link_mbit = 1000` and the fault `slow_link` with `factor = 0.02`. The leader's 20 Mbit/s
 should carry about 3,000 decisions a second (arithmetic). In ten such seconds almost nothing was decided, with five
