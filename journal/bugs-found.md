@@ -444,6 +444,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** a server's vitals, which need no voter, say whether its own voter runs and whether it has ever met a leader. The log, `status` and `doctor`
   name a forgotten `init`, a folder of another user's and a wrong MTU. `init` is advised only if no server has ever met a leader, because after
   lost disks it would be the wrong remedy. The tests are in `first_day.rs`.
+
 ## Healing stopped behind a hung leader, a rotten table, or frequent elections
 
 - **Showed:** by hand, with an fsync that never returns, and with one flipped bit in a voter's table. `status` said healthy in the second case.
@@ -502,3 +503,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 
 - **Showed:** 11 kB of requests grew a voter by 940 MiB, four stalled streams blocked a server's reads, and reads of absent chunks became claims.
 - **Cause and fix:** see [a share for each key](client-shares.md).
+
+## A new client with no majority and a short timeout was told `busy`
+
+- **Showed:** `put --timeout 1` exited 6 in the outside check `every_voter_loses_its_log`, which wants 5.
+- **Cause:** `no-majority` had come to need 1.7 s without proof of one, and every earlier deadline was called `busy`.
+- **Fix:** a client that has no leader, and has had no such proof since it started, says `no-majority` at its deadline.

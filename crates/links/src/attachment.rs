@@ -54,6 +54,7 @@ pub struct Attachment {
     search: Search,
     /// A majority was in reach at or after this time.
     majority_proven_at: Time,
+    has_seen_majority: bool,
     /// The majority does not count as lost before this, because the node itself was stalled.
     grace_until: Time,
     /// When the owner was asked to poll again.
@@ -97,6 +98,7 @@ impl Attachment {
             leaderless_since: Some(now),
             search: Search::default(),
             majority_proven_at: now,
+            has_seen_majority: false,
             grace_until: now,
             wake_at: Time::NEVER,
             denied: false,
@@ -148,9 +150,15 @@ impl Attachment {
     }
 
     /// Whether no majority of the voters has been in reach for so long that the caller should be
-    /// told `no-majority`. There is no other ground for that answer.
+    /// told `no-majority`.
     pub fn majority_lost(&self, now: Time) -> bool {
         now >= self.grace_until.max(self.majority_proven_at + timeouts::MAJORITY_LOST)
+    }
+
+    /// Whether there is a leader now, or a majority has been in reach since this node started. If
+    /// not, a call that ends before [`Self::majority_lost`] has no ground for saying `busy`.
+    pub fn has_seen_majority(&self) -> bool {
+        self.has_seen_majority || self.route().is_some()
     }
 
     /// Whether voters refuse this node's key.
@@ -235,6 +243,7 @@ impl Attachment {
         self.links[index].failed_dials = 0;
         if let Some(age_ms) = majority_age_ms {
             let proven_at = Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000));
+            self.has_seen_majority |= proven_at > self.majority_proven_at;
             self.majority_proven_at = self.majority_proven_at.max(proven_at);
         }
         if self.current == Some(stream) {
