@@ -509,3 +509,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** `put --timeout 1` exited 6 in the outside check `every_voter_loses_its_log`, which wants 5.
 - **Cause:** `no-majority` had come to need 1.7 s without proof of one, and every earlier deadline was called `busy`.
 - **Fix:** a client that has no leader, and has had no such proof since it started, says `no-majority` at its deadline.
+
+## A minority took over 2 s to answer a write that was committed just before the cut
+
+- **Showed:** an overload seed of the simulator, as *minority-refuses*. The write was acknowledged 2.02 s after the cut.
+- **Cause:** a committed write waited up to 2 s for a holder that answered but had not yet marked the chunk committed.
+- **Fix:** once the majority is lost it ends with `no-majority`, and a retry settles it; `a_minority_does_not_wait_for_a_slow_holder`.

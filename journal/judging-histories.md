@@ -65,3 +65,10 @@ order of time, and so also knows the one case that never ends: two lost disks an
 
 **A wrong guess.** We expected the stricter rules to fail many drawn seeds. One of the first 1,000 failed: after three voters' disks
 had hung for 6 s, the next election took 2.3 s.
+
+**False alarms that the new draws raised.** Each was traced, and the history was then given the fact that it lacked.
+
+- A cluster of three voters and a learner was taken for one of four voters. Histories now name learners.
+- A drain outlasted its fault, because a partition kept the admin from calling it off. The fault now lasts as long as the drain did.
+- Disks of 1 MB were full at under half of their size. The simulator now leaves each disk's fixed overhead out of the space that it states.
+- A disk that had hung for over a minute kept its surplus copies, as a server does not try it again until it restarts. The simulated operator now restarts it.

@@ -52,6 +52,16 @@ Sockets dropped 2.2 million datagrams, and the checker found 9,563 violations. W
 voters, the same workload gives 128, 0, 0, 0, 296, 344, 128: it catches up in 2.9 s, at 11 messages a decision, with no violation.
 `crates/sim/tests/overload.rs` runs a small version with the window on and off.
 
+## A writer's thread bounds the catching up
+
+`larkspur-outage.toml` at an eighth of its size, with each writer's load unchanged, catches up in 4.5 s with free processors or with
+`slowdown = 0.5`, and in **10.8 s** with the fitted costs; at a quarter of its size, in 11.1 s. The aim is 7 s. Every write is
+acknowledged, and nothing collapses. Each writer stops at about 815 MB/s, where its link would carry 1,190. By the costs above its
+one protocol thread is then about saturated, and a third of its time goes to the 72 control datagrams that it receives for each chunk.
+
+The model is probably too slow here. A real writer has reached 1,191 to 1,423 MB/s on a quiet machine, and the profile that we fitted was
+from a busy one and included the kernel's bridge. We left the costs as they were fitted.
+
 ## What it does not show
 
 - **Relays.** The worst real collapses ran through a relay, whose own threads were the bottleneck. Simulated switches cost nothing, and

@@ -180,6 +180,9 @@ pub struct Fault {
     pub one_way: bool,
     /// The servers that had seats when it began.
     pub voters: Vec<u16>,
+    /// Those of them that were still joining, and so had no vote yet.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub learners: Vec<u16>,
     /// The targets that were drained instead, until its end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drained: Vec<Host>,

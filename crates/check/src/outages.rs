@@ -141,9 +141,10 @@ impl<'a> Outages<'a> {
         let begun = self.faults.partition_point(|it| it.span.from <= span.from);
         let known =
             self.faults[begun.saturating_sub(1)..].iter().take_while(|it| it.span.from <= span.to);
-        let lists = known.map(|it| &it.blow.fault.voters);
-        let seats = lists.clone().map(Vec::len).min().unwrap_or(VOTERS).min(VOTERS);
-        (lists.flatten().copied().collect(), seats)
+        let faults = known.map(|it| it.blow.fault);
+        let votes = faults.clone().map(|it| it.voters.len().saturating_sub(it.learners.len()));
+        let seats = votes.min().unwrap_or(VOTERS).min(VOTERS);
+        (faults.flat_map(|it| &it.voters).copied().collect(), seats)
     }
 
     /// The newest of the faults that together may have left no majority of voters that were able

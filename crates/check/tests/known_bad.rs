@@ -43,6 +43,7 @@ fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
         slack_ns: 0,
         one_way: false,
         voters: (0..5).collect(),
+        learners: Vec::new(),
         drained: Vec::new(),
         hung: Vec::new(),
     }
@@ -492,4 +493,16 @@ fn a_late_acknowledgement_may_name_a_holder_only_if_that_can_have_been_replaced(
     let away = [fault(FaultKind::Pause, &[Writer(0), Server(6)])];
     assert!(!judge(at(2, [5, 8, 7]), &away) && !judge(at(3, [5, 6, 7]), &away));
     assert!(judge(at(2, [8, 6, 7]), &away) && judge(at(3, [5, 6, 7]), &[]));
+}
+
+#[test]
+fn a_learner_cannot_vouch_for_a_restarted_voter() {
+    let judge = |learners: &[u16]| {
+        let faults =
+            [during((10, 30), FaultKind::Kill, &[0]), during((10, 11), FaultKind::Kill, &[1])];
+        let of_four =
+            |fault| Fault { voters: (0..4).collect(), learners: learners.to_vec(), ..fault };
+        may_say_no_majority(&faults.map(of_four), 20_000)
+    };
+    assert!(judge(&[3]) && !judge(&[]));
 }

@@ -160,8 +160,10 @@ struct Listed {
 /// Who leads and votes now; or, if no voter answers, who voted at the founding.
 fn current_council(cluster: &Cluster) -> Result<Council> {
     let status = if cluster.is_up() { status(&cluster.connect()?) } else { None };
-    let founders =
-        || Council { leader: None, voters: cluster.file.voters.iter().map(|it| it.0).collect() };
+    let founders = || Council {
+        voters: cluster.file.voters.iter().map(|it| it.0).collect(),
+        ..Council::default()
+    };
     Ok(status.as_ref().map_or_else(founders, council))
 }
 

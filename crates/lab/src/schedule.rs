@@ -21,6 +21,8 @@ const HEALING: Nanos = 10 * SECOND;
 pub struct Council {
     pub leader: Option<u16>,
     pub voters: Vec<u16>,
+    /// Those of `voters` that are still joining.
+    pub learners: Vec<u16>,
 }
 
 /// A fault to apply or to undo.
@@ -142,6 +144,7 @@ impl Schedule {
             slack_ns: 0,
             one_way,
             voters: council.voters.clone(),
+            learners: council.learners.clone(),
             drained: Vec::new(),
             hung: Vec::new(),
         });
@@ -254,7 +257,8 @@ mod tests {
     }
 
     fn steps(mut schedule: Schedule) -> Vec<(Nanos, bool, Vec<Host>)> {
-        let council = Council { leader: Some(1), voters: vec![0, 1, 2, 3, 4] };
+        let council =
+            Council { leader: Some(1), voters: vec![0, 1, 2, 3, 4], ..Council::default() };
         let mut steps = Vec::new();
         while let Some(now) = schedule.next_at() {
             let step = schedule.next(now, &council).unwrap();
@@ -297,7 +301,7 @@ mod tests {
     fn a_fault_at_the_leader_waits_for_one_and_healing_undoes_it() {
         let mut schedule = schedule(r#"{at_s = 1, target = "leader"}"#);
         assert_eq!(schedule.next(SECOND, &Council::default()), None);
-        let council = Council { leader: Some(2), voters: vec![] };
+        let council = Council { leader: Some(2), voters: vec![], ..Council::default() };
         let step = schedule.next(2 * SECOND, &council).unwrap();
         schedule.done(2 * SECOND + 7, &step);
         assert_eq!(schedule.heal(9 * SECOND)[0].targets, [Host::Server(2)]);

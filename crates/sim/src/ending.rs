@@ -19,6 +19,8 @@ const HEAL_WITHIN: Duration = Duration::from_secs(120);
 const ROUTINE_SCRUB_WITHIN: Duration = Duration::from_secs(70);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const OPERATOR_WAITS: Duration = Duration::from_secs(10);
+/// A server's minute, less what its clock may be fast.
+const DISK_GIVEN_UP_AFTER: lab::Nanos = 59 * lab::SECOND;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const AWAIT_EVERY: Duration = Duration::from_micros(500);
 const MAX_OPEN_READS: usize = 64;
@@ -27,6 +29,7 @@ const LAST_WRITE_BYTES: u32 = 20_000;
 impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
+        self.restart_servers_whose_disks_hung();
         if self.hazards.operator {
             self.vouch_for_disks_if_leaderless();
         }
@@ -56,6 +59,20 @@ impl World {
         match self.audit() {
             Ok(audit) => self.history.audit = Some(audit),
             Err(why) => self.complain("audit", why),
+        }
+    }
+
+    /// A server gives up a disk that hangs for a minute, and tries it again only at its next start.
+    /// Until then the copies on that disk can be neither used nor freed.
+    fn restart_servers_whose_disks_hung(&mut self) {
+        for number in 0..self.machines.len() as u16 {
+            let hangs = &self.machine(number).ailments.hangs;
+            if hangs.iter().any(|hang| hang.end - hang.start >= DISK_GIVEN_UP_AFTER) {
+                self.stop(Host::Server(number), FaultKind::Kill);
+                self.machine(number).up = true;
+                self.start_processes(number);
+                self.run_to(self.now + OPERATOR_WAITS);
+            }
         }
     }
 

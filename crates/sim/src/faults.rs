@@ -185,9 +185,12 @@ impl World {
         let newest =
             self.voters().map(|(_, core)| core.ledger()).max_by_key(|ledger| ledger.index());
         if let Some(ledger) = newest.filter(|ledger| ledger.index() >= self.seats.0) {
-            let servers = ledger.map().seats.iter().map(|seat| seat.server.0);
-            self.seats = (ledger.index(), servers.collect());
+            let seats = ledger.map().seats.iter();
+            let voters = seats.clone().map(|seat| seat.server.0).collect();
+            let learners =
+                seats.filter(|seat| seat.joining.is_some()).map(|seat| seat.server.0).collect();
+            self.seats = (ledger.index(), Council { leader: None, voters, learners });
         }
-        Council { leader, voters: self.seats.1.clone() }
+        Council { leader, ..self.seats.1.clone() }
     }
 }

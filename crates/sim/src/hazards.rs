@@ -3,9 +3,11 @@
 //! A hazard that the cluster may take time over gives another form to one kind of the workload's
 //! faults, so the checker excuses exactly what it would for that fault.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use chunkcast_check::Fault;
 use chunkcast_client::core::Call;
 use chunkcast_lab::{FaultKind, Host, Nanos, Step};
 use chunkcast_wire::{Request, ServerId};
@@ -55,6 +57,9 @@ pub struct Ailments {
     pub drain_wanted: bool,
     /// The numbers of the faults that a drain stood in for.
     pub drained_in: Vec<usize>,
+    /// For each of those faults, the last time at which the order that ends its drain had yet to
+    /// take effect.
+    pub drained_until: BTreeMap<usize, Nanos>,
 }
 
 impl World {
@@ -118,6 +123,17 @@ impl World {
     /// a voter cannot vote.
     pub fn record_hazards(&mut self) {
         for (number, machine) in (0..).zip(&self.machines) {
+            // A drain lasts until it is called off, and a cut may keep the admin from doing so.
+            for (&fault, &until) in &machine.ailments.drained_until {
+                let cut_off = |cut: &Fault| {
+                    cut.kind == FaultKind::Partition
+                        && (cut.start_ns..=cut.end_ns.unwrap_or(Nanos::MAX)).contains(&until)
+                };
+                if self.history.faults.iter().any(cut_off) {
+                    let end = &mut self.history.faults[fault].end_ns;
+                    *end = end.map(|end| end.max(until));
+                }
+            }
             for &fault in &machine.ailments.drained_in {
                 self.history.faults[fault].drained.push(Host::Server(number));
             }
@@ -139,6 +155,10 @@ impl World {
         self.keep_following();
         // An order can be lost or late, so the admin repeats it until the map agrees.
         for (server, draining) in self.drains_amiss() {
+            let (now, ailments) = (self.elapsed(), &mut self.machine(server.0).ailments);
+            if let Some(&fault) = ailments.drained_in.last().filter(|_| !draining) {
+                ailments.drained_until.insert(fault, now);
+            }
             let order = Call::AskVoter(Request::Drain { server, draining });
             self.start_errand(Host::Conductor, order, ORDER_TIMEOUT);
         }

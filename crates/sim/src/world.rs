@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use chunkcast_check::{self as check, History, Op, Outcome};
 use chunkcast_fabric::FabricConfig;
-use chunkcast_lab::{Host, Nanos, Workload, seconds};
+use chunkcast_lab::{Council, Host, Nanos, Workload, seconds};
 use chunkcast_transfer::Transport;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{ServerId, Time};
@@ -24,6 +24,9 @@ use crate::processors::Processors;
 
 /// How often machines restart what has failed on them.
 const SUPERVISE_EVERY: Duration = Duration::from_millis(500);
+/// What even the smallest store cannot give to chunks: its journal, the segment that it keeps for
+/// compaction, and a remainder that is too small for a chunk. It matters only on the draws' tiny disks.
+const DISK_OVERHEAD_BYTES: u64 = 384 << 10;
 const MAX_CLOCK_OFFSET_NS: u64 = 10_000_000_000_000;
 
 pub struct World {
@@ -43,7 +46,7 @@ pub struct World {
     pub clients: BTreeMap<Host, ClientHost>,
     pub history: History,
     /// The highest index that any voter has applied, and the servers that had seats then.
-    pub seats: (u64, Vec<u16>),
+    pub seats: (u64, Council),
     pub audit_ack_at: Time,
     pub processors: Processors,
     /// Packets that found a socket's buffer full.
@@ -62,6 +65,9 @@ impl World {
         hollow: bool,
     ) -> World {
         let mut rng = SmallRng::seed_from_u64(workload.seed);
+        let mut header = workload.history_header();
+        let overhead = DISK_OVERHEAD_BYTES * (1 + u64::from(hazards.extra_disks));
+        header.disk_bytes = header.disk_bytes.map(|bytes| bytes.saturating_sub(overhead));
         World {
             workload: workload.clone(),
             transport,
@@ -74,8 +80,8 @@ impl World {
             rng,
             machines: Vec::new(),
             clients: BTreeMap::new(),
-            history: History { header: workload.history_header(), ..History::default() },
-            seats: (0, Vec::new()),
+            history: History { header, ..History::default() },
+            seats: (0, Council::default()),
             audit_ack_at: Time::ZERO,
             processors: Processors::new(workload.processors.clone()),
             socket_drops: 0,

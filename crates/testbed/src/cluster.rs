@@ -326,6 +326,7 @@ pub fn council(status: &ClusterStatus) -> Council {
     Council {
         leader: status.leader.map(|leader| leader.0),
         voters: voters.map(|seat| seat.server.0).collect(),
+        learners: Vec::new(),
     }
 }
 

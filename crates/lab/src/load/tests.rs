@@ -147,6 +147,7 @@ fn catching_up_counts_from_the_last_fault_until_the_backlog_is_gone() {
             slack_ns: 0,
             one_way: false,
             voters: Vec::new(),
+            learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
         };

@@ -76,6 +76,7 @@ mod tests {
             slack_ns: 0,
             one_way: false,
             voters: Vec::new(),
+            learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
         };
