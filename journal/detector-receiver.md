@@ -40,3 +40,10 @@ is read would tie the detector to the disk's fsync. A checksum in the file's nam
   `CHUNKCAST_OUTAGE_S=30 scripts/test-python -k outage`. CI runs it with 2 s.
 - For the simulator's series, `nxcheck -a NXmx` finds no error and 7 warnings. DIALS imports one sweep of 20 images, with the
   beam centre at (2049.38, 2163.62) and a distance of 237.159 mm, as the detector said.
+- Goodput, from `python/bench/goodput.py --kinds ingest no-spool`, with twelve servers in memory. The machine was busy, so these runs show only that the receiver
+  is level with the Rust client. It also keeps more writes in flight than that benchmark's Rust writer does.
+
+| MB/s, median and worst of three | Rust writer | Receiver | With `--spool-gb 0` |
+|---|---|---|---|
+| 4 MB frames | 741, 646 | 729, 582 | 842, 716 |
+| 16 kB frames | 267, 258 | 326, 256 | 343, 270 |

@@ -36,6 +36,19 @@ Two writers with `If-None-Match: *` and the same bytes both won, since the same 
 Our first idea, a separate chunk as the lock, fails if its taker dies before writing the object. Instead a conditional write is always stored with a manifest that holds a
 random token. Rivals then differ, and the log picks one in the same step that creates the object.
 
+## What was measured
+
+Once each, with a release build on a busy machine of 32 cores. There were three servers on unicast, with at least two of their folders in memory.
+
+| A file of 5 GB | In | Out | Most memory |
+|---|---|---|---|
+| `put` and `get -o` | 7.6 s | 3.8 s | 119 MiB |
+| Python's `upload` and `download` | 9.0 s | 3.9 s | 139 MiB |
+| `aws s3 cp` | 19.4 s | 16.0 s | 257 MiB in the gateway |
+
+Each download had the source's checksum. `s5cmd cp` of 24 files of 60 MB now takes 3.2 s with its defaults, and the gateway grows to 658 MiB. Another client's
+25 reads in that time all succeeded.
+
 ## What went wrong
 
 The Python binding aborted at its first large file. The hasher needs a stricter alignment than Python gives its objects, so writers and readers are boxed.
