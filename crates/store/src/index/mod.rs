@@ -192,9 +192,10 @@ impl Index {
     }
 
     fn copies_in(&self, mut range: KeyRange, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
-        let mut copies = Vec::new();
+        let (mut copies, mut rows) = (Vec::new(), limit.min(PAGE_ROWS));
         while copies.len() < limit {
-            let page = self.page(&range)?;
+            let page = self.page(&range, rows)?;
+            rows = PAGE_ROWS;
             copies.extend(page.copies);
             let Some(next_key) = page.next_key else { break };
             range.start = next_key;
@@ -203,13 +204,13 @@ impl Index {
         Ok(copies)
     }
 
-    /// Each layer gives its first [`PAGE_ROWS`] rows. The first so many of the whole are among them.
-    fn page(&self, range: &KeyRange) -> io::Result<RowPage> {
+    /// Each layer gives its first `count` rows. The first so many of the whole are among them.
+    fn page(&self, range: &KeyRange, count: usize) -> io::Result<RowPage> {
         loop {
             let mut rows: BTreeMap<Vec<u8>, Option<Slot>> = BTreeMap::new();
             let state = lock(&self.state);
             for layer in state.layers() {
-                for (key, changed) in layer.range(range.clone()).take(PAGE_ROWS) {
+                for (key, changed) in layer.range(range.clone()).take(count) {
                     rows.entry(key.clone()).or_insert(changed.slot);
                 }
             }
@@ -219,12 +220,11 @@ impl Index {
             scan_table(&*self.table, range, |key, value| {
                 rows.entry(key.into()).or_insert(Some(rows::slot(value)?));
                 found += 1;
-                Ok(found < PAGE_ROWS)
+                Ok(found < count)
             })?;
 
-            let next_key = rows.keys().nth(PAGE_ROWS - 1).cloned().map(successor);
-            let rows =
-                rows.into_iter().take(PAGE_ROWS).filter_map(|(key, slot)| Some((key, slot?)));
+            let next_key = rows.keys().nth(count - 1).cloned().map(successor);
+            let rows = rows.into_iter().take(count).filter_map(|(key, slot)| Some((key, slot?)));
             let state = lock(&self.state);
             let (live, hidden): (Vec<_>, Vec<_>) = rows.partition(|(_, slot)| state.counts(slot));
             // A copy that was moved meanwhile, out of a segment that then ended, only looks hidden.
@@ -271,7 +271,7 @@ impl Index {
         }
         let mut range = rows::run_range(COPY, run);
         range.start = sweep.next_key.clone().unwrap_or(range.start);
-        self.page(&range)
+        self.page(&range, PAGE_ROWS)
     }
 
     /// Records that the copies of a [`Index::sweep_page`] are freed.
