@@ -21,6 +21,14 @@ All in the simulator, with 12 servers, 8,000 writes of 4 kB a second, fsyncs of 
 Larger turns are nearly free, because small chunks share fsyncs and log entries. Shorter rests are not free for large chunks, which is what the rests were made for.
 So turns hold 512, and the rest is shortened only before a chunk that has one copy left. The server sees that from its map; it cannot see a damaged copy that way, and those rest as before.
 
+## Lost errands
+
+On real processes the first three runs of `last-copies.toml` gave 1,219, 10,777 and 11,705 last copies a second. The slow run took 12 s, which matches the 10 s for which the leader
+waited for an errand whose server was finishing others. We guessed that fetches had failed, but later runs had up to 897 overdue errands and no failed fetch. Advice may be lost when a
+server changes voters; we did not confirm that. The cure does not depend on the cause: a server works in order, so an errand is given out again once one that was given 300 ms later has finished.
+
+After that, three runs gave 5,427, 10,401 and 11,607 a second, with no frame lost and a p99 of 49 to 95 ms. They were of a debug build, on real multicast and tmpfs, on a machine that was busy with other work.
+
 ## While runs are retired
 
 The leader gives a server only so many errands at once. An errand for a chunk that was then retired could never finish, so it held its place for 3 s, after which its server was

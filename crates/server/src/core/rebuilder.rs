@@ -152,6 +152,7 @@ impl Rebuilder {
                     );
                 }
                 None => {
+                    tracing::debug!(id = %record.chunk.id, "no holder gave the chunk to be rebuilt");
                     self.close(&record.chunk);
                     wake = now;
                 }

@@ -16,6 +16,11 @@ const MAX_BYTES_PER_SERVER: u64 = 32 << 20;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Even if its server finishes others meanwhile.
 const MAX_ERRAND_AGE: Duration = Duration::from_secs(10);
+/// A server takes its errands in order. So one that is still open, when another that was given this
+/// much later has finished, was lost: the advice never came, or the fetch failed. A large chunk gets
+/// its own time on top, at a slow pace.
+const OVERTAKEN_BY: Duration = Duration::from_millis(300);
+const SLOWEST_NANOS_PER_BYTE: u64 = 100;
 /// How long a server is the last choice after it ran out of patience.
 const AVOID_FOR: Duration = Duration::from_secs(5);
 /// After this many failures, any rack is better than a missing copy.
@@ -33,6 +38,8 @@ struct Load {
     chunks: u32,
     bytes: u64,
     last_success: Time,
+    /// When the newest errand that it has finished was given.
+    finished_through: Time,
     avoid_until: Time,
 }
 
@@ -108,6 +115,7 @@ impl Errands {
         if let Some(errand) = self.open.remove(id) {
             let load = self.unload(&errand);
             (load.last_success, load.avoid_until) = (now, Time::ZERO);
+            load.finished_through = load.finished_through.max(errand.started);
         }
     }
 
@@ -128,12 +136,42 @@ impl Errands {
         for (_, errand) in &overdue {
             self.unload(errand).avoid_until = now + AVOID_FOR;
         }
-        overdue.into_iter().map(|(id, errand)| (id, errand.server)).collect()
+        // These say nothing against their servers, which are getting on with other errands.
+        let overtaken = self.open.extract_if(.., |_, errand| {
+            let fetching = Duration::from_nanos(u64::from(errand.size) * SLOWEST_NANOS_PER_BYTE);
+            self.loads[&errand.server].finished_through >= errand.started + OVERTAKEN_BY + fetching
+        });
+        let overtaken: Vec<_> = overtaken.collect();
+        for (_, errand) in &overtaken {
+            self.unload(errand);
+        }
+        overdue.into_iter().chain(overtaken).map(|(id, errand)| (id, errand.server)).collect()
     }
 
     fn unload(&mut self, errand: &Errand) -> &mut Load {
         let load = self.loads.entry(errand.server).or_default();
         (load.chunks, load.bytes) = (load.chunks - 1, load.bytes - u64::from(errand.size));
         load
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_errand_is_given_out_again_once_later_ones_have_finished() {
+        let at = |millis| Time::ZERO + Duration::from_millis(millis);
+        let [lost, large, same_turn, later] =
+            ["a", "b", "c", "d"].map(|id| ChunkId::new(id).unwrap());
+        let (mut errands, server) = (Errands::default(), ServerId(1));
+        errands.start(at(0), lost.clone(), server, 4000);
+        errands.start(at(0), large, server, 64 << 20);
+        errands.start(at(10), same_turn.clone(), server, 4000);
+        errands.start(at(400), later.clone(), server, 4000);
+        errands.finish(at(500), &same_turn);
+        assert_eq!(errands.take_overdue(at(550)), []);
+        errands.finish(at(600), &later);
+        assert_eq!(errands.take_overdue(at(650)), [(lost, server)]);
     }
 }
