@@ -36,6 +36,9 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Reads without a leader](reads-without-a-leader.md)
 - [A share for each key](client-shares.md)
 - [Keeping 288 million records](placement-table.md)
+- [Clearing a run's records without tombstones](clearing-ranges.md)
+- [A snapshot that the log need not outlast](live-snapshots.md)
+- [Room for the log](room-for-the-log.md)
 - [Driving raft-rs without its Ready loop](driving-raft.md)
 - [A voter on an old disk](old-disks.md)
 - [When a voter's own disk hangs, rots or fills](voters-own-disks.md)

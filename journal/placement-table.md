@@ -49,3 +49,5 @@ Objects were all dated 1970, so every `aws s3 sync` uploaded everything again. R
 The voter hands the time to the table and not to the ledger, so the rule cannot read it. In a row it takes six bytes and follows the old
 fields, so that older rows stay valid and simply have no time. Each run's totals keep its first and last, and `chunkcast runs` reads only those rows.
 Holders do not keep the time, so a record that `recover` rebuilds from them is dated by that recovery.
+
+The library that these figures were taken on has since been [replaced](clearing-ranges.md).

@@ -23,6 +23,8 @@ for the prefix, again after every start, because a crash or an old disk can brin
 Records are removed 4,096 at a time by log entries, not by each voter at its leisure, so that the counts in `status`
 stay the same on all voters.
 
+That was too slow, and its tombstones froze the voters. A run is now [cleared as one range](clearing-ranges.md).
+
 **Two mistakes caught before they ran.** Voters drop removed records from their tables at different times, so
 purging `a` after `a/b` would have counted differently on each; a purge now jumps over runs that are purged already.
 And a server that swept before registering would have raised its disk's mark, which could hide a rollback.

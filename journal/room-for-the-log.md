@@ -1,0 +1,19 @@
+# Room for the log
+
+**Problem.** Five servers filled their disks with frames, and the operator added five empty ones, as the runbook says. The table grows with every commit in the
+cluster, so it then used up the fixed reserve of 128 MiB on all five voters at the same moment. After that even `retire` failed, and nothing could free space.
+
+| Option | Weakness |
+|---|---|
+| A larger fixed reserve | One shift's table is 14 GB, and a test cluster's disks have 1 GB. Any fixed figure is wrong for one of them. |
+| A reserve that follows the table | Chunks that are stored cannot be asked to leave, so it only postpones the day. |
+| Move seats to servers with room | It needs such a server, and time. |
+| Refuse writes when any voter is short | One full disk would stop the cluster, although two dead voters do not. |
+| Refuse writes when the log needs a voter that is short | By itself it would stop writes early, since chunks take the space first. |
+
+**Choice.** The second and the last together, and seats move as well. The reserve is 192 MiB plus the table's size, so the table can double after the disk is full of chunks, or
+take a snapshot beside it. Writes stop when the voters that answer and have 128 MiB free are no majority. These were settled on paper. In the case above, with IDs of 200 bytes and before
+seats moved for want of space, the cluster took 260,000 more chunks, then said `busy` with 133 MiB free on the fullest voter, and `retire` worked.
+
+**What is left.** One or two voters that are short, with nowhere to move to, still fill their disks while the other three carry on. The voter also ignores `disk_gb`: its
+space is taken from the chunks' share, but a table that more than doubles on a full server exceeds the setting.
