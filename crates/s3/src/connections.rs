@@ -26,6 +26,8 @@ const MAX_CONNECTIONS: usize = 1024;
 const BUFFER_BYTES: usize = 64 << 10;
 /// `s3s` gathers a browser's form upload, of up to 64 MiB, before it checks who sent it.
 const MAX_FORM_UPLOADS: usize = 2;
+/// Browsers do not retry, so a form waits a while for its turn. It holds only its connection then.
+const WAIT_FOR_FORM_TURN: Duration = Duration::from_secs(5);
 const FORM_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A peer that takes no bytes for this long loses its connection, and the memory of its download.
 const STALLED_PEER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -133,7 +135,8 @@ impl Connections {
         if !is_form_upload(&request) {
             return dialect::call(&self.service, request).await;
         }
-        let Ok(_turn) = self.form_uploads.try_acquire() else {
+        let turn = tokio::time::timeout(WAIT_FOR_FORM_TURN, self.form_uploads.acquire()).await;
+        let Ok(Ok(_turn)) = turn else {
             return refuse(s3_error!(SlowDown, "too many form uploads at once"));
         };
         let response = tokio::time::timeout(FORM_UPLOAD_TIMEOUT, self.service.call(request)).await;
