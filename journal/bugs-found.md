@@ -515,3 +515,10 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** an overload seed of the simulator, as *minority-refuses*. The write was acknowledged 2.02 s after the cut.
 - **Cause:** a committed write waited up to 2 s for a holder that answered but had not yet marked the chunk committed.
 - **Fix:** once the majority is lost it ends with `no-majority`, and a retry settles it; `a_minority_does_not_wait_for_a_slow_holder`.
+
+## Open: no leader for 1.4 s with four voters up, when the first leader after a restart of all dies at once
+
+- **Showed:** seed 2155 at commit 6a206f6, as *no-majority-has-cause*; one of 3,200 seeds. Later commits changed its timing, not the cause.
+- **Cause, as the log suggests it:** the other four had a floor that only the dead leader had reached. They measure it again only after 1 s, and
+  that survey then waits up to 600 ms for voters that are still recovering. A client says `no-majority` after 1.1 s.
+- **Not mended.** Both waits are part of the rule for old disks. Nothing is lost, and a retry succeeds.

@@ -48,6 +48,12 @@ fn the_backlog_of_an_outage_clears() {
 #[test]
 fn without_a_window_of_writes_the_backlog_prolongs_the_outage() {
     plant(Some(Flaw::NoWriteWindow));
-    let report = report(OUTAGE, &[]);
-    assert!(report.longest_stall_ms > 4000.0, "{report}");
+    for seed in 1..=3 {
+        let report = report(OUTAGE, &[format!("seed={seed}")]);
+        // The majority is back at 4 s. A stray acknowledgement would end a stall, so count goodput.
+        let afterwards = report.timeline.iter().filter(|tick| (4.0..6.5).contains(&tick.at_s));
+        let acked_mb: f64 = afterwards.map(|tick| tick.goodput_mb_s / 10.0).sum();
+        let offered_mb = 2.5 * 400.0 * 8000.0 / 1e6;
+        assert!(acked_mb < offered_mb / 10.0 && report.violations > 0, "{report}");
+    }
 }
