@@ -66,8 +66,21 @@ the time, and the relay's threads as long. A fair scheduler gives the one thread
   and `a_voter_that_wakes_in_a_minority_vouches_for_no_leader` caught that.
 - [Reads wait longer](reads-without-a-leader.md) before they ask all servers.
 
-Failover did not suffer. In `leader-failure.toml` the longest stall went from 275 to 241 ms in the simulator, and was 240 ms on the relay. Both are from before the slack,
-which is zero while heartbeats are regular.
+Failover did not suffer. With all of this, the longest stall in `leader-failure.toml` is 268 ms in the simulator, where it was 275, and 243 ms on the relay.
+
+## What the claim path carries
+
+On a quiet machine of 32 cores, on tmpfs, three runs each. The newer commit also has all the other work on overload.
+
+| | fcad07b | 68e01d9 |
+|---|---|---|
+| `catch-up.toml` on multicast, no faults, 80,000 chunks a second for 6 s: frames lost | not run | 0, 0, 0 |
+| The same: p99, ms | | 48, 54, 842 |
+| `bench-log`, thousands of decisions a second | 137, 146, 149 | 131, 131, 145 |
+| One write of 8 kB at a time, on the relay: median, ms | 2.19, 2.22, 2.71 | 2.54, 2.64, 2.66 |
+
+So the log is no faster, and its one thread is still the limit. A lone write may have become 0.4 ms slower. The ranges overlap, but runs on the busy machine leaned
+the same way. We counted about as many wake-ups for each write as before, and have not found a cause.
 
 ## One of each
 
