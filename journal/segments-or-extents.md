@@ -43,6 +43,19 @@ compact. Segments won on what grows with the number of chunks.
 - The weak cases of segments shrink as the store grows. They lose half a record for each segment, which is 7% of the 27 MB segments here and
   under 1% of the 256 MiB segments of a real disk. The 300 runs mixed because this store may open only about 60 segments; a large one opens 256.
 
+**In the whole cluster.** `bench workloads/shift.toml --fabric multicast` on an otherwise idle virtual machine with 32 cores, at `ae1fcdd` and `b0972be`.
+Each figure is one run, and all runs are listed; none lost a frame or broke a promise. Flat out is `--no-faults` with `writers.chunks_per_s=0` and
+`writers.in_flight=4`, and new and empty adds `runs.length_s=0` and `runs.keep=0`. These are fixed rates, not a search.
+
+| MB/s (p99 / longest wait, ms) | tmpfs, `disk_gb=4.5` | ext4 |
+|---|---|---|
+| Flat out, new and empty | 947, 1,546 and 2,150 (96 / 120), as the memory warmed | 320 (1,303 / 1,735) |
+| Flat out, retiring | 2,305 and 2,346 (98 / 144) | 611 (468 / 499), `disk_gb=2` |
+| With its faults, at a fixed rate | 1,955 (40 / 206) at 580 a second; 2,326 (116 / 339) at 690 | 503 (242 / 420) at 150, `disk_gb=1` |
+
+The steady state is faster than a new cluster, because it writes to space that is allocated already. On tmpfs the processors are the limit, at 10 to 13 s
+for each GB. The virtual disk's own speed moved between 125 and 1,190 MB/s of payload during these runs, so its column shows little more than that.
+
 **What stays weak.** With more runs at once than open segments, a nearly full store that is written flat out refuses writes while compaction
 catches up, and writes each byte one and a half times.
 
