@@ -177,6 +177,28 @@ pub const BATCH_DELAY_MAX: Duration = ms(50);
 pub const WRITE_DURATION: TimeoutBounds =
     TimeoutBounds { min: ms(10), initial: ms(100), max: ms(5000) };
 
+/// How long a writer waits for a server's answer before it asks again.
+pub const TRANSFER_RETRY: TimeoutBounds =
+    TimeoutBounds { min: ms(1), initial: ms(10), max: ms(250) };
+
+/// The least silence after which a writer does without a member. It is longer than a switch's brief
+/// outage.
+pub const MEMBER_SILENCE_MIN: Duration = ms(4);
+
+/// The pause before a server that was silent, or that refused, is probed again.
+pub const SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(640));
+
+/// The same for a server that said `busy`, which seldom lasts for long.
+pub const BUSY_SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(20));
+
+/// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
+/// times as long, as more copies would only lengthen a queue that all servers may share.
+pub const WRITE_STALL: Duration = ms(5000);
+
+/// A keeper that gains no piece for this long, while another has more, is late whatever the usual
+/// times say: a fault that has just ended may have stretched those to seconds.
+pub const KEEPER_STARVED: Duration = ms(1500);
+
 /// A writer asks about each open transfer at least this often.
 pub const TRANSFER_KEEPALIVE: Duration = ms(500);
 

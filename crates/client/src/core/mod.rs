@@ -53,6 +53,7 @@ pub struct ClientCore {
     review_at: Time,
     /// The route and map version at the last review.
     reviewed: (u64, u64),
+    had_leader: bool,
 }
 
 struct Open {
@@ -132,6 +133,7 @@ impl ClientCore {
             agenda: BTreeSet::new(),
             review_at: now,
             reviewed: (0, 0),
+            had_leader: false,
         }
     }
 
@@ -333,6 +335,11 @@ impl Core for ClientCore {
             self.sender.set_map(map);
         }
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
+        let has_leader = self.attachment.route().is_some();
+        if has_leader && !self.had_leader {
+            self.sender.on_majority_back();
+        }
+        self.had_leader = has_leader;
         if now >= self.review_at || standing != self.reviewed {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
             // Thousands of writes may be queued, just when there is no time to advance them all.

@@ -19,6 +19,13 @@ const LONGEST_GAP_IN_QUEUE: Duration = Duration::from_millis(500);
 /// Credit lasts this long at the granted pace, so that neither a lost status nor a process that
 /// is slow to wake stalls the writer.
 const CREDIT_SECONDS: f64 = 0.02;
+/// Credit is renewed when one over this of it is left. Six members renew for each transfer, and
+/// reading their statuses is a large part of a fast writer's work.
+const CREDIT_LEFT_AT_RENEWAL: u32 = 3;
+/// A share that falls is told soon, since a queue is growing. One that rises can wait for the next
+/// renewal, unless it has risen a lot.
+const SHARE_FALL_TO_TELL: f64 = 0.9375;
+const SHARE_RISE_TO_TELL: f64 = 1.25;
 /// Every open transfer has this much credit whatever others hold, which rules out deadlock.
 const LEAST_CREDIT_PIECES: u32 = 4;
 
@@ -175,9 +182,10 @@ impl Inbound {
         self.keep && self.gaps().is_some_and(Gaps::is_whole)
     }
 
-    /// Whether the writer's credit runs low, or its share has moved by a sixteenth.
+    /// Whether the writer's credit runs low, or its share has moved far enough to be worth telling.
     pub fn owes_credit(&self, share: f64) -> bool {
-        let moved = share > self.told_share * 1.0625 || share < self.told_share * 0.9375;
+        let moved = !(self.told_share * SHARE_FALL_TO_TELL..=self.told_share * SHARE_RISE_TO_TELL)
+            .contains(&share);
         self.talkative
             && self.expects_data()
             && (moved || self.gaps().is_some_and(|gaps| gaps.frontier() >= self.renew_at))
@@ -203,8 +211,11 @@ impl Inbound {
         let window =
             paced.clamp(2 * LEAST_CREDIT_PIECES, u32::MAX).min(self.room_in_pieces(allowance));
         self.limit = self.limit.max(frontier + window).min(self.pieces);
-        self.renew_at =
-            if self.limit == self.pieces { u32::MAX } else { self.limit - window * 2 / 3 };
+        self.renew_at = if self.limit == self.pieces {
+            u32::MAX
+        } else {
+            self.limit - window / CREDIT_LEFT_AT_RENEWAL
+        };
         self.told_share = allowance.share;
         Progress::Receiving { have, limit: self.limit }
     }

@@ -163,6 +163,11 @@ impl Sender {
         self.stuck_until = Time::ZERO;
     }
 
+    /// Call when the caller's own voter has found a leader. The servers will have too, or soon will.
+    pub fn on_majority_back(&mut self) {
+        self.shared.peers.on_majority_back();
+    }
+
     /// Queues a chunk, which is retried and re-routed until [`Sender::finish`]. A `token` that is in
     /// use is ignored.
     pub fn start(&mut self, now: Time, token: u64, chunk: Chunk, bytes: Bytes) {

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::{BUSY_SERVER_PROBE, SERVER_PROBE};
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use crate::from_kb_s;
 
 /// An older report is no ground to prefer or to avoid a server.
 const REPORT_LIFE: Duration = Duration::from_secs(2);
-const FIRST_REST: Duration = Duration::from_millis(4);
-const LONGEST_REST_IF_BUSY: Duration = Duration::from_millis(16);
-const LONGEST_REST: Duration = Duration::from_millis(512);
+/// One answer raises a server's own round trip as if it took at most twice the usual, plus this.
+const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
 /// The voters say when a full server has room again, so probing it is only a safeguard.
 const REST_IF_FULL: Duration = Duration::from_secs(8);
 /// A server is slow if its whole port is under this part of the pace that the best three allow, or
@@ -46,7 +48,9 @@ pub struct Peer {
     health: Health,
     /// It is left alone until then, and if it is not in good health, probed next.
     rests_until: Time,
-    rest: Duration,
+    /// The rests that it has been given since it last stored a chunk.
+    rests: u32,
+    jitter: SmallRng,
     refused_at: Option<Time>,
     late_at: Option<Time>,
     /// How many copies we have lately asked it to keep.
@@ -66,7 +70,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn unknown() -> Peer {
+    fn unknown(seed: u64) -> Peer {
         Peer {
             addr: Addr::new(0.into(), 0),
             rack: 0,
@@ -74,7 +78,8 @@ impl Peer {
             listed_as_full: false,
             health: Health::Good,
             rests_until: Time::ZERO,
-            rest: FIRST_REST,
+            rests: 0,
+            jitter: SmallRng::seed_from_u64(seed),
             refused_at: None,
             late_at: None,
             copies: 0.0,
@@ -113,7 +118,7 @@ impl Peer {
     }
 
     pub fn refused_lately(&self, now: Time) -> bool {
-        self.refused_at.is_some_and(|at| now - at < LONGEST_REST)
+        self.refused_at.is_some_and(|at| now - at < SERVER_PROBE.longest)
     }
 
     pub fn was_late_lately(&self, now: Time) -> bool {
@@ -143,7 +148,7 @@ impl Peer {
     }
 
     pub fn on_stored(&mut self) {
-        self.rest = FIRST_REST;
+        self.rests = 0;
     }
 
     /// Whether to send it a probe now. Probes grow rarer for as long as it stays out of use.
@@ -174,8 +179,9 @@ impl Peer {
             return;
         }
         let busy = self.health == Health::Refusing(Refusal::Busy);
-        let rest = self.rest.min(if busy { LONGEST_REST_IF_BUSY } else { LONGEST_REST });
-        (self.rests_until, self.rest) = (now + rest, 2 * rest);
+        let policy = if busy { BUSY_SERVER_PROBE } else { SERVER_PROBE };
+        self.rests_until = now + policy.pause(self.rests, &mut self.jitter);
+        self.rests = self.rests.saturating_add(1);
     }
 
     pub fn next_burst_at(&self) -> Time {
@@ -198,6 +204,7 @@ impl Peer {
 #[derive(Default)]
 pub struct Peers {
     peers: Vec<Peer>,
+    seed: u64,
     /// When any server was last heard. Silence means little while we hear nobody.
     pub heard_at: Time,
     pub last_heard: Option<ServerId>,
@@ -212,9 +219,27 @@ pub struct Peers {
 }
 
 impl Peers {
+    pub fn new(seed: u64) -> Peers {
+        Peers { seed, ..Peers::default() }
+    }
+
+    fn grow_to(&mut self, count: usize) {
+        let new = self.peers.len() as u64..count as u64;
+        self.peers.extend(new.map(|number| Peer::unknown(self.seed.wrapping_add(number))));
+    }
+
+    /// Ends the rest of the servers that refused for want of a majority. A long outage has made their
+    /// probes rare, just when the backlog is waiting for them.
+    pub fn on_majority_back(&mut self) {
+        let refused = |peer: &&mut Peer| peer.health == Health::Refusing(Refusal::NoMajority);
+        for peer in self.peers.iter_mut().filter(refused) {
+            (peer.rests_until, peer.rests) = (Time::ZERO, 0);
+        }
+    }
+
     pub fn set_map(&mut self, map: &ClusterMap) {
         let count = map.members.last_key_value().map_or(0, |(id, _)| usize::from(id.0) + 1);
-        self.peers.resize(count.max(self.peers.len()), Peer::unknown());
+        self.grow_to(count);
         self.peers.iter_mut().for_each(|peer| peer.takes_writes = false);
         for (&server, member) in &map.members {
             let peer = &mut self[server];
@@ -228,7 +253,7 @@ impl Peers {
     pub fn set_full(&mut self, now: Time, full: &[ServerId]) {
         let full = BTreeSet::from_iter(full.iter().map(|server| usize::from(server.0)));
         let count = full.last().map_or(0, |last| last + 1);
-        self.peers.resize(count.max(self.peers.len()), Peer::unknown());
+        self.grow_to(count);
         for (number, peer) in self.peers.iter_mut().enumerate() {
             peer.set_listed_as_full(now, full.contains(&number));
         }
@@ -283,7 +308,7 @@ impl Peers {
             (peer.back_at, peer.rests_until) = (Some(now), now);
         } else if let Some(took) = took {
             peer.round_trip =
-                (peer.round_trip * 7 + took.min(2 * peer.round_trip + FIRST_REST)) / 8;
+                (peer.round_trip * 7 + took.min(2 * peer.round_trip + ROUND_TRIP_RISE)) / 8;
         }
         if peer.listed_as_full && report.refusal != Some(Refusal::NoSpace) {
             peer.rests_until = now;
@@ -344,7 +369,7 @@ mod tests {
     #[test]
     fn a_server_that_the_voters_list_as_full_is_left_alone_until_they_take_it_off() {
         let at = Location { server: ServerId(0), rack: 0, addr: "10.0.0.1:1".parse().unwrap() };
-        let (mut peers, later) = (Peers::default(), Time::ZERO + 4 * LONGEST_REST);
+        let (mut peers, later) = (Peers::default(), Time::ZERO + 4 * SERVER_PROBE.longest);
         peers.set_full(Time::ZERO, &[at.server]);
         peers.set_map(&ClusterMap::seed(at.addr, &[at], &[]));
         assert!(!peers[at.server].is_usable(later) && !peers[at.server].take_probe(later));

@@ -76,7 +76,7 @@ impl Shared {
             outlet: Outlet::new(config.rate_limit_bits, mtu),
             egress: Egress::default(),
             last_sent_to: Vec::new(),
-            peers: Peers::default(),
+            peers: Peers::new(config.seed),
             router: Router::default(),
             timing: Timing::new(),
             window: WriteWindow::new(),

@@ -2,64 +2,61 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::Time;
+use chunkcast_wire::timeouts::{MEMBER_SILENCE_MIN, TRANSFER_RETRY};
+use chunkcast_wire::{Time, TimeoutEstimator};
 
-const LEAST_RETRY: Duration = Duration::from_millis(1);
-const MOST_RETRY: Duration = Duration::from_millis(250);
-/// Longer than a switch's brief outage.
-const LEAST_PATIENCE: Duration = Duration::from_millis(4);
+/// The round trip that is assumed until one has been measured.
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Longer than any network that a cluster is built on.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
 
 /// The time that servers take to answer, scheduling noise included.
 pub struct Timing {
-    smoothed: Duration,
-    variation: Duration,
-    /// The slowest recent answer. Noise has a long tail that the variation does not show.
+    estimator: TimeoutEstimator,
+    /// The slowest recent answer. Noise has a long tail that the estimator's deviation does not show.
     peak: Duration,
     peak_at: Option<Time>,
 }
 
 impl Timing {
     pub fn new() -> Timing {
-        let guess = Duration::from_millis(2);
-        Timing { smoothed: guess, variation: guess, peak: 5 * guess, peak_at: None }
+        let estimator = TimeoutEstimator::new(TRANSFER_RETRY);
+        Timing { estimator, peak: TRANSFER_RETRY.initial, peak_at: None }
     }
 
     pub fn on_answer(&mut self, now: Time, took: Duration) {
         // Clipped, so that one server that wakes from a freeze does not slow every timer.
         let (took, outlier) = (took.min(4 * self.retry()), took.min(self.patience()));
-        match self.peak_at.replace(now) {
-            None => (self.smoothed, self.variation) = (took, took / 2),
+        let usual = self.round_trip();
+        if usual > LONG_ROUND_TRIP && took < usual / 8 {
             // Many answers that woke from a freeze together have built the estimate up, clipped or
             // not. Every NACK waits several round trips, so it has to come down at once.
-            Some(_) if self.smoothed > LONG_ROUND_TRIP && took < self.smoothed / 8 => {
-                self.smoothed /= 4;
-                (self.variation, self.peak) = (self.variation / 4, self.peak / 4);
-            }
-            Some(at) => {
-                self.variation = (self.variation * 15 + self.smoothed.abs_diff(took)) / 16;
-                self.smoothed = (self.smoothed * 15 + took) / 16;
-                let half_lives = (now - at).as_secs_f64() / PEAK_HALF_LIFE_SECONDS;
-                self.peak = self.peak.mul_f64((-half_lives.min(0.5)).exp2());
-            }
+            self.estimator = TimeoutEstimator::new(TRANSFER_RETRY);
+            self.estimator.on_sample(usual / 4);
+            self.peak /= 4;
+        } else {
+            self.estimator.on_sample(took);
         }
-        self.peak = self.peak.max(outlier).min(MOST_RETRY);
+        if let Some(at) = self.peak_at.replace(now) {
+            let half_lives = (now - at).as_secs_f64() / PEAK_HALF_LIFE_SECONDS;
+            self.peak = self.peak.mul_f64((-half_lives.min(0.5)).exp2());
+        }
+        self.peak = self.peak.max(outlier).min(TRANSFER_RETRY.max);
     }
 
     pub fn round_trip(&self) -> Duration {
-        self.smoothed
+        self.estimator.smoothed().unwrap_or(FIRST_ROUND_TRIP)
     }
 
     /// How long to wait for an answer before asking again.
     pub fn retry(&self) -> Duration {
-        (self.smoothed + (4 * self.variation).max(self.smoothed)).clamp(LEAST_RETRY, MOST_RETRY)
+        self.estimator.timeout().max(2 * self.round_trip()).min(TRANSFER_RETRY.max)
     }
 
     /// How long to wait for a server before doing without it.
     pub fn patience(&self) -> Duration {
-        (3 * self.retry() + self.peak).max(LEAST_PATIENCE)
+        (3 * self.retry() + self.peak).max(MEMBER_SILENCE_MIN)
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::{KEEPER_STARVED, WRITE_STALL};
 use chunkcast_wire::{
     Addr, Control, NetOut, Placement, Progress, REPLICAS, Refusal, Report, ServerId, Suspects,
     Time, TransferStatus, Verdict,
@@ -15,18 +16,12 @@ use super::payload::Payload;
 use super::window::Slot;
 use super::{Shared, Transport};
 
-/// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
-/// times as long, as more copies would only lengthen a queue that all servers may share.
-const STALL: Duration = Duration::from_secs(5);
-/// A keeper that gains no piece for this long, while another has more, is late whatever the
-/// usual times say: a fault that has just ended may have stretched those to seconds.
-const STARVED: Duration = Duration::from_millis(1500);
 /// Spares of a chunk that three keepers have stored give their memory back after this long.
 const SPARE_LIFE: Duration = Duration::from_millis(100);
 /// After members have fallen silent this often, multicast itself may be what fails.
 const STRIKES_FOR_UNICAST: u32 = 2;
 /// Unicast triples the bytes, so groups that are only busy are waited for.
-const WAIT_FOR_BUSY_GROUP: Duration = STALL;
+const WAIT_FOR_BUSY_GROUP: Duration = WRITE_STALL;
 const MAX_LEGS: usize = 12;
 
 pub struct Write {
@@ -302,7 +297,7 @@ impl Write {
             self.progress_at = now;
         }
         let writing = self.members().any(|member| member.counts() && member.step == Step::Writing);
-        if now - self.progress_at > if writing { 6 * STALL } else { STALL } {
+        if now - self.progress_at > if writing { 6 * WRITE_STALL } else { WRITE_STALL } {
             self.strikes += 1;
             return true;
         }
@@ -374,7 +369,7 @@ impl Write {
                 && !judged
                 && member.step == Step::Receiving
                 && (member.step, member.have) < best
-                && now - member.step_since.max(member.gained_at) >= STARVED
+                && now - member.step_since.max(member.gained_at) >= KEEPER_STARVED
             {
                 (member.late, member.lagging, member.needed) = (true, true, false);
                 member.starved_at = Some(now);
