@@ -29,7 +29,14 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
         });
         let span = crate::story::Span { from: story.first_sent, to: seen.at_ns };
         let was_away = || faults.felt(span).any(|blow| blow.disturbs(Host::Server(seen.server)));
-        if !(replaced && was_away() || faults.harmed(seen.server, story, seen.at_ns)) {
+        // Or another writer of the same chunk found the server too slow, and has had its own
+        // acknowledgement from three others by now. Any answer can be overtaken on its way.
+        let overtaken = story.ops.iter().any(|op| {
+            matches!(&op.outcome, Outcome::Acked(it)
+                if it.generation > seen.generation && !it.holders.contains(&seen.server))
+                && op.return_ns < seen.at_ns
+        });
+        if !(overtaken || replaced && was_away() || faults.harmed(seen.server, story, seen.at_ns)) {
             found.add(Rule::SyncedWhenAcked, story.id, || {
                 format!("server:{} lacked it at {:.6} s", seen.server, seconds(seen.at_ns))
             });
