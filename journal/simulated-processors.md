@@ -50,7 +50,19 @@ These runs are of the protocol as it was before writers had a window, with 8 kB 
 The last is the failure that we saw on 32 real machines. Its capacity with no fault was 374 MB/s, so it collapsed at a third of that.
 Sockets dropped 2.2 million datagrams, and the checker found 9,563 violations. With the window of writes and the new streams to the
 voters, the same workload gives 128, 0, 0, 0, 296, 344, 128: it catches up in 2.9 s, at 11 messages a decision, with no violation.
-`crates/sim/tests/overload.rs` runs a small version with the window on and off.
+
+**These figures overstate the collapse.** They are from the first scheduler, in which a turn could not be preempted. A paused server that woke
+to full sockets then held a core for as long as it took to read them, and in this layout all five voters share one machine of two cores. We found
+that out when a small version on slower processors broke promises even with every defence on. Turns now run in slices of 1 ms, and those
+violations are gone.
+
+With slices, turning off only the window of writes no longer stops goodput, as the defences on the streams remain. In
+`crates/sim/tests/overload.rs`, after 4 s with no majority, on three seeds:
+
+| | Caught up after | Best second, at 9.6 MB/s offered | Messages a decision |
+|---|---|---|---|
+| With the window | 4.2 to 4.3 s | 32 to 35 MB/s | 8.6 to 8.9 |
+| Without it | never, in the 9 s that were left | 15 to 22 MB/s | 18 to 24 |
 
 ## A writer's thread bounds the catching up
 
@@ -68,6 +80,7 @@ from a busy one and included the kernel's bridge. We left the costs as they were
   36 servers only slow down, as they did on real multicast.
 - **`six-hundred.toml` on one machine** did not collapse on 16 or 32 simulated cores, where the real one did. We did not find out why.
   Thousands of threads on one kernel may well cost more for each wake-up than hundreds do, and here that cost is fixed.
+- **Priorities.** A real voter asks the kernel for a higher one. Here all threads queue alike.
 - **Work with no traffic.** A core that scans all its open writes pays nothing for it.
 
 **A wrong result on the way.** The first runs did not slow down even on 8 shared cores, while reporting 17 cores' worth of work. A turn

@@ -127,6 +127,8 @@ pub struct Process {
     pub bill: Bill,
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
+    /// The processor time that the present turn needs beyond its present slice.
+    pub turn_left: Duration,
     pub last_turn_at: Time,
     /// Until then only a timer wakes it.
     pub nap_until: Time,
@@ -154,6 +156,7 @@ impl Process {
             has_backlog: false,
             bill: Bill::default(),
             outgoing: NetOut::default(),
+            turn_left: Duration::ZERO,
             last_turn_at: Time::ZERO,
             nap_until: Time::ZERO,
             dense_data: (Time::ZERO, 0),

@@ -142,14 +142,17 @@ impl World {
             let Cores { idle, waiting } = &mut self.processors.machines[machine];
             let Some((pid, runnable)) = waiting.pop_front_if(|_| *idle > 0) else { return };
             let Some(process) = self.process_mut(pid) else { continue };
-            if matches!(runnable, Runnable::Turn) && process.frozen.is_some() {
+            if matches!(runnable, Runnable::Turn)
+                && process.frozen.is_some()
+                && process.turn_left.is_zero()
+            {
                 process.state = ThreadState::Asleep;
                 continue;
             }
             // Before the turn, which may itself start a worker.
             self.processors.machines[machine].idle -= 1;
             let (time, due) = match runnable {
-                Runnable::Turn => (self.begin_turn(pid), Due::TurnEnd { machine }),
+                Runnable::Turn => (self.run_slice_of_turn(pid), Due::TurnEnd { machine }),
                 Runnable::Worker { left, then } if left > TIME_SLICE => {
                     let rest = Runnable::Worker { left: left - TIME_SLICE, then };
                     self.processors.machines[machine].waiting.push_back((pid, rest));
@@ -169,6 +172,17 @@ impl World {
     pub fn release_core(&mut self, machine: usize) {
         self.processors.machines[machine].idle += 1;
         self.dispatch(machine);
+    }
+
+    /// A kernel would preempt a long turn, such as that of a process that wakes to full sockets.
+    fn run_slice_of_turn(&mut self, pid: Pid) -> Duration {
+        let left = self.process(pid).map(|process| process.turn_left).filter(|it| !it.is_zero());
+        let left = left.unwrap_or_else(|| self.begin_turn(pid));
+        let slice = left.min(TIME_SLICE);
+        if let Some(process) = self.process_mut(pid) {
+            process.turn_left = left - slice;
+        }
+        slice
     }
 
     /// Hands the core what has arrived, and polls it. Returns how long that takes.
@@ -214,11 +228,15 @@ impl World {
         self.processors.charge(host, &std::mem::take(&mut process.bill))
     }
 
-    /// Sends what the turn has produced, and then goes on, naps or sleeps.
+    /// Sends what the turn has produced, and then goes on, naps or sleeps. If only a slice of the
+    /// turn has ended, the thread queues for the rest.
     pub fn end_turn(&mut self, pid: Pid) {
         let now = self.now;
         let _span = self.span(pid);
         let Some(process) = &mut self.processes[pid.0] else { return };
+        if !process.turn_left.is_zero() {
+            return self.queue_turn(pid);
+        }
         let computing = now - process.last_turn_at;
         self.network.flush(now, pid, &mut process.outgoing, computing);
         let wants_at = process.wants_at.min(self.carry_out_effects(pid));

@@ -45,15 +45,24 @@ fn the_backlog_of_an_outage_clears() {
     }
 }
 
+/// The same cluster with three times the load, and twice the outage.
 #[test]
-fn without_a_window_of_writes_the_backlog_prolongs_the_outage() {
-    plant(Some(Flaw::NoWriteWindow));
-    for seed in 1..=3 {
-        let report = report(OUTAGE, &[format!("seed={seed}")]);
-        // The majority is back at 4 s. A stray acknowledgement would end a stall, so count goodput.
-        let afterwards = report.timeline.iter().filter(|tick| (4.0..6.5).contains(&tick.at_s));
-        let acked_mb: f64 = afterwards.map(|tick| tick.goodput_mb_s / 10.0).sum();
-        let offered_mb = 2.5 * 400.0 * 8000.0 / 1e6;
-        assert!(acked_mb < offered_mb / 10.0 && report.violations > 0, "{report}");
-    }
+fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
+    let compare = |seed: u64| {
+        let heavier = ["writers.chunks_per_s=1200", "fault.0.for_s=4", "duration_s=14"];
+        let mut settings = Vec::from(heavier.map(String::from));
+        settings.push(format!("seed={seed}"));
+        let with = report(OUTAGE, &settings);
+        assert_eq!((with.violations, with.unsettled), (0, 0), "{with}");
+        plant(Some(Flaw::NoWriteWindow));
+        let without = report(OUTAGE, &settings);
+        assert_eq!(without.catch_up_s, None, "{without}");
+        let messages = |report: &Report| report.messages_per_decision.unwrap();
+        assert!(messages(&without) > 1.5 * messages(&with), "{with}\n{without}");
+    };
+    std::thread::scope(|scope| {
+        for seed in 1..=3 {
+            scope.spawn(move || compare(seed));
+        }
+    });
 }
