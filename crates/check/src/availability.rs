@@ -76,7 +76,7 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
         });
         let released = replaced
             && (faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults))
-                || a_retry_may_have_replaced(holder, read, story, faults));
+                || a_retry_may_have_replaced(holder, ack, read, story, faults));
         !released
             && read.outer().to < story.retirement.asked
             && !faults.felt(ack.outer()).any(disconnects)
@@ -99,9 +99,15 @@ fn may_release(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool
 }
 
 /// A retry replaces a holder that a fault keeps from answering it. That holder frees its copy
-/// afterwards, but only on the word of a majority.
-fn a_retry_may_have_replaced(holder: Host, read: &Timed, story: &Story, faults: &Faults) -> bool {
-    let puts = story.ops.iter().filter(|op| op.sent().is_some());
+/// afterwards, but only on the word of a majority. A put of other bytes replaces nobody.
+fn a_retry_may_have_replaced(
+    holder: Host,
+    ack: &Timed,
+    read: &Timed,
+    story: &Story,
+    faults: &Faults,
+) -> bool {
+    let puts = story.ops.iter().filter(|op| op.call == ack.call);
     puts.filter(|put| put.outer().from <= read.outer().to).any(|put| {
         let afterwards = Span { from: put.outer().from, to: read.outer().to };
         put.placement().is_none_or(|it| !it.holders.iter().any(|&at| Host::Server(at) == holder))

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use crate::excuse::Cause;
 use crate::faults::Blow;
 use crate::story::Span;
-use crate::{FaultKind, Host, Nanos, SECOND};
+use crate::{Fault, FaultKind, Host, Nanos, SECOND};
 
 const VOTERS: usize = 5;
 /// A client must be using a majority, or a holder, that has been up and in its reach for this long.
@@ -135,13 +135,23 @@ impl<'a> Outages<'a> {
             && self.majority_outage(server, stretch, Severity::DownOrSlow).is_none()
     }
 
-    /// The servers that may have had seats during `span`, and how many seats there were at least.
-    /// A history tells who had them only at the start of each fault.
-    fn voters_during(&self, span: Span) -> (BTreeSet<u16>, usize) {
+    /// A history tells who had seats only at the start of each fault. These are the faults that
+    /// tell it for `span`.
+    fn telling_of_seats(&self, span: Span) -> impl Iterator<Item = &'a Fault> + Clone {
         let begun = self.faults.partition_point(|it| it.span.from <= span.from);
-        let known =
-            self.faults[begun.saturating_sub(1)..].iter().take_while(|it| it.span.from <= span.to);
-        let faults = known.map(|it| it.blow.fault);
+        let from_the_last = self.faults[begun.saturating_sub(1)..].iter();
+        from_the_last.take_while(move |it| it.span.from <= span.to).map(|it| it.blow.fault)
+    }
+
+    /// Whether `server` was a learner whenever it was seen to have a seat during `span`.
+    fn was_only_a_learner(&self, server: u16, span: Span) -> bool {
+        let mut seated = self.telling_of_seats(span).filter(|it| it.voters.contains(&server));
+        seated.all(|it| it.learners.contains(&server))
+    }
+
+    /// The servers that may have had seats during `span`, and how many seats there were at least.
+    fn voters_during(&self, span: Span) -> (BTreeSet<u16>, usize) {
+        let faults = self.telling_of_seats(span);
         let votes = faults.clone().map(|it| it.voters.len().saturating_sub(it.learners.len()));
         let seats = votes.min().unwrap_or(VOTERS).min(VOTERS);
         (faults.flat_map(|it| &it.voters).copied().collect(), seats)
@@ -158,8 +168,11 @@ impl<'a> Outages<'a> {
                 during.iter().filter(|it| it.separates(Host::Server(voter), client, severity));
             culprits.max_by_key(|it| it.span.to)
         };
-        let culprits: Vec<_> = voters.into_iter().filter_map(blame).collect();
-        if culprits.len() * 2 < seats {
+        let (absent, culprits): (Vec<u16>, Vec<&&Outage>) =
+            voters.into_iter().filter_map(|voter| Some((voter, blame(voter)?))).unzip();
+        // An absent learner matters only if it has become a voter, and then it adds a seat too.
+        let learners = absent.iter().filter(|&&it| self.was_only_a_learner(it, span)).count();
+        if absent.len() * 2 < (seats + learners).min(VOTERS) {
             return None;
         }
         // If a history does not say who voted, any fault may have been the one.

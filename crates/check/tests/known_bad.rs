@@ -519,3 +519,26 @@ fn a_learner_cannot_vouch_for_a_restarted_voter() {
     };
     assert!(judge(&[3]) && !judge(&[]));
 }
+
+#[test]
+fn an_absent_learner_and_one_absent_voter_of_four_leave_a_majority() {
+    let judge = |paused: &[u16]| {
+        let pause = Fault { learners: vec![4], ..during((10, 30), FaultKind::Pause, paused) };
+        may_say_no_majority(&[pause], 20_000)
+    };
+    assert!(judge(&[0, 1]) && !judge(&[0, 4]));
+}
+
+#[test]
+fn only_a_retry_of_the_same_bytes_may_have_replaced_a_holder() {
+    let pause = during((5, 6), FaultKind::Pause, &[6]);
+    let cut =
+        Fault { start_ns: 20 * SECOND, ..fault(FaultKind::Partition, &[Reader(0), Server(6)]) };
+    let judge = |second_put: Op| {
+        let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
+        let ops = [acked(), second_put, get((28_000, 28_100), Unavailable), later];
+        rules(&history(&ops, &[pause.clone(), cut.clone()])).contains(&Rule::HolderServes)
+    };
+    assert!(!judge(put(A, (5000, 5500), Acked(at(2, [5, 8, 7])))));
+    assert!(judge(put(B, (5000, 5500), Conflict)));
+}
