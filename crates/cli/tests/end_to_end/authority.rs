@@ -15,6 +15,16 @@ pub fn copies_on(lab: &Lab, server: u16) -> BTreeSet<String> {
 
 #[test]
 fn a_second_init_deletes_nothing_and_denies_no_chunk() {
+    survives_a_second_init("kill");
+}
+
+#[test]
+fn a_second_init_deletes_nothing_on_servers_that_never_restart() {
+    survives_a_second_init("pause");
+}
+
+/// `fault` is what keeps the servers that do not vote from answering `init`.
+fn survives_a_second_init(fault: &str) {
     let lab = Lab::up("--servers 9 --repair-after 1");
     (0..12).for_each(|n| drop(lab.put(&format!("run/{n}"), &frame(n, 10_000))));
     lab.run("dev down .").ok();
@@ -24,8 +34,14 @@ fn a_second_init_deletes_nothing_and_denies_no_chunk() {
     lab.run(&format!("dev fault . wipe {VOTERS}")).ok();
     lab.run("init server-0/server.toml").fails(2, "chunkcast recover");
     // With the others stopped, nobody can tell `init` that the cluster is not new.
-    (5..9).for_each(|n| lab.kill(&format!("server:{n}")));
+    match fault {
+        "kill" => (5..9).for_each(|n| lab.kill(&format!("server:{n}"))),
+        _ => {
+            drop(lab.run(&format!("dev fault . {fault} server:5,server:6,server:7,server:8")).ok())
+        }
+    }
     (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
+    lab.run("dev heal .").ok();
     std::thread::scope(|scope| {
         for n in 0..9 {
             let lab = &lab;
