@@ -54,7 +54,14 @@ voters, the same workload gives 128, 0, 0, 0, 296, 344, 128: it catches up in 2.
 **These figures overstate the collapse.** They are from the first scheduler, in which a turn could not be preempted. A paused server that woke
 to full sockets then held a core for as long as it took to read them, and in this layout all five voters share one machine of two cores. We found
 that out when a small version on slower processors broke promises even with every defence on. Turns now run in slices of 1 ms, and those
-violations are gone.
+violations are gone. The last workload, run again with slices:
+
+| Protocol | Goodput in MB/s from the second second on, at 128 offered | Acknowledged | Messages a decision |
+|---|---|---|---|
+| Before the window, 11 s of load | 128, 0, 0, 0, 174, 195, **10, 7, 21**, 244 | 64%, after a second election | 66 |
+| Today's, 8 s of load | 128, 0, 0, 193, 319, 128, 128 | all; caught up in 1.3 s | 10 |
+
+So the old protocol still collapses after it has begun to recover, but for 3 s in the time that we watched, and with no violation.
 
 With slices, turning off only the window of writes no longer stops goodput, as the defences on the streams remain. In
 `crates/sim/tests/overload.rs`, after 4 s with no majority, on three seeds:
