@@ -28,6 +28,8 @@ const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// How long the new log may be without a leader before the command gives up.
 const LEADER_WITHIN: Duration = Duration::from_secs(60);
+/// A leader that has lost its majority has stepped down by then.
+const RESIGNS_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -57,6 +59,7 @@ impl Recover {
         let census = Census::take(&connection.connect(self.timeout)?, seed)?;
         self.check_lost(&census)?;
         let client = connection.connect(self.timeout)?;
+        await_majority_or_resignation(&client)?;
         let live = block_on(client.status()).ok().filter(|status| {
             status.leader.is_some() && status.custody.founding == Some(census.founding)
         });
@@ -125,6 +128,14 @@ impl Recover {
         });
         Ok((founding, switched.into_iter().flatten().collect()))
     }
+}
+
+/// `status` names a leader whose followers have just died until that leader notices. A lookup needs
+/// a current majority, so it ends when there is one or when the leader has given up.
+fn await_majority_or_resignation(client: &Client) -> Result<()> {
+    let probe = ChunkId::new("recover/probe")?;
+    let _any_answer = block_on(client.with_timeout(RESIGNS_WITHIN).locate(probe));
+    Ok(())
 }
 
 /// Returns once the server's disks durably name the successor.
