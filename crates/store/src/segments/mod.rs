@@ -97,6 +97,8 @@ pub(crate) struct Segments {
     index_bytes: AtomicU64,
     /// The largest chunk that found no room since [`Segments::take_surplus_file`] last looked.
     refused_bytes: AtomicU64,
+    /// The same since [`Segments::is_still_refusing`] last found room.
+    wanted_bytes: AtomicU64,
 }
 
 impl Segments {
@@ -119,6 +121,7 @@ impl Segments {
             readers: Mutex::default(),
             index_bytes: AtomicU64::new(0),
             refused_bytes: AtomicU64::new(0),
+            wanted_bytes: AtomicU64::new(0),
         })
     }
 
@@ -141,6 +144,21 @@ impl Segments {
         Budget::new(&self.config, file_system_free_bytes, taken)
     }
 
+    /// Whether a chunk was refused and there is still no single piece of space that would take it.
+    pub fn is_still_refusing(&self, budget: &Budget) -> bool {
+        let wanted = self.wanted_bytes.load(Relaxed);
+        // One huge chunk must not make a small store full for all others.
+        let needed = wanted.min(budget.capacity_bytes / 8) + 2 * BLOCK;
+        let is_roomy = |&(_, state): &(u64, FileState)| matches!(state, FileState::Open { room } if room >= needed);
+        let has_room = wanted == 0
+            || budget.spare_bytes() >= needed as i64
+            || budget.spare_bytes() >= 0 && self.survey().values().any(is_roomy);
+        if has_room {
+            self.wanted_bytes.store(0, Relaxed);
+        }
+        !has_room
+    }
+
     /// Writes and syncs `chunks`, each directory's together.
     pub fn append(&self, chunks: &[&(Chunk, Bytes)], writer: Writer) -> Appended {
         let mut places = vec![None; chunks.len()];
@@ -150,6 +168,7 @@ impl Segments {
             while done < stream.len() {
                 let Some(grant) = self.grant(directory, &stream[done..], writer)? else {
                     self.refused_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
+                    self.wanted_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
                     break;
                 };
                 for place in self.write(grant, &stream[done..])? {

@@ -93,6 +93,10 @@ impl Store {
             };
             free = free.saturating_add_unsigned(bytes);
         }
+        // The pieces may add up to much, although each is too small for what is being written.
+        if self.segments.is_still_refusing(&budget) {
+            free = 0;
+        }
         // Less than a segment may be in pieces that no frame fits, so it counts as nothing.
         let free_bytes = (free.max(0) as u64).saturating_sub(budget.segment_bytes);
         Ok(Space { capacity_bytes: budget.capacity_bytes, free_bytes, ..Space::default() })

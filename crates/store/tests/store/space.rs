@@ -172,3 +172,14 @@ fn a_power_cut_during_recycling_or_compaction_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn a_store_that_refuses_frames_reports_no_free_space() {
+    for size in [1_100_000, 1_400_000, 1_700_000] {
+        let store = small_store(&SimDisk::new(0));
+        fill(&store, size, |n| format!("old/{n}"));
+        assert_eq!([space(&store).free_bytes, space(&store).free_bytes], [0, 0], "{size}");
+        one(&store, retire("old")).unwrap();
+        assert!(!space(&store).is_full(), "{size}");
+    }
+}
