@@ -9,6 +9,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Five trade-offs, each built both ways](trade-offs.md)
 - [Bugs found](bugs-found.md)
 - [Checking the promises from outside](outside-checks.md)
+- [Checking the promises near and past capacity](promises-under-load.md)
 
 ## Moving a chunk
 

@@ -522,3 +522,16 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause, as the log suggests it:** the other four had a floor that only the dead leader had reached. They measure it again only after 1 s, and
   that survey then waits up to 600 ms for voters that are still recovering. A client says `no-majority` after 1.1 s.
 - **Not mended.** Both waits are part of the rule for old disks. Nothing is lost, and a retry succeeds.
+
+## A cluster that could take no frame said that it was healthy
+
+- **Showed:** `scripts/promise-check --seed 3 full_until_retired`, in four runs of four. On disks of 250 MB, writes stood still for 10 s and more, while three or more
+  servers reported 1 to 21 MB free and `status` said `healthy`. An operator who retires when it says `full` would have waited for ever.
+- **Cause:** the free space was a sum of pieces, none of which need take a frame, and each measurement made the server forget that it had just refused one.
+- **Fix:** a store that has refused a chunk reports no free space until one piece would take that chunk; `a_store_that_refuses_frames_reports_no_free_space`.
+
+## `recover` said that there was nothing to recover
+
+- **Showed:** `scripts/promise-check recover_beside_the_old_leader`. It ran 0.2 s after three followers lost their disks, and exited 2. Nothing was harmed.
+- **Cause:** it believed `status`, which no majority confirms, and the old leader had not stepped down yet.
+- **Fix:** it first makes a lookup, which needs a current majority.
