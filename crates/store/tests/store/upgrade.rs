@@ -2,7 +2,6 @@
 //! a journal that goes on after it. Chunks 3 and 18 were freed, and every fifth is not committed.
 
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 
 use chunkcast_disk::{Disk, RealDisk};
@@ -19,8 +18,8 @@ fn saved_frame(number: u8) -> Frame {
 
 fn copy_of_saved_folder() -> TempDir {
     let folder = tempfile::tempdir().unwrap();
-    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1/.");
-    assert!(Command::new("cp").arg("-r").args([&saved, folder.path()]).status().unwrap().success());
+    let saved = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1");
+    copy_into(&saved, folder.path());
     // Git keeps no empty folders.
     std::fs::create_dir_all(folder.path().join("index.table/keyspaces/1/tables")).unwrap();
     folder
@@ -73,4 +72,17 @@ fn segments_of_the_first_format_are_compacted_and_then_deleted() {
     one(&store, retire("old")).unwrap();
     drop(store);
     assert_eq!(chunkcast_store::audit(&RealDisk::open(&folder).unwrap()).unwrap().bytes_on_disk, 0);
+}
+
+/// No `cp`: until a child process starts its program, it holds the folder locks of every other test.
+fn copy_into(from: &Path, to: &Path) {
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let target = to.join(entry.file_name());
+        if entry.file_type().unwrap().is_dir() {
+            std::fs::create_dir(&target).unwrap();
+            copy_into(&entry.path(), &target);
+        } else {
+            std::fs::copy(entry.path(), target).unwrap();
+        }
+    }
 }
