@@ -22,8 +22,9 @@ All were on a machine with a load average of 35 to 80 on 32 cores. No run gave a
 | The same, two new scenarios | 2 | 0 | `recover_beside_the_old_leader`, for that reason; `small_retiring_on_a_bad_network`, by the third mistake below |
 | With `recover` mended | 2 | both of `recover` | |
 | The same | 3 | 11 | `full_until_retired`, and in three of three repeats: **a full cluster said that it was healthy** |
+| With the store mended | 1, 2, 3 | `full_until_retired` | |
 
-[bugs-found.md](bugs-found.md) has both bugs. The summary counts calls, and many writes in the overloaded scenarios are late by design.
+[bugs-found.md](bugs-found.md) has both bugs. Many writes in the overloaded scenarios are late by design.
 
 ## Where the check itself was wrong
 
