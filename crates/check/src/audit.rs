@@ -1,9 +1,9 @@
 //! What must be there at the end: the read-back, the log's records and the disks.
 
 use crate::faults::Faults;
-use crate::story::Story;
+use crate::story::{Story, Timed};
 use crate::violation::seconds;
-use crate::{Audit, Findings, History, Host, Outcome, Rule};
+use crate::{Audit, Call, Findings, History, Host, Outcome, Rule};
 
 pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &mut Findings) {
     let witness = story.ops.iter().find(|op| op.witnessed().is_some());
@@ -29,14 +29,17 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
         });
         let span = crate::story::Span { from: story.first_sent, to: seen.at_ns };
         let was_away = || faults.felt(span).any(|blow| blow.disturbs(Host::Server(seen.server)));
-        // Or another writer of the same chunk found the server too slow, and has had its own
-        // acknowledgement from three others by now. Any answer can be overtaken on its way.
-        let overtaken = story.ops.iter().any(|op| {
-            matches!(&op.outcome, Outcome::Acked(it)
-                if it.generation > seen.generation && !it.holders.contains(&seen.server))
-                && op.return_ns < seen.at_ns
-        });
-        if !(overtaken || replaced && was_away() || faults.harmed(seen.server, story, seen.at_ns)) {
+        // Or another put of the same chunk ran at the same time, found the server too slow, and
+        // replaced it. Any answer can be overtaken on its way.
+        let open_then = |op: &&Timed| {
+            let this = story.ops.iter().filter(|it| it.return_ns == seen.at_ns);
+            let began = this.map(|it| it.invoke_ns).min().unwrap_or(seen.at_ns);
+            matches!(op.call, Call::Put(_)) && op.invoke_ns < seen.at_ns && op.return_ns > began
+        };
+        let was_raced = || story.ops.iter().filter(open_then).count() > 1;
+        if !(replaced && (was_away() || was_raced())
+            || faults.harmed(seen.server, story, seen.at_ns))
+        {
             found.add(Rule::SyncedWhenAcked, story.id, || {
                 format!("server:{} lacked it at {:.6} s", seen.server, seconds(seen.at_ns))
             });

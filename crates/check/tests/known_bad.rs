@@ -496,16 +496,16 @@ fn a_late_acknowledgement_may_name_a_holder_only_if_that_can_have_been_replaced(
 }
 
 #[test]
-fn an_acknowledgement_may_name_a_holder_that_another_writer_has_already_replaced() {
-    let judge = |other_returns_ms, other: Placement| {
+fn an_acknowledgement_may_name_a_holder_that_a_put_at_the_same_time_replaced() {
+    let judge = |other_ms, other: Placement| {
         let late = put(A, (0, 31_000), Acked(at(1, [5, 6, 7])));
-        let ops = [late, put(A, (1, other_returns_ms), Acked(other))];
+        let ops = [late, put(A, other_ms, Acked(other))];
         let seen = Unsynced { at_ns: 31 * SECOND, id: "run/1".into(), generation: 1, server: 6 };
         rules(&History { unsynced: vec![seen], ..history(&ops, &[]) })
             .contains(&Rule::SyncedWhenAcked)
     };
-    assert!(!judge(30_000, at(2, [5, 8, 7])));
-    assert!(judge(32_000, at(2, [5, 8, 7])) && judge(30_000, at(2, [8, 6, 7])));
+    assert!(!judge((1, 30_000), at(2, [5, 8, 7])) && !judge((1, 32_000), at(2, [5, 8, 7])));
+    assert!(judge((31_500, 32_000), at(2, [5, 8, 7])) && judge((1, 30_000), at(2, [8, 6, 7])));
 }
 
 #[test]
