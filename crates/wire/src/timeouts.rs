@@ -195,7 +195,7 @@ pub const BUSY_SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(20));
 /// times as long, as more copies would only lengthen a queue that all servers may share.
 pub const WRITE_STALL: Duration = ms(5000);
 
-/// A keeper that gains no piece for this long, while another has more, is late whatever the usual
+/// A keeper that gets no further for this long, while another is ahead, is late whatever the usual
 /// times say: a fault that has just ended may have stretched those to seconds.
 pub const KEEPER_STARVED: Duration = ms(1500);
 

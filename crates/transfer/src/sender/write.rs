@@ -336,7 +336,8 @@ impl Write {
         let mut wake = Time::NEVER;
         for (leg, at) in self.places(Member::counts) {
             let member = &self.legs[leg].members[at];
-            let ahead = self.members().filter(|other| other.keep && other.step > member.step);
+            let is_ahead = |other: &&Member| other.keep && other.step > member.step;
+            let ahead = self.members().filter(is_ahead);
             let Some(took) = ahead.map(|other| other.took[member.step as usize]).max() else {
                 continue;
             };
@@ -346,6 +347,13 @@ impl Write {
             let allowed = factor * took.max(class.settling()) + shared.timing.patience();
             let deadline =
                 member.step_since + if class.may_hedge() { allowed } else { 8 * allowed };
+            // The allowance grows with how long the others took, and may be many seconds. A disk
+            // that hangs must not be waited for that long once they are done.
+            let others_done_at = self.members().filter(is_ahead).map(|it| it.step_since).max();
+            let deadline = match others_done_at.filter(|_| member.step > Step::Receiving) {
+                Some(at) => deadline.min(at.max(member.step_since) + KEEPER_STARVED),
+                None => deadline,
+            };
             if deadline <= now {
                 shared.peers[member.server].on_late(now);
                 self.legs[leg].members[at].late = true;

@@ -77,3 +77,16 @@ fn a_chunk_that_is_short_of_copies_leaves_its_batch_and_gets_them() {
         assert!(!world.holders("run/old").iter().any(|holder| lost.contains(holder)));
     });
 }
+
+#[test]
+fn a_disk_that_hangs_is_not_waited_for_because_the_others_were_slow() {
+    for_each_seed(|| {
+        let mut world = World::new(Setup { share_transfers: false, ..Setup::idle(6) });
+        // Every disk takes about a second for its chunks, and the first takes minutes.
+        world.servers.iter_mut().for_each(|server| server.disk_speed = 0.003);
+        world.servers[0].disk_speed = 0.000_003;
+        (0..8).for_each(|n| world.put(0, &format!("run/{n}"), 1_000_000));
+        world.run(ms(4500));
+        assert_eq!(world.open_writes(), 0);
+    });
+}
