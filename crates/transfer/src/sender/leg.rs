@@ -146,7 +146,8 @@ impl Leg {
     }
 
     /// Polls, once in each `gap`, members that we had given up on but cannot replace.
-    pub fn ask_the_silent(&mut self, now: Time, gap: Duration) {
+    pub fn ask_the_silent(&mut self, now: Time, gap: Duration, shared: &Shared) {
+        let gap = gap.max(self.least_gap(shared));
         if now - self.offered_at >= gap && self.members.iter().any(|member| member.silent) {
             self.owed = Some(Occasion::Poll);
         }
@@ -423,7 +424,14 @@ impl Leg {
             }
             _ => (self.offered_at, TRANSFER_KEEPALIVE),
         };
-        (from + wait).min(self.offered_at + TRANSFER_KEEPALIVE)
+        (from + wait.max(self.least_gap(shared))).min(self.offered_at + TRANSFER_KEEPALIVE)
+    }
+
+    /// The writer's timers follow its usual server. If every member that we wait for is far slower,
+    /// asking at that pace would only add to what makes them slow.
+    fn least_gap(&self, shared: &Shared) -> Duration {
+        let awaited = self.members.iter().filter(|it| it.is_awaited() || it.question.is_some());
+        2 * awaited.map(|member| shared.peers[member.server].round_trip).min().unwrap_or_default()
     }
 
     /// Notes that this transfer is part of a poll, and returns the servers of the poll that it is

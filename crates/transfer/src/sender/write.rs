@@ -276,7 +276,7 @@ impl Write {
             wake = self.mark_late(now, shared);
             if !self.name_keepers(now, shared, net) {
                 let gap = ((now - self.progress_at) / 4).max(shared.timing.patience());
-                self.legs.iter_mut().for_each(|leg| leg.ask_the_silent(now, gap));
+                self.legs.iter_mut().for_each(|leg| leg.ask_the_silent(now, gap, shared));
                 wake = wake.min(now + gap);
             }
             self.dismiss_spares(now);
