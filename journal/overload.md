@@ -83,6 +83,9 @@ the writer is busy but acknowledges nothing. So a write with less time left than
 - **A new loop, made the same day.** The fix for [retries with dead holders](retries.md) ended the session of a holder that a retry replaced. On one machine
   that never showed. On 40 machines, slow holders were replaced, had to verify their whole disks, and became slower. Capacity fell from about 62,000 a second to 38,000
   in that run, though a voter's disk was also filling. Without the loop it stayed near 70,000.
+- **One more loop, found by seed 2388 of 10,000.** Offers were repeated at the pace of the writer's *usual* server. A server that was short of processor time
+  got 866 offers a second and 868 pieces of data, each offer of a batch cost it more than a piece, and so it stayed short. We first blamed healing, changed that,
+  and the seed did not move by a microsecond. An offer is now repeated no faster than its members answer. The seed went from 1,379 writes acknowledged to all 2,500.
 - **Holding all writers back for one large offer.** A server said `busy` until the last chunk that it had refused would fit. An attacker's offers never free
   their memory, so it now does this only when it is waiting for its disk.
 - **Statuses were a third of a fast writer's work.** With simulated processors, `larkspur-outage.toml` at an eighth of its size took 10.7 s to catch up. Renewing
