@@ -18,11 +18,12 @@ All were on a machine with a load average of 35 to 80 on 32 cores. No run gave a
 | Code | Seed | Passed | Failed |
 |---|---|---|---|
 | Shortly before ae1fcdd | 1 | 4 | 3, all by mistakes of the check: the first two below |
-| dae9dbf | 2 | 9 | `recover_under_load`: **`recover` trusted a stale leader** |
+| dae9dbf | 2 | 8 | `recover_under_load`: **`recover` trusted a stale leader** |
 | The same, two new scenarios | 2 | 0 | `recover_beside_the_old_leader`, for that reason; `small_retiring_on_a_bad_network`, by the third mistake below |
 | With `recover` mended | 2 | both of `recover` | |
-| The same | 3 | 11 | `full_until_retired`, and in three of three repeats: **a full cluster said that it was healthy** |
+| The same | 3 | 10 | `full_until_retired`, and in three of three repeats: **a full cluster said that it was healthy** |
 | With the store mended | 1, 2, 3 | `full_until_retired` | |
+| The same | 1 | All 11, in 265 s | |
 
 [bugs-found.md](bugs-found.md) has both bugs. Many writes in the overloaded scenarios are late by design.
 
