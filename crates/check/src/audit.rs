@@ -3,7 +3,7 @@
 use crate::faults::Faults;
 use crate::story::{Story, Timed};
 use crate::violation::seconds;
-use crate::{Audit, Call, Findings, History, Host, Outcome, Rule};
+use crate::{Audit, Findings, History, Host, Outcome, Rule};
 
 pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &mut Findings) {
     let witness = story.ops.iter().find(|op| op.witnessed().is_some());
@@ -20,6 +20,9 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
             });
         }
     }
+    // A put of other bytes replaces no holder.
+    let winning_put =
+        story.ops.iter().find(|op| matches!(op.outcome, Outcome::Acked(_))).map(|op| op.call);
     for seen in story.unsynced.iter().filter(|seen| seen.at_ns < story.retirement.asked) {
         // The acknowledgement may have been overtaken by a rebuilding that freed this copy.
         // If the server is a holder again later, that was in a generation that nobody saw.
@@ -34,7 +37,7 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
         let open_then = |op: &&Timed| {
             let this = story.ops.iter().filter(|it| it.return_ns == seen.at_ns);
             let began = this.map(|it| it.invoke_ns).min().unwrap_or(seen.at_ns);
-            matches!(op.call, Call::Put(_)) && op.invoke_ns < seen.at_ns && op.return_ns > began
+            Some(op.call) == winning_put && op.invoke_ns < seen.at_ns && op.return_ns > began
         };
         let was_raced = || story.ops.iter().filter(open_then).count() > 1;
         if !(replaced && (was_away() || was_raced())

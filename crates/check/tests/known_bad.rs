@@ -542,3 +542,12 @@ fn only_a_retry_of_the_same_bytes_may_have_replaced_a_holder() {
     assert!(!judge(put(A, (5000, 5500), Acked(at(2, [5, 8, 7])))));
     assert!(judge(put(B, (5000, 5500), Conflict)));
 }
+
+#[test]
+fn a_race_with_other_bytes_does_not_excuse_an_unsynced_holder() {
+    let replaced_much_later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
+    let ops = [acked(), put(B, (1, 12), Conflict), replaced_much_later];
+    let seen = Unsynced { at_ns: 10 * MILLISECOND, id: "run/1".into(), generation: 1, server: 6 };
+    let history = History { unsynced: vec![seen], ..history(&ops, &[]) };
+    assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
+}
