@@ -69,10 +69,11 @@ The verdicts come from the diffs, except where a run is named.
 | `freed_space_comes_back_and_the_journal_stays_short` frees three quarters of the chunks, not half, against the same limit (d7f0364) | **Weaker, and not restored:** the store fails the old test. With every other chunk freed, its files grow from 25.2 to 25.7 MB. Writing as much again takes them to 1.25 times their first size, where the old limit allowed 1.17. A segment just under half dead is compacted only when space is short, and free files are kept. To restore it, lower that threshold, measure `shift.toml` again, and assert 1.17. |
 | Learners no longer count as seats (a16a660) | Needed, but too wide: an absent learner still counted as an absent voter. **Narrowed**; `an_absent_learner_and_one_absent_voter_of_four_leave_a_majority`. |
 | *holder-serves* excuses a holder that a retry replaced (fbecfb4) | Needed, but a put of other bytes counted as a retry. **Narrowed**; `only_a_retry_of_the_same_bytes_may_have_replaced_a_holder`. Seeds 2,000 to 3,499 pass with both narrower excuses. |
+| *synced-when-acked* allows an acknowledgement that a put at the same time overtook (d48364a, c2be9a3) | Needed, as no answer can be kept from being overtaken, but a put of other bytes counted too. **Narrowed**; `a_race_with_other_bytes_does_not_excuse_an_unsynced_holder`. It is still a little wide: the replacement may be one that a later fault caused. |
 | `a_second_init_deletes_nothing_and_denies_no_chunk` stops the other servers (cf48701) | Needed, as `init` now refuses while they answer, but it lost the servers that meet the new founding without a restart. **Restored** as a second test, which pauses them, and passes. |
 | `last-copies.toml` ran for 40 s, not 50 (42a545b) | No reason was given. **Restored**, and no frame is lost in the simulator. Its longer warm-up stays, since lost frames and violations count from the start. The figures in [healing-under-load.md](healing-under-load.md) are from the shorter runs. |
 | 45% of the seeds have a theme (70ec85d) | Wider, but thinner: it takes 18,200 seeds to get 10,000 of the old kind. The tenth with filling disks retire everything before the audit, so they check no healing. The twentieth that lose two disks get an operator whenever there is no leader, needed or not. |
-| The test without a window of writes, replaced twice (de0ad01, df3188e) | It shows less. It once wanted a stall of 4 s, and now wants a backlog that never clears, under a heavier load. No demand on the real system was loosened, and that must now clear the heavier load too. Nothing shows that the simulator still reproduces the real collapse. |
+| The test without a window of writes, replaced twice (de0ad01, df3188e) | It shows less. It once wanted a stall of 4 s, and now wants a backlog that never clears, under a heavier load. No demand on the real system was loosened, and that must now clear the heavier load too. The old protocol still collapses in the simulator, but only for 3 s (50ea9b4). |
 
 **As strict, or stricter.**
 
@@ -82,7 +83,6 @@ The verdicts come from the diffs, except where a run is named.
 | Retired chunks are not read back or audited as live ones (de72d46) | Sound. Three new rules judge them. |
 | *holder-serves* excuses a drain from its start (fbecfb4) | Sound: a draining server now frees each copy once it has moved. The same commit makes `destroyed` stricter. |
 | *synced-when-acked* allows a generation that nobody saw (d393a4a) | Sound. It still needs a fault at that holder. |
-| *synced-when-acked* allows an overtaken acknowledgement (d48364a) | Sound. Another acknowledgement, of a later generation without that holder, must come first. A put that began after that one is still caught, as generations may not go back. |
 | A drain's fault lasts until it is really called off (a16a660) | Sound, and a little wide: any partition at that moment will do, whether or not it cut the admin off. |
 | The ending restarts a server whose disk hung for 59 s, and stated space leaves out 384 KiB a disk (a16a660) | Sound. The first is a limit that the promises state, and neither case was drawn before. |
 | The ending lets damaged copies stay if some chunk has no copy left (fbecfb4) | Sound. Only the new draw that destroys three disks should reach it. |
@@ -94,6 +94,7 @@ The verdicts come from the diffs, except where a run is named.
 | The unit tests of the attachment, claims, reads and the search for holders (12f8e64, ab3b3be) | As strict, with the same limits of 100 and 500 ms. Two went with their mechanisms: staying with a silent voter while no other has a leader, and ignoring a leader that returns for a moment. |
 | A destroyed page must now cost no copy (d7f0364); retiring is held against a model (b4ddd32) | Stricter. |
 | The model of old disks records only the entry that a leader commits (6a26478) | As strict: a log that has that entry has all before it. The test for the bug that it found is ignored by default, for its half minute. |
+| The store's upgrade test copies its folder without a child process (9ecfca8) | As strict. |
 | Tests of hole punching, frozen tables and the 64 MiB limit on files are gone | So are those features. |
 
 `scripts/black-box` did not change, nor did any workload that existed at fcad07b.
