@@ -62,6 +62,8 @@ struct Fetch {
     open: Vec<(u64, ServerId)>,
     refused: Vec<ServerId>,
     busy: bool,
+    /// Some holder has said that it cannot serve the chunk, for another reason than being busy.
+    disowned: bool,
     backoff: Backoff,
     ask_again_at: Time,
 }
@@ -124,6 +126,7 @@ impl Fetcher {
             open,
             refused,
             busy: false,
+            disowned: false,
             backoff,
             ask_again_at: Time::ZERO,
         };
@@ -134,6 +137,11 @@ impl Fetcher {
     pub fn cancel(&mut self, token: u64) {
         self.fetches.remove(&token);
         self.queued.retain(|&queued| queued != token);
+    }
+
+    /// Whether a holder's refusal suggests that the placement being fetched is out of date.
+    pub fn is_placement_in_doubt(&self, token: u64) -> bool {
+        self.fetches.get(&token).is_some_and(|fetch| fetch.disowned)
     }
 
     pub fn next_fetched(&mut self) -> Option<Fetched> {
@@ -177,7 +185,9 @@ impl Fetcher {
                 && fetch.open.contains(&(number, server))
             {
                 fetch.refused.push(server);
-                fetch.busy |= reply == Reply::Refused(Refusal::Busy);
+                let busy = reply == Reply::Refused(Refusal::Busy);
+                fetch.busy |= busy;
+                fetch.disowned |= !busy;
             }
             return self.on_failed(token, number);
         };

@@ -33,7 +33,10 @@ enum State {
     Locating,
     Confirmed(Option<Record>),
     Retired,
-    Fetching,
+    /// From the holders of this generation of the placement.
+    Fetching {
+        generation: u32,
+    },
     Fetched(Record, Bytes),
 }
 
@@ -75,7 +78,12 @@ impl Read {
     /// Takes a voter's reply.
     pub fn on_reply(&mut self, reply: Reply) {
         match (&self.state, reply) {
-            (State::Locating, Reply::Located(record)) => self.state = State::Confirmed(record),
+            (State::Locating, Reply::Located(record)) => self.on_located(record),
+            (&State::Fetching { generation }, Reply::Located(Some(record)))
+                if record.placement.generation > generation =>
+            {
+                self.on_located(Some(record));
+            }
             (_, Reply::Retired) => self.state = State::Retired,
             (_, Reply::Unconfirmed(records)) => {
                 records.into_iter().for_each(|record| self.on_unconfirmed(record));
@@ -87,6 +95,12 @@ impl Read {
                 self.question.repeat();
             }
         }
+    }
+
+    fn on_located(&mut self, record: Option<Record>) {
+        self.state = State::Confirmed(record);
+        // It is sent again only if the fetch goes wrong.
+        self.question.repeat();
     }
 
     pub fn on_unconfirmed(&mut self, record: Record) {
@@ -107,7 +121,7 @@ impl Read {
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
-        match std::mem::replace(&mut self.state, State::Fetching) {
+        match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(Record { chunk, .. }, bytes) => {
                 Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })))
             }
@@ -127,16 +141,20 @@ impl Read {
                 })
             }
             State::Confirmed(Some(record)) => {
+                self.state = State::Fetching { generation: record.placement.generation };
                 means.fetcher.start(turn.token, record, None);
                 Ending::NotBefore(Time::NEVER)
             }
-            State::Locating => {
-                self.state = State::Locating;
-                self.locate(turn, means)
-            }
-            State::Fetching => {
+            State::Locating => self.locate(turn, means),
+            state @ State::Fetching { .. } => {
+                self.state = state;
+                // The chunk may have been moved or retired, and a silent holder would never say so.
+                let repeat_at = match means.fetcher.is_placement_in_doubt(turn.token) {
+                    true => self.question.advance(turn, means.attachment.route(), means),
+                    false => Time::NEVER,
+                };
                 // The voter's table may be old, and its holders silent, so the search goes on.
-                Ending::NotBefore(self.ask_servers_if_due(turn.now, means))
+                Ending::NotBefore(repeat_at.min(self.ask_servers_if_due(turn.now, means)))
             }
         }
     }
@@ -166,7 +184,7 @@ impl Read {
             Some((record, fetches)) if *fetches < fetches_allowed => {
                 *fetches += 1;
                 means.fetcher.start(turn.token, record.clone(), None);
-                self.state = State::Fetching;
+                self.state = State::Fetching { generation: record.placement.generation };
                 Ending::NotBefore(Time::NEVER)
             }
             _ if searched_all && turn.majority_lost => self.give_up(Error::Unavailable),
@@ -204,9 +222,83 @@ impl Read {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, Holder, Placement, ServerId};
+    use std::collections::BTreeMap;
+    use std::time::Duration;
+
+    use chunkcast_transfer::{SenderConfig, Transport};
+    use chunkcast_wire::{
+        Addr, Chunk, ClusterMap, Core, Holder, KeyFingerprint, LeaderStatus, Location, Outbox,
+        Placement, Role, ServerId, StreamEvent, StreamOp,
+    };
 
     use super::*;
+    use crate::core::{Call, ClientConfig, ClientCore, Command};
+
+    fn record(generation: u32, servers: [u16; 3]) -> Record {
+        let holders = servers.map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap();
+        Record::new(chunk, Placement { generation, holders })
+    }
+
+    /// Reads a chunk whose first holders are 1 and 2, which refuse, and 3, which is silent. From its
+    /// second answer on, the voter says `later`. Returns the result, if it comes within a second.
+    fn get_past_a_silent_holder(later: Reply) -> Option<Result<Answer, Error>> {
+        let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
+        let servers =
+            [0, 1, 2, 3, 4].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
+        let sender = SenderConfig {
+            transport: Transport::Fanout,
+            mtu: 1500,
+            rate_limit_bits: None,
+            share_transfers: true,
+            seed: 1,
+        };
+        let map = ClusterMap::seed(addr(9), &servers, &[ServerId(0)]);
+        let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO);
+        let mut first = Some(Reply::Located(Some(record(1, [1, 2, 3]))));
+        let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
+        let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
+        core.on_input(Time::ZERO, Command::Start { token: 1, call, timeout }, out);
+        for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
+            core.poll(now, out);
+            for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
+                let event = match op {
+                    StreamOp::Open(addr) => {
+                        let server = ServerId((addr.port() - 7000) / 2);
+                        streams.insert(stream, server.0);
+                        StreamEvent::Up { peer: Role::Server(server), key: KeyFingerprint(0) }
+                    }
+                    StreamOp::Send(Message::Request { number, request }) => {
+                        let reply = match (request, streams[&stream]) {
+                            (Request::Locate(_), _) => first.take().unwrap_or(later.clone()),
+                            (Request::Read(_), 1 | 2) => Reply::Refused(Refusal::Unavailable),
+                            (Request::Read(_), 4) => Reply::Bytes("frame".into()),
+                            _ => continue,
+                        };
+                        StreamEvent::Message(Message::Reply { number, reply })
+                    }
+                    StreamOp::Send(_) => StreamEvent::Message(Message::Pong {
+                        status: LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+                        majority_age_ms: Some(0),
+                    }),
+                    _ => continue,
+                };
+                core.on_stream(now, stream, event, out);
+            }
+        }
+        out.effects.pop().map(|finished| finished.result)
+    }
+
+    #[test]
+    fn a_silent_holder_does_not_hide_that_the_chunk_was_retired() {
+        assert!(matches!(get_past_a_silent_holder(Reply::Retired), Some(Err(Error::Retired))));
+    }
+
+    #[test]
+    fn a_silent_holder_does_not_hide_that_the_chunk_has_moved() {
+        let moved = Reply::Located(Some(record(2, [1, 3, 4])));
+        assert!(matches!(get_past_a_silent_holder(moved), Some(Ok(Answer::Fetched(_)))));
+    }
 
     #[test]
     fn the_record_of_another_id_is_no_answer() {
