@@ -10,7 +10,7 @@ pub(crate) struct Timing {
     pub heartbeat: Duration,
     /// 100 ms between repeats of a question.
     pub retry: Duration,
-    /// 200 ms after hearing from the leader, a voter still ignores candidates.
+    /// 200 ms after hearing from the leader, a voter still ignores candidates, and keeps its floor.
     pub lease: Duration,
     /// 250 to 400 ms of silence, and a voter stands. Each election that fails doubles it, to 3.2 s.
     pub election: BackoffPolicy,
@@ -26,7 +26,7 @@ pub(crate) struct Timing {
     pub grace: Duration,
     /// 2 s that it waits for a leader whom others can hear.
     pub long_grace: Duration,
-    /// 1 s until a read fails, a snapshot is asked for again, or a floor is measured again.
+    /// 1 s until a read fails, or a snapshot is asked for again.
     pub patience: Duration,
     /// 2 s that a leader waits for one write to its own disk, before it passes on the lead.
     pub stalled_disk: Duration,

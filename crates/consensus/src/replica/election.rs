@@ -51,7 +51,7 @@ impl Replica {
     }
 
     /// Stands soon, in the order of the seats, so that the vote is not split.
-    fn stand_in_turn(&mut self, absent: SeatId) {
+    pub(super) fn stand_in_turn(&mut self, absent: SeatId) {
         let ahead = self.seats.voters.range(..self.me).filter(|(seat, _)| **seat != absent);
         let wait = self.timing.stagger * ahead.count() as u32 + self.timing.stagger / 4;
         self.election.stand_at = self.election.stand_at.min(self.now() + wait);

@@ -13,7 +13,7 @@ pub(super) enum Standing {
     /// Takes no part, but answers the surveys of others.
     Asking(Survey),
     /// Follows, and votes only for logs that reach `floor`. If no leader is heard by `doubt_at`,
-    /// it measures the floor again.
+    /// it measures the floor again. That survey waits for slow voters itself, so it starts early.
     Below {
         floor: LogId,
         doubt_at: Time,
@@ -78,7 +78,7 @@ impl Replica {
         let Some(survey) = self.standing.survey() else { return Time::NEVER };
         if let Some(finding) = survey.conclude(now, &own, &self.timing) {
             self.adopt_finding(finding);
-            return now + self.timing.patience;
+            return now + self.timing.lease;
         }
         let voters = survey.due(now, &own, &self.timing);
         let (question, wake) = (survey.question(), survey.ask_at());
@@ -89,11 +89,21 @@ impl Replica {
     }
 
     fn adopt_finding(&mut self, Finding { term, mut floor }: Finding) {
-        tracing::info!(seat = self.me.0, term, ?floor, "learnt how new term and log must be");
         match self.standing {
             // Each floor is safe by itself.
-            Standing::Below { floor: earlier, .. } => floor = floor.min(earlier),
+            Standing::Below { floor: earlier, .. } if floor >= earlier => floor = earlier,
+            Standing::Below { .. } => {
+                tracing::info!(seat = self.me.0, ?floor, "lowered the floor");
+                // The old floor has held up the election for long enough.
+                self.stand_in_turn(self.me);
+            }
             _ => {
+                tracing::info!(
+                    seat = self.me.0,
+                    term,
+                    ?floor,
+                    "learnt how new term and log must be"
+                );
                 if term > self.raft.term {
                     self.raft.become_follower(term, raft::INVALID_ID);
                 }
@@ -102,13 +112,13 @@ impl Replica {
                 self.restart_election_timer();
             }
         }
-        let doubt_at = self.now() + self.timing.patience;
+        let doubt_at = self.now() + self.timing.lease;
         self.standing = Standing::Below { floor, doubt_at, again: None };
         self.settle();
     }
 
     pub(super) fn postpone_second_survey(&mut self) {
-        let later = self.now() + self.timing.patience;
+        let later = self.now() + self.timing.lease;
         if let Standing::Below { doubt_at, again, .. } = &mut self.standing {
             (*doubt_at, *again) = (later, None);
         }

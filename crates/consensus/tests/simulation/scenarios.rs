@@ -5,6 +5,7 @@ use std::time::Duration;
 use chunkcast_consensus::{PeerMessage, Refused, Replica, SeatChange, join};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::{SeatId, codec};
+use rand::Rng;
 
 use crate::world::{CLUSTER, MACHINES, World, ms, server};
 
@@ -218,6 +219,24 @@ fn a_floor_whose_only_owner_dies_is_lowered() {
     world.cut_power(leader);
     assert!(others.iter().all(|node| world.replica(*node).unwrap().is_recovering()));
     assert!(commit(&mut world, ms(3000)).is_some());
+}
+
+/// The second survey must still give slow voters their 600 ms, but nothing else may add much to that.
+#[test]
+fn a_floor_whose_only_owner_dies_delays_the_election_by_under_a_second() {
+    let (_, longest) = stalls(|world, [leader, ..]| {
+        world.isolate(&[leader]);
+        world.propose(leader).unwrap();
+        world.run(ms(10));
+        (0..5).for_each(|node| world.cut_power(node));
+        world.cuts.clear();
+        (0..5).for_each(|node| world.start(node));
+        // At any moment up to the one at which it would have been elected.
+        let span = ms(world.rng.random_range(50..400));
+        world.run_until(span, |world| world.leader().is_some());
+        world.cut_power(leader);
+    });
+    assert!(longest < 1000);
 }
 
 /// An entry is committed on three voters. One of them forgets it, and meets the two that never had it.
