@@ -77,7 +77,18 @@ impl World {
     }
 
     fn vouch_for_disks_if_leaderless(&mut self) {
-        if self.run_until(LOOK_EVERY, OPERATOR_WAITS, |world| world.council().leader.is_some()) {
+        // A leader that has just woken from a pause may have no majority, so the operator asks
+        // something that only a majority can answer.
+        let question = Request::Locate(ChunkId::new("operator/1").expect("the ID is valid"));
+        let deadline = self.now + OPERATOR_WAITS;
+        while self.now < deadline {
+            let call = Call::AskVoter(question.clone());
+            if self.call(Host::Conductor, call, deadline - self.now).is_ok() {
+                return;
+            }
+            self.run_to(deadline.min(self.now + LOOK_EVERY));
+        }
+        if self.council().leader.is_some() {
             return;
         }
         for number in self.voters().map(|(number, _)| number).collect::<Vec<_>>() {

@@ -135,6 +135,30 @@ fn two_wiped_voters_are_replaced_in_time_for_a_power_cut() {
     assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
 }
 
+/// The leader is paused before it can notice that the third voter has restarted and cannot recover.
+const A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY: &str = r#"
+duration_s = 2
+cluster.servers = 6
+writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
+fault = [
+    { at_s = 1, for_s = 0.05, kind = "wipe", target = "WIPED" },
+    { at_s = 1.06, for_s = 0.05, kind = "kill", target = "KILLED" },
+    { at_s = 1.15, kind = "pause", target = "all" },
+]"#;
+
+#[test]
+fn the_operator_is_not_misled_by_a_leader_that_wakes_without_a_majority() {
+    // Whichever voter leads, two of these runs spare it.
+    for first in 0..5 {
+        let [a, b, c] = [0, 1, 2].map(|offset| format!("server:{}", (first + offset) % 5));
+        let text = A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY.replace("WIPED", &format!("{a},{b}"));
+        let workload = Workload::parse(&text.replace("KILLED", &c), &[]).unwrap();
+        let hazards = Hazards { operator: true, ..Hazards::default() };
+        let (report, _) = run_with(&workload, Transport::Multicast, hazards).unwrap();
+        assert_eq!(report.first_violations, [], "with {a} and {b} wiped");
+    }
+}
+
 /// Runs drawn seeds with the flaw in place until one breaks one of `rules`.
 fn is_caught(flaw: Flaw, rules: &[Rule]) {
     plant(Some(flaw));
