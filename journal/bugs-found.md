@@ -516,12 +516,32 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** a committed write waited up to 2 s for a holder that answered but had not yet marked the chunk committed.
 - **Fix:** once the majority is lost it ends with `no-majority`, and a retry settles it; `a_minority_does_not_wait_for_a_slow_holder`.
 
-## Open: no leader for 1.4 s with four voters up, when the first leader after a restart of all dies at once
+## No leader for 1.4 s with four voters up, when the first leader after a restart of all died at once
 
-- **Showed:** seed 2155 at commit 6a206f6, as *no-majority-has-cause*; one of 3,200 seeds. Later commits changed its timing, not the cause.
-- **Cause, as the log suggests it:** the other four had a floor that only the dead leader had reached. They measure it again only after 1 s, and
-  that survey then waits up to 600 ms for voters that are still recovering. A client says `no-majority` after 1.1 s.
-- **Not mended.** Both waits are part of the rule for old disks. Nothing is lost, and a retry succeeds.
+- **Showed:** seed 2155 at commit 6a206f6, as *no-majority-has-cause*; one of 3,200 seeds.
+- **Cause:** the other four had a floor that only the dead leader had reached. Three waits then ran one after another: 1 s before they
+  measured it again, up to 600 ms in that survey for the silent voter, and an election timeout.
+- **Fix:** only the 600 ms protects anything, namely two old disks at once, and it stays. The survey now starts after 200 ms with no leader, and a voter whose
+  floor falls stands at once. The exhaustive model already lets a voter measure again at any time. In 200 runs of
+  `a_floor_whose_only_owner_dies_delays_the_election_by_under_a_second`, the stall fell from a median of 1,455 ms (longest 1,780) to 700 ms (longest 820).
+- **Price:** with two old disks at once, the last voter that has an entry may now be silent for 0.8 s before it is done without, where it had 1.6 s. The
+  documented bound is 600 ms, as before.
+
+## A hung holder hid from a read that its chunk was retired
+
+- **Showed:** seed 5603 at commit d48364a, as *unavailable-has-cause*. A `get` ran out of time 2.5 s after a partition had ended.
+- **Cause:** the chunk was retired just after it was located. Two holders refused, and the third had a hung disk. A read never asked its voter while a
+  fetch was open, and each fetch waited 1.5 s for the hung holder. Between fetches, the voter's old record started the next before the question was due.
+- **Fix:** once a holder refuses, the read asks the log again while it fetches, and follows a newer placement;
+  `a_silent_holder_does_not_hide_that_the_chunk_was_retired` and `a_silent_holder_does_not_hide_that_the_chunk_has_moved`.
+
+## The simulator's operator believed a leader that had just woken
+
+- **Showed:** seed 7826 at commit d48364a. There was still no majority 120 s after the faults.
+- **Cause:** in the harness. Two voters were wiped and a third restarted, which [needs an operator](../docs/consensus.md#old-disks), and the seed had one. All servers
+  were then paused until the faults ended. The operator looked in that very instant, saw the old leader, and left. The leader resigned 96 ms later.
+- **Fix:** the operator leaves early only when a `Locate`, which needs a majority, is answered. It still acts only if there is no leader after 10 s;
+  `the_operator_is_not_misled_by_a_leader_that_wakes_without_a_majority`.
 
 ## A cluster that could take no frame said that it was healthy
 
