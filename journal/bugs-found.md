@@ -563,3 +563,31 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   as a holder. Server 5's claim then replaced it, it freed its copy, and 0.1 s later the put was acknowledged with the old placement.
 - **Not mended yet.** The record names three servers that have the chunk, so nothing is lost. A writer should not count a suspect's answer while a claim
   that may replace it is undecided.
+
+## A backlog outlasted its faults by over 4 s at 20% loss
+
+- **Showed:** cases 704, 873 and 1021 of `every_write_ends_after_any_mix_of_faults`.
+- **Cause and fix:** see [the congestion controller](congestion-control.md#heavy-random-loss-after-faults).
+
+## A small write waited 112 ms for a frozen keeper
+
+- **Showed:** seed 16 of `dead_frozen_and_crawling_servers_cost_tens_of_milliseconds`.
+- **Cause:** another server had woken from a freeze 400 ms before. Its stale answers were each clipped to four retries, but each raised the
+  retry for the next, from 1 to 23 ms, and quiet transfers take no samples that would undo that. Then one keeper's being
+  overdue put off the first poll of the other two by a whole patience.
+- **Fix:** an answer that took four times the patience is ignored if another has overtaken it, and a keeper that has not
+  answered is polled on time; `a_server_that_wakes_from_a_freeze_slows_no_timer`. The longest wait for 8 kB on seeds 1 to 20 is now about 30 ms.
+
+## Writers left out a crowded port one after another, and flooded it
+
+- **Showed:** thousands of overflow drops at one port, on two seeds of `a_burst_at_204_receivers_draws_few_nacks`.
+- **Cause:** ten writers shared the port. Its queue made one writer's credit later than that writer's patience, so the writer went on without
+  it at its own full rate. That lengthened the queue, and the others followed.
+- **Fix:** a port that is nearly full, mostly with others' data, may hold a transfer up for 100 ms longer.
+
+## Open: overflow that shows no delay passes for random loss
+
+- **Showed:** the collapse workload on gigabit ports with uplinks of 4 Gb/s, in its first 2.5 s. With 512 KiB for each switch, 35% of the bytes
+  are repairs, and with 150 KiB 64%. No test has this shape.
+- **Cause:** in a trace with 2 Gb/s uplinks, few packets waited 200 µs, so ports were seldom busy. They learnt losses of up to 0.6 for each packet received as the path's own.
+- **Not mended.** Delay cannot tell the two apart there. The controller would have to test whether loss falls when its rate does.

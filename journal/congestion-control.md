@@ -68,3 +68,30 @@ It costs the default transport about 0.5% on the collapse workload.
 
 Making every writer ask a busy server equally often changed nothing (Jain's index 0.90 at worst). So the server decides: while
 chunks find no room, it is busy to a writer that has more than an equal part of the disk's queue. The worst of 16 seeds is 0.98.
+
+## Heavy random loss after faults
+
+`every_write_ends_after_any_mix_of_faults` then failed on 3 of 1,200 cases, all with 20% loss and three or four servers. We timed
+how long the backlog takes to clear in the 640 cases of seeds 1 to 56 that have that loss and at most six servers. The limit is 4 s, of
+which a fault that is still running may take 1.5 s. Traces showed two causes.
+
+- **A port that is far down learns slowly, because its memories were counted in packets.** A slow link left it at 1 MB/s and busy. It stayed
+  busy for over a second after the link was mended, and meanwhile took its own loss for overflow and fell further. Then every lossy
+  interval stopped its growth. Now the fraction that waited also forgets in 0.1 s, and loss with no queue cuts the limit but does not stop its growth.
+- **A writer that needs every server waited for probes that were 640 ms apart**, of which a third were lost. One waited over 2 s for
+  a healthy server. While it has fewer than three usable servers, it now repeats an unanswered probe after 50 ms.
+
+| Seconds until the backlog is gone | Mean | 99% | Worst | MB/s behind shallow buffers |
+|---|---|---|---|---|
+| Before | 1.66 | 4.4 | 5.6 | |
+| Probes repeated | 1.53 | 4.3 | 5.7 | 437 |
+| And the two changes to the controller (kept) | 1.38 | 3.1 | 3.6 | 426 |
+| And a limit counts as used up to twice the rate | 1.29 | 2.9 | 3.2 | 389 |
+| And a prior of 32 packets for the path's own loss | 1.22 | 2.9 | 3.1 | 376 |
+
+The last column is the collapse workload for 2.5 s on gigabit ports, with uplinks of 4 Gb/s and 150 KiB for each switch, on two seeds. The last two rows
+buy time by believing sooner that loss is random, which is the error that feeds on itself, so we left them out. That workload is
+already bad, as [bugs-found.md](bugs-found.md) records. Nothing here helps the busy 100 Mb/s port with 3% loss and no configured rate.
+
+**A wrong guess.** After these changes, two seeds of the burst at 204 receivers overflowed a port, and we blamed the quicker growth. The trace showed a
+port whose shares were at their floor while it was flooded: writers had left it out. That is an older fault, also in [bugs-found.md](bugs-found.md).

@@ -191,6 +191,9 @@ pub const SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(640));
 /// The same for a server that said `busy`, which seldom lasts for long.
 pub const BUSY_SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(20));
 
+/// A writer with fewer than three usable servers repeats an unanswered probe after this long.
+pub const BLOCKED_PROBE_REPEAT: Duration = ms(50);
+
 /// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
 /// times as long, as more copies would only lengthen a queue that all servers may share.
 pub const WRITE_STALL: Duration = ms(5000);

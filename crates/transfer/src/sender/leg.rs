@@ -24,6 +24,8 @@ const PREFIX_SECONDS: f64 = 0.001;
 const BURST_SECONDS: f64 = 0.0005;
 const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
+/// No switch holds data for longer than this.
+const LONGEST_PORT_QUEUE: Duration = Duration::from_millis(100);
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -258,7 +260,7 @@ impl Leg {
         if self.sent < self.pieces {
             self.leave_out_slow(now, shared);
             self.relieve_slow_disks(now, shared);
-            self.leave_out_blockers(now, shared.timing.patience());
+            self.leave_out_blockers(now, shared);
         }
         if self.paced().count() < REPLICAS {
             // Other legs may make up for one that starves, and then it must not hold this one back.
@@ -299,10 +301,18 @@ impl Leg {
         }
     }
 
-    fn leave_out_blockers(&mut self, now: Time, patience: Duration) {
-        let sent = self.sent;
-        if !self.has_credit() && now - *self.blocked_since.get_or_insert(now) >= patience {
-            self.leave_out(|member| member.limit <= sent);
+    /// Credit from a port that other writers have filled is late because our data queues there.
+    /// Sending past that credit would lengthen the queue, until every writer had left the port out.
+    /// So such a member is given the time of a queue as well.
+    fn leave_out_blockers(&mut self, now: Time, shared: &Shared) {
+        let (sent, patience) = (self.sent, shared.timing.patience());
+        if !self.has_credit() {
+            let blocked_for = now - *self.blocked_since.get_or_insert(now);
+            let allowed = |member: &Member| {
+                let is_crowded = shared.peers[member.server].is_crowded();
+                if is_crowded { patience + LONGEST_PORT_QUEUE } else { patience }
+            };
+            self.leave_out(|member| member.limit <= sent && blocked_for >= allowed(member));
         }
         if self.has_credit() {
             self.blocked_since = None;
@@ -394,8 +404,9 @@ impl Leg {
             Some(question) => (question.asked_at, shared.retry_after(question.tries)),
             None if self.small && self.serial == 1 => {
                 let expected = shared.class(payload).settling() * 3 / 2 + shared.timing.retry();
-                let further =
-                    if self.was_overdue { shared.timing.patience() } else { Duration::ZERO };
+                // That another member was overdue must not put off the first question to this one.
+                let has_answered = self.was_overdue && member.heard_at.is_some();
+                let further = if has_answered { shared.timing.patience() } else { Duration::ZERO };
                 (heard_at, expected.saturating_sub(waited).max(waited / 2).max(further))
             }
             None => (heard_at, (waited / 2).max(shared.timing.patience())),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::{BUSY_SERVER_PROBE, SERVER_PROBE};
+use chunkcast_wire::timeouts::{BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, SERVER_PROBE};
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -21,6 +21,8 @@ const REST_IF_FULL: Duration = Duration::from_secs(8);
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
+/// From this load on, data queues at a port.
+const CROWDED_LOAD: f64 = 0.75;
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 /// A keeper that had to be replaced for being late is a last choice for this long.
@@ -50,6 +52,8 @@ pub struct Peer {
     rests_until: Time,
     /// The rests that it has been given since it last stored a chunk.
     rests: u32,
+    /// When it was last probed, until it answers.
+    probed_at: Option<Time>,
     jitter: SmallRng,
     refused_at: Option<Time>,
     late_at: Option<Time>,
@@ -79,6 +83,7 @@ impl Peer {
             health: Health::Good,
             rests_until: Time::ZERO,
             rests: 0,
+            probed_at: None,
             jitter: SmallRng::seed_from_u64(seed),
             refused_at: None,
             late_at: None,
@@ -111,6 +116,11 @@ impl Peer {
     pub fn crowd(&self) -> f64 {
         let sharers = if self.capacity.is_finite() { self.capacity / self.share } else { 1.0 };
         self.load * (0.5 + sharers.min(64.0) / 8.0)
+    }
+
+    /// Whether its port is nearly full, and mostly with other writers' data.
+    pub fn is_crowded(&self) -> bool {
+        self.load >= CROWDED_LOAD && self.capacity.is_finite() && self.capacity > 2.0 * self.share
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -152,9 +162,14 @@ impl Peer {
     }
 
     /// Whether to send it a probe now. Probes grow rarer for as long as it stays out of use.
-    pub fn take_probe(&mut self, now: Time) -> bool {
-        let due = self.takes_writes && self.health != Health::Good && now >= self.rests_until;
+    /// But while the writer `is_blocked` for want of servers, a lost probe is soon repeated.
+    pub fn take_probe(&mut self, now: Time, is_blocked: bool) -> bool {
+        let is_lost = self.probed_at.is_some_and(|at| now - at >= BLOCKED_PROBE_REPEAT);
+        let due = self.takes_writes
+            && self.health != Health::Good
+            && (now >= self.rests_until || (is_blocked && is_lost));
         if due {
+            self.probed_at = Some(now);
             self.begin_rest(now);
         }
         due
@@ -296,7 +311,7 @@ impl Peers {
         let load = f64::from(report.load_percent) / 100.0;
         self.load += (load - self.load) / 64.0;
         let peer = &mut self[report.server];
-        peer.heard_at = Some(now);
+        (peer.heard_at, peer.probed_at) = (Some(now), None);
         (peer.share, peer.capacity) =
             (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
@@ -372,9 +387,19 @@ mod tests {
         let (mut peers, later) = (Peers::default(), Time::ZERO + 4 * SERVER_PROBE.longest);
         peers.set_full(Time::ZERO, &[at.server]);
         peers.set_map(&ClusterMap::seed(at.addr, &[at], &[]));
-        assert!(!peers[at.server].is_usable(later) && !peers[at.server].take_probe(later));
+        assert!(!peers[at.server].is_usable(later) && !peers[at.server].take_probe(later, true));
         assert_eq!(peers[at.server].refusal(), Some(Refusal::NoSpace));
         peers.set_full(later, &[]);
         assert!(peers[at.server].is_usable(later));
+    }
+
+    #[test]
+    fn a_blocked_writer_soon_repeats_a_probe_that_was_not_answered() {
+        let mut peer = Peer { takes_writes: true, rests: 20, ..Peer::unknown(1) };
+        peer.on_silent(Time::ZERO);
+        let probed_at = Time::ZERO + SERVER_PROBE.longest;
+        assert!(peer.take_probe(probed_at, true) && !peer.take_probe(probed_at, true));
+        let soon = probed_at + BLOCKED_PROBE_REPEAT;
+        assert!(!peer.take_probe(soon, false) && peer.take_probe(soon, true));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, ServerId, Stamp, Time, TransferId,
+    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, REPLICAS, ServerId, Stamp, Time, TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -138,7 +138,10 @@ impl Shared {
         let chosen = choice(&self.router, &mut outlook);
         self.probes_paid_at = self.probes_paid_at.max(now);
         let allowed = (now + PROBE_BURST - self.probes_paid_at).div_duration_f64(PROBE_GAP);
-        let due = outlook.passed_over.into_iter().filter(|&id| self.peers[id].take_probe(now));
+        let mut usable = self.router.servers.iter().filter(|&&id| peers[id].is_usable(now));
+        let is_blocked = usable.nth(REPLICAS - 1).is_none();
+        let passed_over = outlook.passed_over.into_iter();
+        let due = passed_over.filter(|&id| self.peers[id].take_probe(now, is_blocked));
         for server in due.take(MAX_PROBES_AT_ONCE.min(allowed as usize)).collect::<Vec<_>>() {
             self.probes_paid_at += PROBE_GAP;
             self.probe(now, server, net);

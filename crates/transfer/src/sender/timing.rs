@@ -9,6 +9,9 @@ use chunkcast_wire::{Time, TimeoutEstimator};
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Longer than any network that a cluster is built on.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// An answer that took this many times the patience is no scheduling noise. It counts only if no
+/// other has counted since its question was asked, so at most once in each of its round trips.
+const STALE_ANSWER_PATIENCES: u32 = 4;
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
 
 /// The time that servers take to answer, scheduling noise included.
@@ -26,6 +29,12 @@ impl Timing {
     }
 
     pub fn on_answer(&mut self, now: Time, took: Duration) {
+        // A server that wakes from a freeze answers many old questions at once. Each would raise
+        // the bound for the next, and a writer of small chunks takes too few samples to undo that.
+        let is_overtaken = self.peak_at.is_some_and(|sampled_at| now - sampled_at < took);
+        if is_overtaken && took > STALE_ANSWER_PATIENCES * self.patience() {
+            return;
+        }
         // Clipped, so that one server that wakes from a freeze does not slow every timer.
         let (took, outlier) = (took.min(4 * self.retry()), took.min(self.patience()));
         let usual = self.round_trip();
@@ -120,10 +129,37 @@ mod tests {
     }
 
     #[test]
+    fn a_server_that_wakes_from_a_freeze_slows_no_timer() {
+        let (mut timing, ms) = (Timing::new(), Duration::from_millis);
+        (0..5000).for_each(|n| timing.on_answer(Time::ZERO + ms(n), ms(1)));
+        let before = timing.patience();
+        (0..3).for_each(|_| timing.on_answer(Time::ZERO + ms(5000), ms(700)));
+        assert_eq!(timing.patience(), before);
+    }
+
+    #[test]
+    fn a_round_trip_that_jumps_for_good_is_learnt() {
+        let (mut timing, ms) = (Timing::new(), Duration::from_millis);
+        (0..5000).for_each(|n| timing.on_answer(Time::ZERO + ms(n), ms(1)));
+        (5100..5400).for_each(|n| timing.on_answer(Time::ZERO + ms(n), ms(100)));
+        assert!(timing.retry() > ms(100), "{:?}", timing.retry());
+    }
+
+    #[test]
     fn a_few_prompt_answers_undo_a_flood_of_stale_ones() {
         let mut timing = Timing::new();
         (0..500).for_each(|_| timing.on_answer(Time::ZERO, Duration::from_secs(20)));
         (0..4).for_each(|_| timing.on_answer(Time::ZERO, Duration::from_millis(1)));
+        assert!(timing.round_trip() <= LONG_ROUND_TRIP, "{:?}", timing.round_trip());
+    }
+
+    #[test]
+    fn a_few_prompt_answers_undo_a_long_run_of_slow_ones() {
+        let mut timing = Timing::new();
+        let at = |n: u64| Time::ZERO + Duration::from_secs(20 * n);
+        (0..500).for_each(|n| timing.on_answer(at(n), Duration::from_secs(20)));
+        assert!(timing.round_trip() > LONG_ROUND_TRIP);
+        (0..4).for_each(|_| timing.on_answer(at(500), Duration::from_millis(1)));
         assert!(timing.round_trip() <= LONG_ROUND_TRIP, "{:?}", timing.round_trip());
     }
 }

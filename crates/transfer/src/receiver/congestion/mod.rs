@@ -256,7 +256,10 @@ impl RateLimit {
         } else {
             self.seconds_since_congestion += signal.seconds;
         }
-        if standing_intervals == 0 && !lost_too_many {
+        // Loss with no queue has had its cut, which is all that it can justify: it may be the path's
+        // own and not yet known as that, and a port that stays far down is slow to learn it.
+        let loss_may_be_random = !signal.busy && !self.in_startup;
+        if standing_intervals == 0 && (!lost_too_many || loss_may_be_random) {
             self.probe(signal, is_used);
         }
         self.value = self.value.clamp(LEAST_RATE, self.link.min(MOST_RATE));
@@ -284,7 +287,7 @@ impl RateLimit {
         }
     }
 
-    /// Looks for more capacity, after an interval with no congestion.
+    /// Looks for more capacity, after an interval with no sure sign of congestion.
     fn probe(&mut self, signal: &CongestionSignal, is_used: bool) {
         let (expires_after, fastest_after) = EXPIRY_SECONDS;
         if self.in_startup {

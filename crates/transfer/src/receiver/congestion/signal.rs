@@ -47,7 +47,10 @@ const WAIT_THRESHOLD_SECONDS: f64 = 200e-6;
 /// other way takes overflow for the path's own loss, and that feeds on itself.
 const BUSY_FRACTION: f64 = 0.35;
 const WAITED_MEMORY_BURSTS: f64 = 64.0;
-/// A quiet port has few bursts, so there the fraction fades with time instead.
+/// Bursts also lose their weight with time. A port that is held far down takes most of a second for
+/// 64 of them, and would go on blaming its own loss on a queue that has long gone.
+const WAITED_WEIGHT_SECONDS: f64 = 0.1;
+/// A quiet port has no bursts to outweigh the old ones, so there the fraction itself fades.
 const WAITED_MEMORY_SECONDS: f64 = 0.5;
 /// Smaller packets cross each link sooner, so only those of at least this part of the largest recent
 /// size are compared with the base delay.
@@ -303,6 +306,7 @@ impl PathMonitor {
         self.bunching_us = bunching_us.max(self.bunching_us - self.bunching_us / 4);
         self.peak_delay_us =
             interval.most_delay_us.max(self.peak_delay_us - self.peak_delay_us / 8);
+        self.waited.weight *= (-seconds / WAITED_WEIGHT_SECONDS).exp();
         if interval.packets < INTERVAL_PACKETS {
             self.waited.value *= (-seconds / WAITED_MEMORY_SECONDS).exp();
         }

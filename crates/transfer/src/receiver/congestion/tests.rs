@@ -140,3 +140,25 @@ fn a_queue_that_lasts_brings_the_share_far_under_the_capacity() {
     feed(&mut port, 600, |_| (5000, 0));
     assert!(port.share() < port.capacity() / 4.0, "{}", port.share());
 }
+
+#[test]
+fn a_slow_port_soon_forgets_a_queue_that_has_gone() {
+    let mut path = PathMonitor::new(f64::INFINITY);
+    // One packet every 10 ms. They queue for two seconds, and then no more.
+    let signals = (1..=250u64).filter_map(|n| {
+        let delay_us = if n <= 200 && n % 12 != 0 { 20_000 } else { 0 };
+        path.on_packet(Time(n * 10_000_000), 9000, Some(delay_us), 0)
+    });
+    let busy: Vec<bool> = signals.map(|signal| signal.busy).collect();
+    assert!(busy[15] && !busy[busy.len() - 1], "{busy:?}");
+}
+
+#[test]
+fn a_limit_that_is_far_down_grows_through_light_excess_loss_only_with_no_queue() {
+    for busy in [false, true] {
+        let mut limit = settled_at(1e6);
+        let signal = CongestionSignal { seconds: 0.1, busy, ..busy_interval(&limit, 1.0) };
+        limit.update(&signal, 0, 1.0);
+        assert_eq!(limit.value > 1e6, !busy, "{}", limit.value);
+    }
+}
