@@ -441,6 +441,9 @@ impl Leg {
     /// The writer's timers follow its usual server. If every member that we wait for is far slower,
     /// asking at that pace would only add to what makes them slow.
     fn least_gap(&self, shared: &Shared) -> Duration {
+        if planted(Flaw::NoWriteWindow) {
+            return Duration::ZERO;
+        }
         let awaited = self.members.iter().filter(|it| it.is_awaited() || it.question.is_some());
         2 * awaited.map(|member| shared.peers[member.server].round_trip).min().unwrap_or_default()
     }
