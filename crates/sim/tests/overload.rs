@@ -45,11 +45,11 @@ fn the_backlog_of_an_outage_clears() {
     }
 }
 
-/// The same cluster with three times the load, and twice the outage.
+/// The same cluster with three and a half times the load, and twice the outage.
 #[test]
 fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
     let compare = |seed: u64| {
-        let heavier = ["writers.chunks_per_s=1200", "fault.0.for_s=4", "duration_s=14"];
+        let heavier = ["writers.chunks_per_s=1400", "fault.0.for_s=4", "duration_s=14"];
         let mut settings = Vec::from(heavier.map(String::from));
         settings.push(format!("seed={seed}"));
         let with = report(OUTAGE, &settings);
