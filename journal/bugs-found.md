@@ -556,13 +556,14 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** it believed `status`, which no majority confirms, and the old leader had not stepped down yet.
 - **Fix:** it first makes a lookup, which needs a current majority.
 
-## Open: a retry is acknowledged with a holder that its own fresh copy has replaced
+## A retry was acknowledged with a holder that its own fresh copy has replaced
 
 - **Showed:** seed 4782 at commit 7319d5f, as *synced-when-acked*, for three chunks. No other put sent the same bytes, and no fault struck that holder.
 - **Cause, as the log shows it for one chunk:** the retry named servers 4 and 5 as suspects, and also sent both a fresh copy. Server 4 was confirmed
   as a holder. Server 5's claim then replaced it, it freed its copy, and 0.1 s later the put was acknowledged with the old placement.
-- **Not mended yet.** The record names three servers that have the chunk, so nothing is lost. A writer should not count a suspect's answer while a claim
-  that may replace it is undecided.
+- **Wrong guess:** that the writer could wait for its other keepers. Under overload they took longer than any bounded wait, and the seed still failed.
+- **Fix:** the record named three servers that had the chunk, so nothing was lost. The log now remembers for 10 s that a suspect has claimed its copy again, and no
+  claim displaces it as a suspect meanwhile. If it dies within those 10 s, another retry has to wait for them to pass.
 
 ## A backlog outlasted its faults by over 4 s at 20% loss
 

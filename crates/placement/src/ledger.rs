@@ -21,6 +21,8 @@ use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals,
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
 const MAX_REPLACED_PER_SERVER: usize = 4096;
+/// Beyond this many cleared suspects, further ones may be replaced although they have answered.
+const MAX_CLEARED_SUSPECTS: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
@@ -54,6 +56,9 @@ pub struct Ledger {
     silences: BTreeMap<ServerId, u64>,
     /// The copies that retries have replaced, and that their servers have not claimed since.
     replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
+    /// Suspects that have answered the suspicion with a fresh claim, and the index of that claim.
+    /// They expire as pending claims do.
+    cleared: BTreeMap<(ChunkId, ServerId), u64>,
 }
 
 impl Ledger {
@@ -72,6 +77,7 @@ impl Ledger {
             custody: Custody::default(),
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
+            cleared: BTreeMap::new(),
         }
     }
 
@@ -90,6 +96,7 @@ impl Ledger {
             custody: Custody { unnumbered, ..Custody::default() },
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
+            cleared: BTreeMap::new(),
         }
     }
 
@@ -125,6 +132,7 @@ impl Ledger {
     /// Whether [`Command::Expire`] would release anything.
     pub fn has_pending_through(&self, index: u64) -> bool {
         self.pending.claims().any(|claim| claim.index <= index)
+            || self.cleared.values().any(|&cleared_at| cleared_at <= index)
     }
 
     /// A server's newest session, and whether it is still open.
@@ -204,6 +212,7 @@ impl Ledger {
                 }
             }
             Command::Expire { through } => {
+                self.cleared.retain(|_, cleared_at| *cleared_at > through);
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
@@ -395,6 +404,7 @@ impl Ledger {
         let old = Entry { placement: self.current_placement(old.placement), ..old };
         let mut entry = old;
         let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
+        let kind = self.without_cleared_suspects(&id, claimant.server, kind);
         if kind.is_damaged() {
             entry.damaged |= own.map_or(0, |place| 1 << place);
             self.ever_flagged = true;
@@ -428,6 +438,27 @@ impl Ledger {
             _ if whole => Outcome::Surplus { placement },
             _ => Outcome::Pending,
         }
+    }
+
+    /// A retry sends its chunk to several servers at once, and its suspects may be among them. One
+    /// that stores the chunk again has confirmed its copy, and the writer may be acknowledged with it.
+    /// The retry's other claims, which are still on their way, must then not displace it.
+    fn without_cleared_suspects(
+        &mut self,
+        id: &ChunkId,
+        claimant: ServerId,
+        kind: ClaimKind,
+    ) -> ClaimKind {
+        let ClaimKind::Replaces(mut suspects) = kind else { return kind };
+        if suspects.contains(claimant) && self.cleared.len() < MAX_CLEARED_SUSPECTS {
+            self.cleared.insert((id.clone(), claimant), self.index);
+        }
+        for server in suspects.0.into_iter().flatten() {
+            if self.cleared.contains_key(&(id.clone(), server)) {
+                suspects.remove(server);
+            }
+        }
+        ClaimKind::Replaces(suspects)
     }
 
     /// Lets the holder at `place` know that its copy is no longer in the record. It frees the copy

@@ -220,3 +220,15 @@ fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims
     assert_eq!(released, [(0, Outcome::Surplus { placement: log.placement() })]);
     assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 0);
 }
+
+#[test]
+fn a_suspect_that_stores_the_chunk_again_is_not_displaced_until_that_claim_has_expired() {
+    let mut log = Log::with_chunk();
+    let replaces = ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None]));
+    log.claim(0, 1, replaces);
+    assert_eq!(log.claim(3, 1, replaces), [(3, Outcome::Surplus { placement: log.placement() })]);
+    assert!(log.ledger.has_pending_through(log.ledger.index()));
+    log.apply(Command::Expire { through: log.ledger.index() });
+    log.claim(3, 1, replaces);
+    assert_eq!(log.holders(), (2, [3, 1, 2]));
+}
