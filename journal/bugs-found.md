@@ -592,3 +592,19 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   are repairs, and with 150 KiB 64%. No test has this shape.
 - **Cause:** in a trace with 2 Gb/s uplinks, few packets waited 200 µs, so ports were seldom busy. They learnt losses of up to 0.6 for each packet received as the path's own.
 - **Not mended.** Delay cannot tell the two apart there. The controller would have to test whether loss falls when its rate does.
+
+## Open: with unicast on separate machines, three of twelve servers take most of the copies
+
+- **Showed:** in the [half-hour run](../docs/many-machines.md#half-an-hour-on-small-disks). In the median 10 s the three busiest servers took 78% of the copies
+  (46% at least and 96% at most; an even spread is 25%). Which three it was kept changing. One disk was full for 0.25 s. No frame was lost.
+- **Cause, by reading, not yet confirmed by a test:** `Peers::slow_among` calls a server slow when the capacity that it reports is well under that of the best three,
+  and that outweighs every cost of imbalance. A server that is shunned seems to get too little traffic to raise its estimate. The counts fit: each idle server took
+  about 30 copies in 10 s, which is one from each of the six writers whenever its report had passed `REPORT_LIFE`.
+- **Not mended.** The same rule keeps writers away from ports that are really slow, so a change must be measured against `slow-receiver.toml` too.
+
+## Open: a voter's memory was still rising at the end of the half-hour run
+
+- **Showed:** in the [same run](../docs/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
+- **Cause, in part:** the log that a voter keeps (`retain_bytes`, 64 MiB) is in memory too, and was still filling, by about 4 MiB a minute. The voter that ran longest
+  grew by about 3 MiB a minute in its last four minutes, around and after its first trim. That is too short to tell a leak from caches that were still filling.
+- **Not settled.** It needs a run in which one voter keeps its seat for several times as long as its log takes to fill.
