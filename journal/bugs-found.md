@@ -608,3 +608,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause, in part:** the log that a voter keeps (`retain_bytes`, 64 MiB) is in memory too, and was still filling, by about 4 MiB a minute. The voter that ran longest
   grew by about 3 MiB a minute in its last four minutes, around and after its first trim. That is too short to tell a leak from caches that were still filling.
 - **Not settled.** It needs a run in which one voter keeps its seat for several times as long as its log takes to fill.
+
+## Open: a backlog still outlasts its faults at 20% loss, in one case of 6,000
+
+- **Showed:** seed 72, case 4277, of `every_write_ends_after_any_mix_of_faults` at commit 417ee69. The oldest write was 2.016 s old, against a limit of 2 s.
+- **Likely cause:** its ports took about a second to climb from under 1 MB/s. A limit is judged unused by what arrives, although a fifth of what is sent is lost.
+- **Not mended yet.** The path's own loss should count as use. Doing so at any rate cost 8% behind shallow buffers, so it should apply only to a limit that is far down.
