@@ -614,3 +614,11 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** seed 72, case 4277, of `every_write_ends_after_any_mix_of_faults` at commit 417ee69. The oldest write was 2.016 s old, against a limit of 2 s.
 - **Likely cause:** its ports took about a second to climb from under 1 MB/s. A limit is judged unused by what arrives, although a fifth of what is sent is lost.
 - **Not mended yet.** The path's own loss should count as use. Doing so at any rate cost 8% behind shallow buffers, so it should apply only to a limit that is far down.
+
+## `retire` answered `not-found`, and deleted the run all the same
+
+- **Showed:** seeds 977 and 2242 at commit 4a24882, as *survives* and *retired-only-if-asked*. Chunks that had been acknowledged were gone.
+- **Cause:** the client sent its order again after a change of leader. One copy found the run empty and was answered. The run's first chunks were then
+  committed, and the other copy retired them.
+- **Fix:** the client first asks whether the run exists, which changes nothing, and sends the order only then;
+  `not_found_is_the_answer_only_while_the_order_to_retire_has_not_been_sent`.

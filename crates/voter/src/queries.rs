@@ -6,8 +6,8 @@ use std::io;
 use chunkcast_placement::{Command, Records, oldest_in_feed};
 use chunkcast_wire::{
     ClusterStatus, Commit, Cursor, FairQueue, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, Message, NetOut,
-    Record, RecoveryRequest, RecoveryStage, Refusal, Reply, Request, Requester, Retirement, Shares,
-    Time, timeouts,
+    Record, RecoveryRequest, RecoveryStage, Refusal, Reply, Request, Requester, Retirable,
+    Retirement, Shares, Time, timeouts,
 };
 
 use crate::intake::Intake;
@@ -140,10 +140,7 @@ impl Queries {
                 {
                     vec![Command::Drain { server, draining }]
                 }
-                Request::Retire(retirement)
-                    if machine.records.is_retired(retirement.target.name())?
-                        || machine.records.totals(&retirement.target)?.chunks > 0 =>
-                {
+                Request::Retire(retirement) if is_retirable(machine, &retirement.target)? => {
                     vec![Command::Retire(retirement)]
                 }
                 Request::Recovery(RecoveryRequest::Inherit(page)) => {
@@ -270,9 +267,14 @@ fn look_up(machine: &Machine, request: Request, cost: &mut usize) -> io::Result<
         }
         Request::Follow { prefix, from } => follow(machine, &prefix, from, cost)?,
         Request::Drain { .. } => Reply::Refused(Refusal::UnknownServer),
-        Request::Retire(_) => not_found(),
+        Request::FindRetirable(target) if is_retirable(machine, &target)? => Reply::Retirable,
+        Request::FindRetirable(_) | Request::Retire(_) => not_found(),
         _ => Reply::Refused(Refusal::Unavailable),
     })
+}
+
+fn is_retirable(machine: &Machine, target: &Retirable) -> io::Result<bool> {
+    Ok(machine.records.is_retired(target.name())? || machine.records.totals(target)?.chunks > 0)
 }
 
 fn follow(machine: &Machine, prefix: &str, from: Cursor, cost: &mut usize) -> io::Result<Reply> {

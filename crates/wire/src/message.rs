@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    RecoveryReply, RecoveryRequest, Registration, Retirement, Run, RunPage, Seat, ServerId,
-    Session, Space, Vitals,
+    RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement, Run, RunPage, Seat,
+    ServerId, Session, Space, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -157,6 +157,9 @@ pub enum Request {
         within: Option<Run>,
         after: Option<Run>,
     },
+    /// To a voter: is there anything under this name to retire? It changes nothing. The answer is
+    /// `Retirable`, or else `Located(None)`.
+    FindRetirable(Retirable),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,6 +202,8 @@ pub enum Reply {
     },
     Recovery(RecoveryReply),
     Runs(RunPage),
+    /// The name has chunks, or is retired already.
+    Retirable,
 }
 
 /// A place in the order of all commits.

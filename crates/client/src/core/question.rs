@@ -59,8 +59,14 @@ impl Question {
 }
 
 /// A call that is one request and its reply: a listing, the status, an admin's order.
+///
+/// A retirement takes two steps. A request may be under way twice, and chunks may be committed between
+/// the two. If one copy of an order were answered `not-found`, the other could still delete those
+/// chunks. So the order is sent only once a question that changes nothing has found the run.
 pub struct Errand {
     question: Question,
+    /// The retirement that is sent once its run has been found.
+    held_order: Option<Request>,
     /// With none, it goes to a voter.
     server: Option<ServerId>,
     /// Overrides `server`.
@@ -72,8 +78,13 @@ pub struct Errand {
 
 impl Errand {
     pub fn new(server: Option<ServerId>, request: Request) -> Errand {
+        let (first, held_order) = match &request {
+            Request::Retire(it) => (Request::FindRetirable(it.target.clone()), Some(request)),
+            _ => (request, None),
+        };
         Errand {
-            question: Question::new(request),
+            question: Question::new(first),
+            held_order,
             server,
             addr: None,
             own_stream: None,
@@ -97,6 +108,13 @@ impl Errand {
             {
                 self.question.repeat();
             }
+            Reply::Retirable => {
+                if let Some(order) = self.held_order.take() {
+                    self.question = Question::new(order);
+                }
+            }
+            // This answers an earlier copy of the question. The order may be under way by now.
+            Reply::Located(None) if matches!(self.question.request, Request::Retire(_)) => {}
             reply => self.reply = Some(reply),
         }
     }
@@ -149,5 +167,27 @@ impl Errand {
             self.own_stream = Some(stream);
         }
         Ending::NotBefore(Time::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ClusterId, Retirable, SimulatedAdmin};
+
+    use super::*;
+
+    #[test]
+    fn not_found_is_the_answer_only_while_the_order_to_retire_has_not_been_sent() {
+        let target = Retirable::Run("run/".parse().unwrap());
+        let order = Request::Retire(SimulatedAdmin.retire(ClusterId(1), target.clone()));
+        let mut errand = Errand::new(None, order.clone());
+        assert_eq!(errand.question.request, Request::FindRetirable(target));
+        errand.on_reply(Reply::Retirable);
+        errand.on_reply(Reply::Located(None));
+        assert_eq!((&errand.question.request, &errand.reply), (&order, &None));
+
+        let mut errand = Errand::new(None, order);
+        errand.on_reply(Reply::Located(None));
+        assert_eq!(errand.reply, Some(Reply::Located(None)));
     }
 }

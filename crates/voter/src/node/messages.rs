@@ -150,7 +150,10 @@ impl VoterCore {
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
-            Request::Drain { .. } | Request::Retire(_) | Request::Recovery(_)
+            Request::Drain { .. }
+            | Request::Retire(_)
+            | Request::FindRetirable(_)
+            | Request::Recovery(_)
                 if role != Role::Admin =>
             {
                 Refusal::Denied
@@ -170,6 +173,7 @@ impl VoterCore {
             | Request::Runs { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
+            | Request::FindRetirable(_)
             | Request::Retire(_) => {
                 return self.queries.await_majority(asker, request);
             }
