@@ -622,3 +622,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   committed, and the other copy retired them.
 - **Fix:** the client first asks whether the run exists, which changes nothing, and sends the order only then;
   `not_found_is_the_answer_only_while_the_order_to_retire_has_not_been_sent`.
+
+## A new client in a minority was refused after more than 2 s on a busy host
+
+- **Showed:** the outside checks `lone_holder` and `every_voter_loses_its_log` at commit 4a24882, at a load average of 91: 2.11 and 2.02 s, with the process's start.
+- **Cause:** a new client waited the same 1.7 s as one whose proof of a majority might be old, which left 0.3 s for a busy host to start it.
+- **Fix:** it waits 1.4 s.

@@ -152,7 +152,11 @@ impl Attachment {
     /// Whether no majority of the voters has been in reach for so long that the caller should be
     /// told `no-majority`.
     pub fn majority_lost(&self, now: Time) -> bool {
-        now >= self.grace_until.max(self.majority_proven_at + timeouts::MAJORITY_LOST)
+        let wait = match self.has_seen_majority() {
+            true => timeouts::MAJORITY_LOST,
+            false => timeouts::MAJORITY_NEVER_SEEN,
+        };
+        now >= self.grace_until.max(self.majority_proven_at + wait)
     }
 
     /// Whether there is a leader now, or a majority has been in reach since this node started. If

@@ -80,6 +80,9 @@ pub const IDLE_CONNECTION: Duration = ms(30_000);
 /// from the partition, and the rest is left for a busy host. A healthy node's proof is at most
 /// [`HEARTBEAT`] plus [`PEER_PROBE`] old, so its voter can be over a second late before it is wrong.
 pub const MAJORITY_LOST: Duration = ms(1700);
+/// The same for a node that has had no proof since it started. Its user has also waited for the
+/// process to start, and a node with no proof has none that could be old.
+pub const MAJORITY_NEVER_SEEN: Duration = ms(1400);
 /// Even then a new call waits this long, in case the partition has just healed.
 pub const NEW_CALL_GRACE: Duration = ms(400);
 /// A node that is polled this much later than it asked was itself frozen or starved. It then gives
