@@ -627,4 +627,13 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 
 - **Showed:** the outside checks `lone_holder` and `every_voter_loses_its_log` at commit 4a24882, at a load average of 91: 2.11 and 2.02 s, with the process's start.
 - **Cause:** a new client waited the same 1.7 s as one whose proof of a majority might be old, which left 0.3 s for a busy host to start it.
-- **Fix:** it waits 1.4 s.
+- **Fix:** it waits 1.4 s. The slowest of the 46 refusals in those two records took 2.37 s, so a host as busy as that can still make one late.
+
+## Open: a retry waits 10 s for a holder that confirmed its copy and then died
+
+- **Showed:** by hand, on six real servers at commit 4a24882. Fill the disks of the three servers that do not hold a chunk, pause one holder for 2.5 s while
+  the put is repeated, free the disks, kill that holder, and repeat the put again. With pauses of 0.3 to 2.5 s, it gave `unavailable` at its default timeout
+  of 10 s in 10 runs of 12. With a longer timeout, two runs of six took 10.7 and 10.8 s, while new chunks were acknowledged at once. A build from before
+  that commit took 0.3 s in six of six. Nothing was lost, but promise 2 says that a retry succeeds with a majority and any three healthy servers.
+- **Cause:** the log protects a suspect that has claimed again against every claim for 10 s, and not only against those of the retry that it answered.
+- **Not mended yet.** The protection should name that retry, so that a later one can replace the suspect.

@@ -98,3 +98,24 @@ The verdicts come from the diffs, except where a run is named.
 | Tests of hole punching, frozen tables and the 64 MiB limit on files are gone | So are those features. |
 
 `scripts/black-box` did not change, nor did any workload that existed at fcad07b.
+
+## The last changes of the second round
+
+Another reviewer, who had made none of them, read every change to a test or harness from 4259277 to 807bdd1. No rule of the checker, draw or
+existing workload changed. `soak.toml` and the other new tests only add demands.
+
+| Change | Verdict |
+|---|---|
+| The simulator's operator leaves only when a `Locate` is answered (b1f06ea) | Needed, and as strict for what is promised. It still waits 10 s, acts only with no leader, and exists only in the theme that needs one. It now also rescues a cluster whose leaders come and go without answering, so that theme cannot show such a bug. |
+| The test with and without the window offers 1,400 writes a second, not 1,200 (ef1a13e) | At least as strict on the system, which must clear a larger backlog under the same assertions. **Weaker as evidence:** the load was raised, for the second time, until the undefended system failed again. |
+| The flaw `no-write-window` also stops the pacing of repeated offers (99314f6) | No demand on the system changed. The flaw now acts in six places, so the test shows that the defences are needed together, and not that the window is. |
+| `promise-check` excuses a stall while live copies take over half of the room | Needed, but **wider than the promise**: it asks for no sign that any server was full. In the seven histories that `bench` made with seed 7, it applied only in `disks_fill_and_empty`, for 8 of 33 s, and excused seven overlapping stalls there. |
+| It does not read back chunks whose three disks were destroyed | As strict. The judge makes no demand on those chunks after their loss, and `read-back` now reaches all the others. |
+| It counts a voter as away if it restarted within 3 s of an outage of two others | Needed for the window of promise 11, and a little wide, as a voter usually rejoins much sooner. The same seven histories pass without it. |
+
+The same reviewer read two changes to the system for safety.
+
+| Change | Verdict |
+|---|---|
+| The second survey starts after 200 ms (f851507) | Safe. Each floor still needs a cover, and standing sooner skips no check of a vote. One old disk depends on no timer. With two, a third voter may now be silent for 0.8 s, not 1.6 s, which is still above the documented 600 ms. |
+| A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](bugs-found.md). The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables from earlier in this round no longer open. Those of fcad07b are still upgraded. |

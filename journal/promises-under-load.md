@@ -13,7 +13,7 @@ conflicts, 297 of 298 false `not-found` and `unavailable`, and 71 of 87 false `n
 
 ## Every run
 
-All were on a machine with a load average of 35 to 80 on 32 cores. No run gave a wrong answer or lost a chunk that still had a disk.
+All but the last were on a machine with a load average of 35 to 80 on 32 cores. No run gave a wrong answer or lost a chunk that still had a disk.
 
 | Code | Seed | Passed | Failed |
 |---|---|---|---|
@@ -24,12 +24,14 @@ All were on a machine with a load average of 35 to 80 on 32 cores. No run gave a
 | The same | 3 | 10 | `full_until_retired`, and in three of three repeats: **a full cluster said that it was healthy** |
 | With the store mended | 1, 2, 3 | `full_until_retired` | |
 | The same | 1 | All 11, in 265 s | |
+| 4a24882, run once by someone who wrote neither the system nor the check, at a load average of up to 98 | 7 | All 11, in 206 s | |
 
 [bugs-found.md](bugs-found.md) has both bugs. Many writes in the overloaded scenarios are late by design.
 
 ## Where the check itself was wrong
 
 No workload, seed or limit was changed for these. The corrected judge was applied to the saved histories of the first and the third.
+All three corrections were [reviewed](outside-checks.md#the-last-changes-of-the-second-round) by someone else.
 
 | It complained of | Why that was wrong | The rule now |
 |---|---|---|
