@@ -565,6 +565,14 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** the record named three servers that had the chunk, so nothing was lost. The log now remembers for 10 s that a suspect has claimed its copy again, and no
   claim displaces it as a suspect meanwhile. If it dies within those 10 s, another retry has to wait for them to pass.
 
+## A retry waited 10 s to replace a suspect that the log was keeping
+
+- **Showed:** seed 5218 at commit 4a24882, as *majority-writes*. It looked like overload, but one write of one byte was all that waited.
+- **Cause:** the fix above. The suspect claimed its copy again, but its verdict did not clear the suspicion at this writer, which was cut off 0.1 s later.
+  The writer then sent the chunk to a dozen other servers, twice over, and the log turned each away until it had forgotten that claim.
+- **Fix:** once the log has turned a replacement away, the next copy goes to the suspect itself, if it is usable;
+  `a_retry_turns_to_a_suspect_that_the_log_will_not_replace`. A suspect that dies within those 10 s still makes a retry wait.
+
 ## A backlog outlasted its faults by over 4 s at 20% loss
 
 - **Showed:** cases 704, 873 and 1021 of `every_write_ends_after_any_mix_of_faults`.

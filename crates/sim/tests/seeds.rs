@@ -29,6 +29,11 @@ fn drawn_seeds_keep_every_promise() {
 }
 
 #[test]
+fn a_retry_turns_to_a_suspect_that_the_log_will_not_replace() {
+    assert_eq!(try_seed(5218).unwrap().first_violations, []);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
         let once = || run_with(&draw(seed), transport_of(seed), draw_hazards(seed)).unwrap();

@@ -445,15 +445,36 @@ impl Write {
         taken.extend(holders.filter(|&server| !self.payload.suspects.contains(server)));
         taken.retain(|&server| shared.peers.knows(server));
         let proven = self.strikes > 0;
-        let found = shared.choose(now, engaged, net, |router, outlook| {
-            router.singles(1, &taken, proven, outlook)
+        let suspect = self.suspects_kept_by_log().find(|&server| {
+            !taken.contains(&server)
+                && shared.peers.knows(server)
+                && shared.peers[server].is_usable(now)
         });
-        let (Some(&server), true) = (found.first(), self.legs.len() < MAX_LEGS) else {
+        let found = suspect.or_else(|| {
+            let singles = shared.choose(now, engaged, net, |router, outlook| {
+                router.singles(1, &taken, proven, outlook)
+            });
+            singles.first().copied()
+        });
+        let (Some(server), true) = (found, self.legs.len() < MAX_LEGS) else {
             return false;
         };
         self.legs.iter_mut().for_each(|leg| leg.members.retain(|member| member.server != server));
         self.add_single(now, server, shared, net);
         true
+    }
+
+    /// The suspects that the log has left in place although another keeper offered to replace them.
+    /// It does that for a suspect that has claimed its copy again, and this writer has not heard the
+    /// verdict on that claim. Further outsiders would be turned away too, so the suspect is asked.
+    fn suspects_kept_by_log(&self) -> impl Iterator<Item = ServerId> {
+        let is_turned_away = |member: &Member| {
+            matches!(member.verdict, Some(Verdict::Short(placement))
+                if Some(placement) == self.short && !placement.names(member.server))
+        };
+        let placement = self.short.filter(|_| self.members().any(is_turned_away));
+        let holders = placement.into_iter().flat_map(|placement| placement.servers());
+        holders.filter(|&server| self.payload.suspects.contains(server))
     }
 
     fn dismiss_spares(&mut self, now: Time) {
