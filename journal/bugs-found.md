@@ -645,3 +645,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   that commit took 0.3 s in six of six. Nothing was lost, but promise 2 says that a retry succeeds with a majority and any three healthy servers.
 - **Cause:** the log protects a suspect that has claimed again against every claim for 10 s, and not only against those of the retry that it answered.
 - **Not mended yet.** The protection should name that retry, so that a later one can replace the suspect.
+## A leader behind a slow link kept its seat, although nobody could use it
+
+- **Showed:** seed 2369 at commit 4a24882, as *unavailable-has-cause*: four retirements timed out while only the leader's link was slow.
+- **Cause:** the followers' answers waited in the queue of the leader's port. They came steadily, so it did not resign, and its heartbeats kept the others
+  from standing. But its proof of a majority was over 700 ms old, so every voter told its clients that there was no leader, for more than 5 s.
+- **Fix:** a leader that has been out of touch for 2 s resigns; `a_leader_whose_answers_all_come_late_steps_down`. Nothing keeps it from being elected again.

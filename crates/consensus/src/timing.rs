@@ -22,6 +22,8 @@ pub(crate) struct Timing {
     pub proof: Duration,
     /// 400 ms without a majority's answers, and the leader steps down.
     pub quorum: Duration,
+    /// 2 s out of touch, and it steps down too, although late answers keep coming.
+    pub out_of_touch: Duration,
     /// 600 ms that a restarted voter waits for a leader, and for the voters that are slow.
     pub grace: Duration,
     /// 2 s that it waits for a leader whom others can hear.
@@ -49,6 +51,7 @@ impl Timing {
             touch: heartbeat * 6,
             proof: heartbeat * 14,
             quorum: heartbeat * 8,
+            out_of_touch: heartbeat * 40,
             grace: heartbeat * 12,
             long_grace: heartbeat * 40,
             patience: heartbeat * 20,

@@ -34,6 +34,11 @@ fn a_retry_turns_to_a_suspect_that_the_log_will_not_replace() {
 }
 
 #[test]
+fn a_leader_whose_answers_all_come_late_steps_down() {
+    assert_eq!(try_seed(2369).unwrap().first_violations, []);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
         let once = || run_with(&draw(seed), transport_of(seed), draw_hazards(seed)).unwrap();

@@ -27,6 +27,8 @@ pub(super) struct Leading {
     pub proof: MajorityProof,
     followers: BTreeMap<SeatId, Follower>,
     beat_at: Time,
+    /// When its proof of a majority was last fresh, or else when it was elected.
+    in_touch_at: Time,
     /// Entries were proposed since the last poll.
     unsent: bool,
     abandon_hand_over_at: Time,
@@ -186,6 +188,7 @@ impl Replica {
             proof: MajorityProof::default(),
             followers: BTreeMap::new(),
             beat_at: now,
+            in_touch_at: now,
             unsent: false,
             abandon_hand_over_at: Time::NEVER,
         });
@@ -200,10 +203,16 @@ impl Replica {
     }
 
     pub(super) fn poll_leading(&mut self) -> Time {
-        let now = self.now();
+        let (now, is_in_touch) = (self.now(), self.leader_in_touch().is_some());
         let Some(leading) = &mut self.leading else { return Time::NEVER };
+        if is_in_touch {
+            leading.in_touch_at = now;
+        }
         let heard = leading.reached_by_majority(&self.seats, now, |follower| follower.heard);
-        if now - heard >= self.timing.quorum {
+        // Behind a long queue, answers come steadily but too late to prove anything. Nobody can use
+        // such a leader, and its heartbeats keep the others from electing a better one.
+        let answers_are_stale = now - leading.in_touch_at >= self.timing.out_of_touch;
+        if now - heard >= self.timing.quorum || answers_are_stale {
             self.resign();
             self.settle();
             return now;
