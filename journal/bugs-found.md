@@ -651,3 +651,11 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** the followers' answers waited in the queue of the leader's port. They came steadily, so it did not resign, and its heartbeats kept the others
   from standing. But its proof of a majority was over 700 ms old, so every voter told its clients that there was no leader, for more than 5 s.
 - **Fix:** a leader that has been out of touch for 2 s resigns; `a_leader_whose_answers_all_come_late_steps_down`. Nothing keeps it from being elected again.
+
+## A put replaced a healthy holder that it had never asked to verify its copy
+
+- **Showed:** seed 2542 at commit 4a24882, as *holder-serves*. Two writers put the same chunk at 5% loss, and the second replaced server 8, which no fault had struck.
+  The three holders of the new placement were then all wiped, and the chunk with them.
+- **Cause:** the put began as a first attempt, for which server 8's answer that it had noted the commit was enough. Another holder's verdict then made it a retry.
+  Server 8 was neither confirmed nor waited for any more, so it became a suspect.
+- **Fix:** such a holder is asked to verify its copy; `a_holder_that_answered_a_first_attempt_is_asked_to_verify_when_it_becomes_a_retry`.

@@ -33,6 +33,8 @@ pub struct Put {
     is_retry: bool,
     /// The holders that have verified their copies since this write began.
     confirmed: Vec<Holder>,
+    /// The holders whose answers were enough for a first attempt, but would not be for a retry.
+    unverified: Vec<ServerId>,
     refusal: Option<Refusal>,
     may_start_at: Time,
 }
@@ -58,6 +60,7 @@ impl Put {
             state: State::New,
             is_retry: false,
             confirmed: Vec::new(),
+            unverified: Vec::new(),
             refusal: None,
             may_start_at: Time::ZERO,
         }
@@ -98,6 +101,7 @@ impl Put {
         if is_news && !matches!(verdict, Verdict::Short(_)) {
             self.state = State::Placed(RollCall::new(now, placement, &self.confirmed));
         }
+        self.ask_unverified_again();
     }
 
     pub fn on_answer(&mut self, server: ServerId, holding: &Holding) {
@@ -111,10 +115,28 @@ impl Put {
             Holding::Nothing if placement.names(server) => {
                 call.tick_off(server);
                 self.confirmed.retain(|holder| holder.server != server);
+                self.unverified.retain(|&other| other != server);
                 self.is_retry = true;
             }
-            Holding::Noted(_) | Holding::Undecided if !self.is_retry => call.tick_off(server),
+            Holding::Noted(_) | Holding::Undecided if !self.is_retry => {
+                call.tick_off(server);
+                if placement.names(server) && !self.unverified.contains(&server) {
+                    self.unverified.push(server);
+                }
+            }
             _ => {}
+        }
+        self.ask_unverified_again();
+    }
+
+    /// A first attempt may turn out to be a retry during its roll call. The holders that have
+    /// answered by then must be asked to verify their copies before they can be suspected.
+    fn ask_unverified_again(&mut self) {
+        let (State::Placed(call), true) = (&mut self.state, self.is_retry) else { return };
+        for server in self.unverified.drain(..) {
+            if self.confirmed.iter().all(|holder| holder.server != server) {
+                call.ask_again(server);
+            }
         }
     }
 
@@ -224,6 +246,17 @@ mod tests {
         assert!(suspects(&put).is_empty(), "a first attempt does without a silent holder");
         put.on_answer(ServerId(2), &Holding::Nothing);
         assert_eq!(suspects(&put), [2]);
+    }
+
+    #[test]
+    fn a_holder_that_answered_a_first_attempt_is_asked_to_verify_when_it_becomes_a_retry() {
+        let placed = placement(1, [0, 1, 2]);
+        let mut put = sending();
+        put.on_verdict(Time::ZERO, ServerId(0), Verdict::Placed(placed));
+        put.on_answer(ServerId(1), &Holding::Noted(Record::new(put.chunk.clone(), placed)));
+        put.on_verdict(Time::ZERO, ServerId(2), Verdict::Found(placed));
+        let State::Placed(call) = &mut put.state else { panic!("the write has no placement") };
+        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1)]);
     }
 
     #[test]

@@ -39,6 +39,13 @@ impl RollCall {
         }
     }
 
+    /// The holder's last word is no longer enough, so it is asked and waited for afresh.
+    pub fn ask_again(&mut self, server: ServerId) {
+        if let Some(slot) = self.slot(server) {
+            slot.get_or_insert(0);
+        }
+    }
+
     /// The holder is connected, and will have an answer soon.
     pub fn keep_waiting_for(&mut self, server: ServerId) {
         if let Some(Some(unanswered)) = self.slot(server) {
