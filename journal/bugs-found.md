@@ -659,3 +659,24 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** the put began as a first attempt, for which server 8's answer that it had noted the commit was enough. Another holder's verdict then made it a retry.
   Server 8 was neither confirmed nor waited for any more, so it became a suspect.
 - **Fix:** such a holder is asked to verify its copy; `a_holder_that_answered_a_first_attempt_is_asked_to_verify_when_it_becomes_a_retry`.
+
+## A retirement was answered with not-found, and took effect
+
+- **Showed:** seed 977 at commit 4a24882, as *survives* and *retired-only-if-asked*. Two runs were freed although the admin had been told that they did not exist.
+- **Cause:** the order was sent to the same voter again after a change of route. The run was empty when the first request was served, and that answer
+  ended the call. The run had chunks when the repeat was served.
+- **Fix:** not-found ends a retirement only when that voter has answered every repeat; `a_retirement_is_not_reported_as_not_found_while_its_repeat_takes_effect`.
+
+## Open: a retirement that was left with another voter may take effect after not-found
+
+- **Showed:** by reading, while mending seed 977. No seed has shown it.
+- **Cause:** a client counts only the repeats on its present stream. A request that is still on its way to an earlier voter may be served later, when the run has chunks.
+- **Not mended.** The client should then report that the outcome is unknown, or the order should name the last commit that it may cover.
+
+## Open: `no-majority` while three of five voters were only slow
+
+- **Showed:** seed 6453 at commit 4a24882, as *no-majority-has-cause*, for nine puts of one writer. Three voters' links ran at 2 Mb/s, behind 4 MiB of buffer, for 2.5 s.
+- **Cause:** the proof of a majority that the voters gave grew steadily older, to 1.6 s. The writer's own passed 1.7 s about 12 ms before the fault ended.
+  The probes seem to wait in the slow ports' queues, which writers kept filling: each of those ports received about 1,200 offers in that time.
+- **Not mended.** No write was lost. Such a delay cannot be told from a partition within the promised 2 s, so the queue itself must be kept short:
+  writers would have to stop sending to groups that contain a port whose answers are that late.
