@@ -563,7 +563,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   as a holder. Server 5's claim then replaced it, it freed its copy, and 0.1 s later the put was acknowledged with the old placement.
 - **Wrong guess:** that the writer could wait for its other keepers. Under overload they took longer than any bounded wait, and the seed still failed.
 - **Fix:** the record named three servers that had the chunk, so nothing was lost. The log now remembers for 10 s that a suspect has claimed its copy again, and no
-  claim displaces it as a suspect meanwhile. If it dies within those 10 s, another retry has to wait for them to pass.
+  claim of the same round of the retry displaces it meanwhile.
+- **A second mistake:** at first this bound *every* retry. An outside check killed the suspect 3 s after it had answered, and the next retry took 10.7 s and timed out
+  with five servers healthy. Each naming of suspects now carries a number of its own; `a_suspect_that_answered_one_retry_can_be_replaced_by_the_next_at_once`.
 
 ## A retry waited 10 s to replace a suspect that the log was keeping
 
@@ -571,7 +573,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** the fix above. The suspect claimed its copy again, but its verdict did not clear the suspicion at this writer, which was cut off 0.1 s later.
   The writer then sent the chunk to a dozen other servers, twice over, and the log turned each away until it had forgotten that claim.
 - **Fix:** once the log has turned a replacement away, the next copy goes to the suspect itself, if it is usable;
-  `a_retry_turns_to_a_suspect_that_the_log_will_not_replace`. A suspect that dies within those 10 s still makes a retry wait.
+  `a_retry_turns_to_a_suspect_that_the_log_will_not_replace`. A suspect that dies between its claim and its verdict still makes that one retry wait.
 
 ## A backlog outlasted its faults by over 4 s at 20% loss
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session,
+    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session, Suspicion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,9 +56,9 @@ pub struct Ledger {
     silences: BTreeMap<ServerId, u64>,
     /// The copies that retries have replaced, and that their servers have not claimed since.
     replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
-    /// Suspects that have answered the suspicion with a fresh claim, and the index of that claim.
+    /// Suspects that have answered a suspicion with a fresh claim, and the index of that claim.
     /// They expire as pending claims do.
-    cleared: BTreeMap<(ChunkId, ServerId), u64>,
+    cleared: BTreeMap<(ChunkId, ServerId, Suspicion), u64>,
 }
 
 impl Ledger {
@@ -442,7 +442,8 @@ impl Ledger {
 
     /// A retry sends its chunk to several servers at once, and its suspects may be among them. One
     /// that stores the chunk again has confirmed its copy, and the writer may be acknowledged with it.
-    /// The retry's other claims, which are still on their way, must then not displace it.
+    /// The retry's other claims, which are still on their way, must then not displace it. A later
+    /// suspicion may, as the server may have died since.
     fn without_cleared_suspects(
         &mut self,
         id: &ChunkId,
@@ -451,10 +452,10 @@ impl Ledger {
     ) -> ClaimKind {
         let ClaimKind::Replaces(mut suspects) = kind else { return kind };
         if suspects.contains(claimant) && self.cleared.len() < MAX_CLEARED_SUSPECTS {
-            self.cleared.insert((id.clone(), claimant), self.index);
+            self.cleared.insert((id.clone(), claimant, suspects.1), self.index);
         }
         for server in suspects.0.into_iter().flatten() {
-            if self.cleared.contains_key(&(id.clone(), server)) {
+            if self.cleared.contains_key(&(id.clone(), server, suspects.1)) {
                 suspects.remove(server);
             }
         }

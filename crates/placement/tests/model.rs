@@ -112,9 +112,10 @@ impl Sent {
                 let kind = match says {
                     Says::Holds => ClaimKind::Holds,
                     Says::Damaged => ClaimKind::Damaged,
-                    Says::Replaces => {
-                        ClaimKind::Replaces(Suspects([Some(ServerId(0)), Some(ServerId(1)), None]))
-                    }
+                    Says::Replaces => ClaimKind::Replaces(Suspects(
+                        [Some(ServerId(0)), Some(ServerId(1)), None],
+                        Default::default(),
+                    )),
                 };
                 let claims = vec![Claim { number, chunk: chunk(content), kind }];
                 Command::Claims(Claims {

@@ -82,7 +82,13 @@ impl Placement {
 /// chunk. The writer names them in its offers, and the servers that store the chunk name them in
 /// their claims, so that the log lets the fresh copies take their places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Suspects(pub [Option<ServerId>; REPLICAS]);
+pub struct Suspects(pub [Option<ServerId>; REPLICAS], pub Suspicion);
+
+/// Tells one naming of suspects from another. A suspect that answers one may have died by the next.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Suspicion(pub u32);
 
 impl Suspects {
     pub fn is_empty(&self) -> bool {

@@ -15,7 +15,8 @@ use bytes::Bytes;
 use chunkcast_transfer::WriteOptions;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, Control, Holder, Holding, Placement, Refusal, ServerId, Suspects, Time, Verdict,
+    Chunk, Control, Holder, Holding, Placement, Refusal, ServerId, Suspects, Suspicion, Time,
+    Verdict,
 };
 
 use super::roll_call::RollCall;
@@ -154,7 +155,8 @@ impl Put {
     /// The holders that keep this write from being acknowledged, once the roll call is over.
     fn suspects(&self, placement: Placement) -> Suspects {
         let is_suspect = |holder| self.is_retry && !self.confirmed.contains(&holder);
-        Suspects(placement.holders.map(|holder| is_suspect(holder).then_some(holder.server)))
+        let servers = placement.holders.map(|holder| is_suspect(holder).then_some(holder.server));
+        Suspects(servers, Suspicion::default())
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
@@ -173,7 +175,9 @@ impl Put {
                 if suspects.is_empty() {
                     return Ending::Now(Ok(Answer::Placed(placement)));
                 }
-                self.state = State::StartOver(suspects);
+                // The clock's low bits differ from one round to the next, and between writers.
+                let suspicion = Suspicion((now.0 ^ token.rotate_left(16)) as u32);
+                self.state = State::StartOver(Suspects(suspects.0, suspicion));
             } else if self.is_retry || turn.majority_lost {
                 // A minority must answer within 2 s, and a slow holder may take longer than that.
                 wake_at = call.ask_at();

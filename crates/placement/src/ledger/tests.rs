@@ -199,7 +199,10 @@ fn retiring_sets_off_no_survey_of_the_other_records() {
 #[test]
 fn each_fresh_copy_of_a_retry_replaces_one_suspect_and_no_other_holder() {
     let mut log = Log::with_chunk();
-    let replaces = ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, Some(ServerId(2))]));
+    let replaces = ClaimKind::Replaces(Suspects(
+        [Some(ServerId(0)), None, Some(ServerId(2))],
+        Default::default(),
+    ));
     log.claim(3, 1, replaces);
     assert_eq!(log.holders(), (2, [3, 1, 2]));
     log.claim(3, 1, replaces);
@@ -213,7 +216,11 @@ fn each_fresh_copy_of_a_retry_replaces_one_suspect_and_no_other_holder() {
 #[test]
 fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims_the_copy() {
     let mut log = Log::with_chunk();
-    log.claim(3, 1, ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None])));
+    log.claim(
+        3,
+        1,
+        ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None], Default::default())),
+    );
     assert_eq!(log.ledger.session(ServerId(0)), (1, true));
     assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 1);
     let released = log.claim(0, 1, ClaimKind::Holds);
@@ -224,11 +231,26 @@ fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims
 #[test]
 fn a_suspect_that_stores_the_chunk_again_is_not_displaced_until_that_claim_has_expired() {
     let mut log = Log::with_chunk();
-    let replaces = ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None]));
+    let replaces =
+        ClaimKind::Replaces(Suspects([Some(ServerId(0)), None, None], Default::default()));
     log.claim(0, 1, replaces);
     assert_eq!(log.claim(3, 1, replaces), [(3, Outcome::Surplus { placement: log.placement() })]);
     assert!(log.ledger.has_pending_through(log.ledger.index()));
     log.apply(Command::Expire { through: log.ledger.index() });
     log.claim(3, 1, replaces);
+    assert_eq!(log.holders(), (2, [3, 1, 2]));
+}
+
+#[test]
+fn a_suspect_that_answered_one_retry_can_be_replaced_by_the_next_at_once() {
+    let mut log = Log::with_chunk();
+    let suspected = |round| {
+        ClaimKind::Replaces(Suspects(
+            [Some(ServerId(0)), None, None],
+            chunkcast_wire::Suspicion(round),
+        ))
+    };
+    log.claim(0, 1, suspected(1));
+    log.claim(3, 1, suspected(2));
     assert_eq!(log.holders(), (2, [3, 1, 2]));
 }
