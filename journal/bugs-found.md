@@ -639,14 +639,15 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** a new client waited the same 1.7 s as one whose proof of a majority might be old, which left 0.3 s for a busy host to start it.
 - **Fix:** it waits 1.4 s. The slowest of the 46 refusals in those two records took 2.37 s, so a host as busy as that can still make one late.
 
-## Open: a retry waits 10 s for a holder that confirmed its copy and then died
+## A retry waited 10 s for a holder that confirmed its copy and then died
 
 - **Showed:** by hand, on six real servers at commit 4a24882. Fill the disks of the three servers that do not hold a chunk, pause one holder for 2.5 s while
   the put is repeated, free the disks, kill that holder, and repeat the put again. With pauses of 0.3 to 2.5 s, it gave `unavailable` at its default timeout
   of 10 s in 10 runs of 12. With a longer timeout, two runs of six took 10.7 and 10.8 s, while new chunks were acknowledged at once. A build from before
   that commit took 0.3 s in six of six. Nothing was lost, but promise 2 says that a retry succeeds with a majority and any three healthy servers.
 - **Cause:** the log protects a suspect that has claimed again against every claim for 10 s, and not only against those of the retry that it answered.
-- **Not mended yet.** The protection should name that retry, so that a later one can replace the suspect.
+- **Fix:** a suspect's answer now binds only the round of the retry that it answered; `a_suspect_that_answered_one_retry_can_be_replaced_by_the_next_at_once`.
+
 ## A leader behind a slow link kept its seat, although nobody could use it
 
 - **Showed:** seed 2369 at commit 4a24882, as *unavailable-has-cause*: four retirements timed out while only the leader's link was slow.
@@ -661,19 +662,6 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** the put began as a first attempt, for which server 8's answer that it had noted the commit was enough. Another holder's verdict then made it a retry.
   Server 8 was neither confirmed nor waited for any more, so it became a suspect.
 - **Fix:** such a holder is asked to verify its copy; `a_holder_that_answered_a_first_attempt_is_asked_to_verify_when_it_becomes_a_retry`.
-
-## A retirement was answered with not-found, and took effect
-
-- **Showed:** seed 977 at commit 4a24882, as *survives* and *retired-only-if-asked*. Two runs were freed although the admin had been told that they did not exist.
-- **Cause:** the order was sent to the same voter again after a change of route. The run was empty when the first request was served, and that answer
-  ended the call. The run had chunks when the repeat was served.
-- **Fix:** not-found ends a retirement only when that voter has answered every repeat; `a_retirement_is_not_reported_as_not_found_while_its_repeat_takes_effect`.
-
-## Open: a retirement that was left with another voter may take effect after not-found
-
-- **Showed:** by reading, while mending seed 977. No seed has shown it.
-- **Cause:** a client counts only the repeats on its present stream. A request that is still on its way to an earlier voter may be served later, when the run has chunks.
-- **Not mended.** The client should then report that the outcome is unknown, or the order should name the last commit that it may cover.
 
 ## Open: `no-majority` while three of five voters were only slow
 
