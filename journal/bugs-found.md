@@ -670,3 +670,10 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   The probes seem to wait in the slow ports' queues, which writers kept filling: each of those ports received about 1,200 offers in that time.
 - **Not mended.** No write was lost. Such a delay cannot be told from a partition within the promised 2 s, so the queue itself must be kept short:
   writers would have to stop sending to groups that contain a port whose answers are that late.
+
+## Open: with large chunks, goodput falls above capacity, and some frames wait for most of the run
+
+- **Showed:** shift.toml on multicast, at commits 7d73cd5 and ba79b50 ([the probes](../docs/performance.md#the-number)). On tmpfs, 841 chunks a second gave 2,838 MB/s,
+  and 1,000 gave 2,269 with a p99 of 57 s. On disk, 174 gave 585 MB/s and 190 gave 473. In one run at 878, nothing was acknowledged for 3.5 s. The checker found no violation.
+- **Cause:** not known. Full disks were our first guess, but in the runs at 878 and 917 nothing was refused as `busy`, and at most 51 of 81 GB were used.
+- **Not mended.**
