@@ -677,3 +677,18 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   and 1,000 gave 2,269 with a p99 of 57 s. On disk, 174 gave 585 MB/s and 190 gave 473. In one run at 878, nothing was acknowledged for 3.5 s. The checker found no violation.
 - **Cause:** not known. Full disks were our first guess, but in the runs at 878 and 917 nothing was refused as `busy`, and at most 51 of 81 GB were used.
 - **Not mended.**
+
+## Open: a loaded writer in a minority is refused after up to 2.3 s
+
+- **Showed:** `scripts/promise-check --seed 8` at commit 3db0d0e, at a load average of about 65 on 32 cores. It broke promise 8 and no other.
+  In `small_retiring_on_a_bad_network`, a cut-off writer's 4,096 open writes were refused between 1.92 and 2.10 s after the cut, 2,882 of them late.
+  In `large_retiring_near_capacity`, refusals began after 1.7 s, but three writes waited 2.1 to 2.3 s.
+- **Likely cause, not confirmed:** the wait of 1.7 s leaves 0.3 s for a starved writer to notice and to answer all its calls. A writer that was itself stalled
+  for 300 ms also waits 800 ms more (`OWN_STALL_GRACE`), which fits a gap in the refusals of the second run.
+- **Not mended yet.** The shorter wait of a new client does not apply to these writers.
+
+## Open: a retry waits if its suspect dies between its claim and its verdict
+
+- **Showed:** by reading. It is what remains of the two entries above on retries that waited 10 s.
+- **Cause:** the log keeps that suspect against this round of the retry for 10 s, and the writer does not start a new round. Promise 2 names no such wait.
+- **Not mended yet.** The writer should name its suspects afresh when one that the log has kept falls silent.

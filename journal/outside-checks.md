@@ -34,6 +34,9 @@ to start, and leaders changed every few seconds with no fault. We did not separa
 | 21028f8 | shared, beside the third row above | 15 | 3, each by one put that timed out, in three separate clusters within the same 13 s |
 | 308859b | 8 cores, two at once | 13, and 3 whose results were not kept | 2: `status` hid a dead seat |
 | with that fix | shared | 12: those two four times each, and four others | |
+| 4a24882 | shared, load average up to 98 | 19 | `lone_holder`, `every_voter_loses_its_log`: a new client was refused after over 2 s |
+| 807bdd1 | shared | 2, and then it was stopped for newer code | |
+| 3db0d0e | shared, load average about 66 | All 21; the slowest refusal took 1.49 s | |
 
 `add_and_drain` was itself wrong once. It wanted a drained server's disk to be empty, which nothing promises. It now wipes one
 drained server and puts the other back, and makes the same demand after that.
@@ -101,7 +104,7 @@ The verdicts come from the diffs, except where a run is named.
 
 ## The last changes of the second round
 
-Another reviewer, who had made none of them, read every change to a test or harness from 4259277 to 807bdd1. No rule of the checker, draw or
+Another reviewer, who had made none of them, read every change to a test or harness from 4259277 to 3db0d0e. No rule of the checker, draw or
 existing workload changed. `soak.toml` and the other new tests only add demands.
 
 | Change | Verdict |
@@ -118,4 +121,4 @@ The same reviewer read two changes to the system for safety.
 | Change | Verdict |
 |---|---|
 | The second survey starts after 200 ms (f851507) | Safe. Each floor still needs a cover, and standing sooner skips no check of a vote. One old disk depends on no timer. With two, a third voter may now be silent for 0.8 s, not 1.6 s, which is still above the documented 600 ms. |
-| A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](bugs-found.md). The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables from earlier in this round no longer open. Those of fcad07b are still upgraded. |
+| A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](bugs-found.md). 3db0d0e mends the case that was reproduced: twelve runs then took at most 0.6 s. The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables from earlier in this round no longer open. Those of fcad07b are still upgraded. |

@@ -13,7 +13,7 @@ conflicts, 297 of 298 false `not-found` and `unavailable`, and 71 of 87 false `n
 
 ## Every run
 
-All but the last were on a machine with a load average of 35 to 80 on 32 cores. No run gave a wrong answer or lost a chunk that still had a disk.
+Unless a row says otherwise, they were on a machine with a load average of 35 to 80 on 32 cores. No run gave a wrong answer or lost a chunk that still had a disk.
 
 | Code | Seed | Passed | Failed |
 |---|---|---|---|
@@ -25,8 +25,10 @@ All but the last were on a machine with a load average of 35 to 80 on 32 cores. 
 | With the store mended | 1, 2, 3 | `full_until_retired` | |
 | The same | 1 | All 11, in 265 s | |
 | 4a24882, run once by someone who wrote neither the system nor the check, at a load average of up to 98 | 7 | All 11, in 206 s | |
+| 807bdd1, by the same person | 7 | All 11, in 241 s | |
+| 3db0d0e, by the same person | 8 | 9 | `small_retiring_on_a_bad_network` and `large_retiring_near_capacity`: **`no-majority` came after up to 2.3 s.** Open, and not repeated. |
 
-[bugs-found.md](bugs-found.md) has both bugs. Many writes in the overloaded scenarios are late by design.
+[bugs-found.md](bugs-found.md) has these bugs. Many writes in the overloaded scenarios are late by design.
 
 ## Where the check itself was wrong
 
