@@ -43,7 +43,7 @@ Once a transfer's data has arrived it sends nothing of its own. If any transfer 
 sends each writer one status in each turn of its event loop. With 4,000 writes waiting for a log that is away, all nodes together send fewer than 500 control
 packets in 1.9 s, and over 50,000 with the defences off (`crates/transfer/tests/network/overload.rs`).
 
-The same run as above, with the window, batches and polls and nothing else changed:
+The same run as above, once, with the first version of the window, batches and polls, and before the voters' side was changed:
 
     95 96 96 96 96 | 0 0 0 | 35 398 143 96 96 96 96 96 96 96 96 96 96 96 96 96
 
