@@ -37,6 +37,10 @@ struct Nothing(usize);
 impl Assembly for Nothing {
     fn put(&mut self, _offset: usize, _piece: &[u8]) {}
 
+    fn prefix(&mut self, len: usize) -> Bytes {
+        bytes(len)
+    }
+
     fn finish(self: Box<Self>) -> Bytes {
         bytes(self.0)
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use chunkcast_disk::{Aligned, BLOCK_BYTES};
+use chunkcast_sys::PrefixBuffer;
 use chunkcast_wire::{Assembler, Assembly};
 
 use crate::lock;
@@ -21,7 +22,7 @@ pub fn assembler() -> Assembler {
     let buffers = Buffers::default();
     Box::new(move |size| match size < LARGE_BYTES {
         true => Box::new(vec![0; size]),
-        false => Box::new(buffers.take(size)),
+        false => Box::new(LargeAssembly(PrefixBuffer::new(buffers.take(size)))),
     })
 }
 
@@ -89,13 +90,19 @@ impl AsRef<[u8]> for Buffer {
     }
 }
 
-impl Assembly for Buffer {
+struct LargeAssembly(PrefixBuffer);
+
+impl Assembly for LargeAssembly {
     fn put(&mut self, offset: usize, piece: &[u8]) {
-        self[offset..offset + piece.len()].copy_from_slice(piece);
+        self.0.range_mut(offset, piece.len()).copy_from_slice(piece);
+    }
+
+    fn prefix(&mut self, len: usize) -> Bytes {
+        self.0.freeze_prefix(len)
     }
 
     fn finish(self: Box<Self>) -> Bytes {
-        Bytes::from_owner(*self)
+        self.0.freeze()
     }
 }
 

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod batch;
+mod prefix_buffer;
 
 use std::ffi::CString;
 use std::os::fd::AsRawFd;
@@ -12,6 +13,7 @@ use std::{io, ptr};
 use libc::c_int;
 
 pub use batch::{Message, Outgoing, RecvBatch, send_batch, send_each};
+pub use prefix_buffer::PrefixBuffer;
 
 fn checked(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())

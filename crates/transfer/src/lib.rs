@@ -12,7 +12,7 @@ mod timers;
 use std::time::Duration;
 
 pub use chunkcast_wire::{Refusal, Stage};
-pub use receiver::{Keep, Receiver, ReceiverConfig, Ticket};
+pub use receiver::{Arrival, ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 pub use sender::{Sender, SenderConfig, SenderCounters, SenderEvent, Transport, WriteOptions};
 
 /// Keeps a chunk's bitmaps small. Every IPv4 network carries pieces larger than this.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_transfer::{
-    Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Transport, WriteOptions,
+    Arrival, Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Transport, WriteOptions,
 };
 use chunkcast_wire::*;
 
@@ -96,6 +96,39 @@ fn data_may_overtake_its_offer_and_replays_change_nothing() {
     receiver.on_data(Time::ZERO, writer, piece(0));
     assert!(receiver.next_keep().is_none());
     assert_eq!((receiver.poll(Time::ZERO, &mut net), net.transmits.len()), (Time::NEVER, 1));
+}
+
+/// Sends `pieces`, and returns the length of the prefix that the receiver then hands out.
+fn prefix_after(receiver: &mut Receiver, pieces: std::ops::Range<u32>) -> Option<usize> {
+    pieces.for_each(|index| receiver.on_data(Time::ZERO, source(1, true), piece(index)));
+    match receiver.next_arrival()? {
+        (_, Arrival::Prefix { bytes, .. }) => Some(bytes.len()),
+        (_, Arrival::Abandoned) => panic!("the transfer is still open"),
+    }
+}
+
+#[test]
+fn a_keeper_hands_out_complete_prefixes_and_then_the_whole_chunk() {
+    let mut receiver = receiver(0, 1);
+    receiver.on_control(Time::ZERO, source(1, true), Control::Offer(offer(1, 1100)));
+    assert_eq!(prefix_after(&mut receiver, 0..300), Some(256 << 10));
+    assert_eq!(prefix_after(&mut receiver, 301..800), None, "piece 300 is missing");
+    assert_eq!(prefix_after(&mut receiver, 300..301), Some(768 << 10));
+    assert_eq!(prefix_after(&mut receiver, 800..1100), None);
+    assert!(receiver.next_keep().unwrap().arrival.is_some());
+}
+
+#[test]
+fn a_promoted_spare_catches_up_and_a_released_transfer_is_abandoned() {
+    let (writer, mut receiver) = (source(1, true), receiver(0, 1));
+    let mut as_spare = offer(1, 1100);
+    as_spare.duties[0].keep = false;
+    receiver.on_control(Time::ZERO, writer, Control::Offer(as_spare));
+    assert_eq!(prefix_after(&mut receiver, 0..600), None);
+    receiver.on_control(Time::ZERO, writer, Control::Offer(Offer { serial: 2, ..offer(1, 1100) }));
+    assert_eq!(prefix_after(&mut receiver, 0..0), Some(512 << 10));
+    receiver.on_control(Time::ZERO, writer, Control::Release(TransferId(1)));
+    assert!(matches!(receiver.next_arrival(), Some((_, Arrival::Abandoned))));
 }
 
 #[test]

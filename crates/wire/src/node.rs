@@ -194,6 +194,8 @@ impl<E> Default for Outbox<E> {
 pub trait Assembly: Send {
     /// `offset + piece.len()` is within the size that the assembly was made for.
     fn put(&mut self, offset: usize, piece: &[u8]);
+    /// The first `len` bytes, all of which have been put. None of them is put again.
+    fn prefix(&mut self, len: usize) -> Bytes;
     fn finish(self: Box<Self>) -> Bytes;
 }
 
@@ -203,6 +205,10 @@ pub type Assembler = Box<dyn FnMut(usize) -> Box<dyn Assembly> + Send>;
 impl Assembly for Vec<u8> {
     fn put(&mut self, offset: usize, piece: &[u8]) {
         self[offset..offset + piece.len()].copy_from_slice(piece);
+    }
+
+    fn prefix(&mut self, len: usize) -> Bytes {
+        Bytes::copy_from_slice(&self[..len])
     }
 
     fn finish(self: Box<Self>) -> Bytes {

@@ -510,7 +510,8 @@ impl Core for ServerCore {
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
         let mut kept = 0;
-        while let Some(Keep { ticket, chunk, bytes, suspects }) = self.receiver.next_keep() {
+        while self.receiver.next_arrival().is_some() {}
+        while let Some(Keep { ticket, chunk, bytes, suspects, .. }) = self.receiver.next_keep() {
             self.rebuilder.on_ingest(now);
             kept += 1;
             self.tally.on_keep(now, ticket, chunk.size);

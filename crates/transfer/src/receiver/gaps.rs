@@ -41,6 +41,8 @@ pub struct Gaps {
     have: Bitmap,
     /// Asked for by us or by another member, and not yet known to be lost again.
     asked: Bitmap,
+    /// Every piece below this has arrived.
+    first_missing: u32,
     /// Every piece below this has arrived or is lost.
     frontier: u32,
     settled: Stamp,
@@ -60,6 +62,7 @@ impl Gaps {
             pieces,
             have: Bitmap::default(),
             asked: Bitmap::default(),
+            first_missing: 0,
             frontier: 0,
             settled: Stamp(offered.0.wrapping_sub(1)),
             marker: None,
@@ -73,6 +76,10 @@ impl Gaps {
 
     pub fn have(&self) -> u32 {
         self.have.count()
+    }
+
+    pub fn first_missing(&self) -> u32 {
+        self.first_missing
     }
 
     pub fn frontier(&self) -> u32 {
@@ -108,6 +115,9 @@ impl Gaps {
     /// Returns whether the piece is new. `index` is within the chunk.
     pub fn on_piece(&mut self, now: Time, index: u32, stamp: Stamp, rng: &mut SmallRng) -> bool {
         let new = self.have.insert(index);
+        while self.have.contains(self.first_missing) {
+            self.first_missing += 1;
+        }
 
         // Other pieces with this very stamp may still follow.
         self.settle(Stamp(stamp.0.wrapping_sub(1)));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::TRANSFER_EXPIRY;
 use chunkcast_wire::{
@@ -9,6 +10,7 @@ use chunkcast_wire::{
 };
 use rand::rngs::SmallRng;
 
+use super::arrival::{ArrivalId, MIN_CHUNK_BYTES, PREFIX_STEP_BYTES};
 use super::congestion::Usage;
 use super::gaps::Gaps;
 use super::kept::KeptChunks;
@@ -57,6 +59,9 @@ pub struct Inbound {
     pub flowing: bool,
     pub usage: Usage,
     pub timer: Time,
+    /// Set once a prefix has been handed out.
+    pub arrival: Option<ArrivalId>,
+    prefix_bytes: usize,
     piece_bytes: usize,
     pieces: u32,
     offered_at: Time,
@@ -83,6 +88,8 @@ impl Inbound {
             flowing: false,
             usage: Usage::default(),
             timer: Time::NEVER,
+            arrival: None,
+            prefix_bytes: 0,
             piece_bytes: offer.piece_bytes.into(),
             pieces,
             offered_at: now,
@@ -180,6 +187,19 @@ impl Inbound {
 
     pub fn is_ready_to_keep(&self) -> bool {
         self.keep && self.gaps().is_some_and(Gaps::is_whole)
+    }
+
+    /// The complete front of a keeper's large chunk, if it has grown by a step since the last call.
+    pub fn take_longer_prefix(&mut self) -> Option<(Chunk, Bytes)> {
+        let State::Receiving { chunks, assembly, gaps } = &mut self.state else { return None };
+        let [chunk] = &chunks[..] else { return None };
+        let complete_bytes = gaps.first_missing() as usize * self.piece_bytes;
+        let len = complete_bytes.min(self.size) / PREFIX_STEP_BYTES * PREFIX_STEP_BYTES;
+        if !self.keep || self.size < MIN_CHUNK_BYTES || len <= self.prefix_bytes {
+            return None;
+        }
+        self.prefix_bytes = len;
+        Some((chunk.clone(), assembly.prefix(len)))
     }
 
     /// Whether the writer's credit runs low, or its share has moved far enough to be worth telling.

@@ -1,5 +1,6 @@
 //! A server's side of every transfer.
 
+mod arrival;
 mod backlog;
 mod congestion;
 mod gaps;
@@ -22,6 +23,8 @@ use chunkcast_wire::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::arrival::ArrivalQueue;
+pub use self::arrival::{Arrival, ArrivalId};
 use self::backlog::Backlog;
 use self::congestion::CongestionController;
 use self::inbound::{Allowance, Inbound, State};
@@ -70,12 +73,15 @@ pub struct Keep {
     pub bytes: Bytes,
     /// The holders that this copy may replace.
     pub suspects: Option<Suspects>,
+    /// Set if prefixes of these bytes may have been handed out.
+    pub arrival: Option<ArrivalId>,
 }
 
 type Key = (Source, TransferId);
 
-/// Hand it packets, then drain [`Receiver::next_keep`] and call [`Receiver::poll`], which sends each
-/// writer one status for all that has happened since the last call.
+/// Hand it packets, then drain [`Receiver::next_arrival`] and [`Receiver::next_keep`], and call
+/// [`Receiver::poll`], which sends each writer one status for all that has happened since the last
+/// call.
 pub struct Receiver {
     transfers: BTreeMap<Key, Box<Inbound>>,
     host: Host,
@@ -101,6 +107,7 @@ struct Host {
     /// How many transfers still expect new data, in all and by writer.
     flowing: usize,
     writers: BTreeMap<Source, usize>,
+    arriving: ArrivalQueue,
     keeps: VecDeque<Keep>,
     replies: Replies,
     /// The transfer of each kept chunk, by the ticket of the transfer's first chunk.
@@ -124,6 +131,7 @@ impl Receiver {
             contended_until: Time::ZERO,
             flowing: 0,
             writers: BTreeMap::new(),
+            arriving: ArrivalQueue::default(),
             keeps: VecDeque::new(),
             replies: Replies::default(),
             tickets: BTreeMap::new(),
@@ -224,6 +232,11 @@ impl Receiver {
             }
         }
         self.host.timers.next()
+    }
+
+    /// News of a large chunk of which we are a keeper, and which is not whole yet.
+    pub fn next_arrival(&mut self) -> Option<(ArrivalId, Arrival)> {
+        self.host.arriving.pop()
     }
 
     /// A whole chunk of which we are a keeper. It counts against memory until its first report.
@@ -399,6 +412,7 @@ impl Receiver {
         let Some(mut inbound) = self.transfers.remove(&key) else { return };
         self.host.timers.set(key, &mut inbound.timer, Time::NEVER);
         self.host.set_flowing(key.0, &mut inbound, false);
+        self.host.arriving.abandon(inbound.arrival.take());
         match inbound.state {
             State::Receiving { .. } => self.host.memory.unreserve(key.0, inbound.size),
             State::Handed(kept) => _ = self.host.tickets.remove(&kept.first_ticket),
@@ -453,6 +467,8 @@ impl Host {
         let whole = inbound.is_ready_to_keep();
         if whole {
             self.hand_over(now, key, inbound);
+        } else if let Some((chunk, bytes)) = inbound.take_longer_prefix() {
+            self.arriving.push_prefix(&mut inbound.arrival, chunk, bytes);
         }
         if asked || (whole && inbound.talkative) || inbound.owes_credit(self.port.share()) {
             self.queue_status(key, inbound);
@@ -485,13 +501,15 @@ impl Host {
         {
             self.memory.unreserve(key.0, inbound.size);
             self.tickets.insert(first_ticket, key);
+            let (arrival, suspects) = (inbound.arrival.take(), inbound.suspects);
+            self.arriving.complete(arrival);
             let mut rest = assembly.finish();
             for chunk in chunks {
                 self.tickets_issued += 1;
                 let ticket = Ticket(self.tickets_issued);
                 let bytes = rest.split_to(chunk.size as usize);
                 self.backlog.add(now, ticket, key.0, bytes.len());
-                self.keeps.push_back(Keep { ticket, chunk, bytes, suspects: inbound.suspects });
+                self.keeps.push_back(Keep { ticket, chunk, bytes, suspects, arrival });
             }
         }
     }

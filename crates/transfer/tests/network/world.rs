@@ -77,20 +77,30 @@ pub struct World {
 }
 
 /// Checks every piece against the one payload of which all chunks are a prefix.
-struct Checked(Bytes, usize);
+struct Checked {
+    payload: Bytes,
+    bytes_put: usize,
+    prefix_bytes: usize,
+}
 
 impl Assembly for Checked {
     fn put(&mut self, offset: usize, piece: &[u8]) {
         assert!(
-            std::ptr::eq(&self.0[offset..offset + piece.len()], piece)
-                || self.0[offset..].starts_with(piece)
+            std::ptr::eq(&self.payload[offset..offset + piece.len()], piece)
+                || self.payload[offset..].starts_with(piece)
         );
-        self.1 += piece.len();
+        assert!(offset >= self.prefix_bytes, "a prefix is complete when it is handed out");
+        self.bytes_put += piece.len();
+    }
+
+    fn prefix(&mut self, len: usize) -> Bytes {
+        self.prefix_bytes = len;
+        self.payload.slice(..len)
     }
 
     fn finish(self: Box<Self>) -> Bytes {
-        assert_eq!(self.0.len(), self.1, "every byte arrives exactly once");
-        self.0
+        assert_eq!(self.payload.len(), self.bytes_put, "every byte arrives exactly once");
+        self.payload
     }
 }
 
@@ -104,6 +114,10 @@ impl Assembly for Copied {
     fn put(&mut self, offset: usize, piece: &[u8]) {
         self.0.put(offset, piece);
         self.1 += piece.len();
+    }
+
+    fn prefix(&mut self, len: usize) -> Bytes {
+        self.0.prefix(len)
     }
 
     fn finish(self: Box<Self>) -> Bytes {
@@ -203,7 +217,11 @@ impl World {
         let assembler = move |size| -> Box<dyn Assembly> {
             match size {
                 0..=MAX_BATCH_BYTES => Box::new(Copied(vec![0; size], 0)),
-                _ => Box::new(Checked(payload.slice(..size), 0)),
+                _ => Box::new(Checked {
+                    payload: payload.slice(..size),
+                    bytes_put: 0,
+                    prefix_bytes: 0,
+                }),
             }
         };
         Receiver::new(config, Box::new(assembler))
@@ -414,6 +432,7 @@ impl World {
             }
             _ => {}
         }
+        while self.servers[node].receiver.next_arrival().is_some() {}
         while let Some(keep) = self.servers[node].receiver.next_keep() {
             let expected = &self.payload[..keep.chunk.size as usize];
             assert!(std::ptr::eq(expected, &keep.bytes[..]) || expected == keep.bytes);
