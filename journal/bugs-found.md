@@ -603,14 +603,16 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** in a trace with 2 Gb/s uplinks, few packets waited 200 µs, so ports were seldom busy. They learnt losses of up to 0.6 for each packet received as the path's own.
 - **Not mended.** Delay cannot tell the two apart there. The controller would have to test whether loss falls when its rate does.
 
-## Open: with unicast on separate machines, three of twelve servers take most of the copies
+## With unicast on separate machines, three of twelve servers took most of the copies
 
 - **Showed:** in the [half-hour run](../docs/many-machines.md#half-an-hour-on-small-disks). In the median 10 s the three busiest servers took 78% of the copies
   (46% at least and 96% at most; an even spread is 25%). Which three it was kept changing. One disk was full for 0.25 s. No frame was lost.
-- **Cause, by reading, not yet confirmed by a test:** `Peers::slow_among` calls a server slow when the capacity that it reports is well under that of the best three,
-  and that outweighs every cost of imbalance. A server that is shunned seems to get too little traffic to raise its estimate. The counts fit: each idle server took
-  about 30 copies in 10 s, which is one from each of the six writers whenever its report had passed `REPORT_LIFE`.
-- **Not mended.** The same rule keeps writers away from ports that are really slow, so a change must be measured against `slow-receiver.toml` too.
+- **Cause:** a writer called a server slow when its reported capacity was well under that of the best three of its twelve choices, and that
+  outweighed the bound on load. Capacities are estimates. Where delays vary they differ widely, and a server that is avoided gets no traffic that would correct its estimate.
+- **Fix:** a server that already has 1.5 times the mean number of a writer's copies is no longer a measure for the others. A port that is both slow and
+  full is still avoided. With nine of twelve ports at 30% of the others' speed, the busiest server took 2.3 to 2.7 times the mean on eight seeds, and now
+  takes 1.5. The tests with one slow receiver keep their figures. See `a_few_quicker_ports_do_not_take_over_twice_the_mean_load` and
+  `noisy_estimates_of_capacity_do_not_unbalance_the_servers`.
 
 ## Open: a voter's memory was still rising at the end of the half-hour run
 

@@ -21,8 +21,12 @@ const REST_IF_FULL: Duration = Duration::from_secs(8);
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
+/// A server with this multiple of the mean number of our copies makes no other server slow.
+const OVERUSED_LOAD: f64 = 1.5;
 /// From this load on, data queues at a port.
 const CROWDED_LOAD: f64 = 0.75;
+/// A server averages its load over about this long, so an older report says little about it.
+const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 /// A keeper that had to be replaced for being late is a last choice for this long.
@@ -116,6 +120,11 @@ impl Peer {
     pub fn crowd(&self) -> f64 {
         let sharers = if self.capacity.is_finite() { self.capacity / self.share } else { 1.0 };
         self.load * (0.5 + sharers.min(64.0) / 8.0)
+    }
+
+    /// Whether data is known to queue at its port now.
+    fn is_full(&self, now: Time) -> bool {
+        self.load >= CROWDED_LOAD && self.report_age(now) < LOAD_LIFE
     }
 
     /// Whether its port is nearly full, and mostly with other writers' data.
@@ -280,7 +289,7 @@ impl Peers {
         self.writable = self.peers.iter().filter(is_writable).count();
     }
 
-    /// Counts a copy for each of a new transfer's keepers.
+    /// Counts a copy for each server that has just been named a keeper.
     pub fn on_chosen(&mut self, keepers: &[ServerId]) {
         for &server in keepers {
             self[server].copies += 1.0;
@@ -343,21 +352,34 @@ impl Peers {
     }
 
     /// Those of `servers` that would hold the best three back. `bound` is our own highest rate.
+    ///
+    /// Capacities are estimates, and one that nobody tests does not improve. If the best three were
+    /// always the measure, they could take every copy. So a server that already has far more than its
+    /// part of our copies is no measure for the others, except for those whose ports are full.
     pub fn slow_among(&self, now: Time, servers: &[ServerId], bound: f64) -> Vec<ServerId> {
         let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
-        let third_best = |rate: fn(&Peer) -> f64| {
-            let mut best = [0.0; REPLICAS];
-            for server in known() {
-                best[0] = rate(&self[server]).max(best[0]);
+        let with_room = known().filter(|&server| self.relative_load(server) < OVERUSED_LOAD);
+        let least_if_full = self.least_fit_capacity(known(), bound);
+        let least = self.least_fit_capacity(with_room, bound);
+        let is_slow = |peer: &Peer| {
+            peer.capacity < least || (peer.capacity < least_if_full && peer.is_full(now))
+        };
+        known().filter(|&server| is_slow(&self[server])).collect()
+    }
+
+    /// The capacity under which a port is slow beside the best three of `servers`.
+    fn least_fit_capacity(&self, servers: impl Iterator<Item = ServerId>, bound: f64) -> f64 {
+        let (mut shares, mut capacities) = ([0.0; REPLICAS], [0.0; REPLICAS]);
+        for peer in servers.map(|server| &self[server]) {
+            for (best, rate) in [(&mut shares, peer.share), (&mut capacities, peer.capacity)] {
+                best[0] = rate.max(best[0]);
                 best.sort_by(f64::total_cmp);
             }
-            bound.min(best[0])
-        };
-        let least = f64::max(
-            SLOW_AGAINST_PACE * third_best(|peer| peer.share),
-            SLOW_AGAINST_PORTS * third_best(|peer| peer.capacity),
-        );
-        known().filter(|&server| self[server].capacity < least).collect()
+        }
+        f64::max(
+            SLOW_AGAINST_PACE * bound.min(shares[0]),
+            SLOW_AGAINST_PORTS * bound.min(capacities[0]),
+        )
     }
 }
 

@@ -425,6 +425,7 @@ impl Write {
             if fit || !self.add_outsider(now, &[], shared, net) {
                 let Some((leg, at)) = spare else { return false };
                 self.legs[leg].promote(now, at);
+                shared.peers.on_chosen(&[self.legs[leg].members[at].server]);
             }
             shared.counters.hedges += 1;
         }

@@ -259,6 +259,47 @@ fn no_server_takes_over_twice_the_mean_load() {
     });
 }
 
+/// Runs for 10 s, in which no server may take over twice the mean number of copies.
+fn assert_stays_balanced(mut world: World) {
+    let before: Vec<u64> = world.servers.iter().map(|server| server.kept).collect();
+    world.run(ms(10_000));
+    let kept = || world.servers.iter().zip(&before).map(|(it, before)| (it.kept - before) as f64);
+    let ratio = kept().fold(0.0, f64::max) * before.len() as f64 / kept().sum::<f64>();
+    println!("{:?}: the busiest server took {ratio:.2} times the mean", world.setup.transport);
+    assert!(ratio <= 2.0);
+}
+
+#[test]
+fn noisy_estimates_of_capacity_do_not_unbalance_the_servers() {
+    for_each_seed(|| {
+        for transport in [Fanout, Multicast] {
+            // All ports are alike, but no rate is configured and the delay varies, as in a tunnel.
+            let fabric = FabricConfig { jitter_us: 10_000, ..Setup::idle(0).fabric };
+            let sizes = [vec![8000; 8], vec![1_200_000, 4_000_000]].concat();
+            let setup = Setup { fabric, sizes, writers: 6, chunks_per_s: 180.0, ..Setup::idle(12) };
+            let mut world =
+                World::new(Setup { bounded: false, stall: ms(5), ..setup }.by(transport));
+            world.run(ms(4000));
+            assert_stays_balanced(world);
+        }
+    });
+}
+
+#[test]
+fn a_few_quicker_ports_do_not_take_over_twice_the_mean_load() {
+    for_each_seed(|| {
+        for transport in [Fanout, Multicast] {
+            let fabric = FabricConfig { writer_link_mbit: 10_000, ..Setup::idle(0).fabric };
+            let setup = Setup { fabric, writers: 6, chunks_per_s: 120.0, ..Setup::idle(12) };
+            let mut world = World::new(Setup { sizes: vec![500_000], ..setup }.by(transport));
+            let targets = world.places((0..12).filter(|server| server % 4 != 0));
+            world.apply(Fault::SlowLink { targets, factor: 0.3 }, None);
+            world.run(ms(2000));
+            assert_stays_balanced(world);
+        }
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for_each_seed(|| {
