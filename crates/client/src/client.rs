@@ -300,12 +300,13 @@ impl Client {
 
     async fn call(&self, began: Instant, call: Call) -> Result<Answer, Error> {
         let _turn = take(&self.inner.open_calls, 1).await?;
-        let timeout = self.timeout.checked_sub(began.elapsed()).ok_or(Error::Busy)?;
+        let waited = began.elapsed();
+        let timeout = self.timeout.checked_sub(waited).ok_or(Error::Busy)?;
         let token = self.inner.last_token.fetch_add(1, Ordering::Relaxed) + 1;
         let (waiter, answer) = oneshot::channel();
         lock(&self.inner.shared.waiters).as_mut().ok_or(Error::Stopped)?.insert(token, waiter);
         let _cancel = CancelOnDrop { inner: &self.inner, token };
-        self.inner.handle.send(Command::Start { token, call, timeout });
+        self.inner.handle.send(Command::Start { token, call, waited, timeout });
         answer.await.unwrap_or(Err(Error::Stopped))
     }
 }

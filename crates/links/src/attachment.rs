@@ -7,16 +7,9 @@
 //! a leader. A false alarm therefore costs a ping, and a voter that dies or stalls causes no
 //! handshakes, however many nodes were using it. Each node has its own order of preference, so they
 //! spread evenly over the remaining voters, and return to their first choice once it is well.
-//!
-//! # Knowing of a majority
-//!
-//! Each pong says how long ago the voter last had proof of a majority. If the ping left at time `t`
-//! and that age is `a`, then this node could reach a majority at or after `t - a`, however long any
-//! message was delayed. The node keeps the latest such time, from any voter, and the majority counts
-//! as lost only when that time is too long ago. A slow voter, an election or a change of voter thus
-//! cannot cause `no-majority`, and no late message can put it off.
 
 mod link;
+mod majority;
 
 use std::time::Duration;
 
@@ -28,6 +21,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::link::{Connection, VoterLink};
+use self::majority::MajorityWatch;
 use crate::map_seeker::{MapSeeker, crowd_factor};
 
 /// Servers of the largest clusters wait at most this many times as long as a client to replace a
@@ -52,11 +46,7 @@ pub struct Attachment {
     /// Since when the voter in use has been missing, silent or without a leader.
     leaderless_since: Option<Time>,
     search: Search,
-    /// A majority was in reach at or after this time.
-    majority_proven_at: Time,
-    has_seen_majority: bool,
-    /// The majority does not count as lost before this, because the node itself was stalled.
-    grace_until: Time,
+    majority: MajorityWatch,
     /// When the owner was asked to poll again.
     wake_at: Time,
     denied: bool,
@@ -97,9 +87,7 @@ impl Attachment {
             answers: FailureDetector::new(timeouts::ANSWER_GAP),
             leaderless_since: Some(now),
             search: Search::default(),
-            majority_proven_at: now,
-            has_seen_majority: false,
-            grace_until: now,
+            majority: MajorityWatch::new(now),
             wake_at: Time::NEVER,
             denied: false,
             seeker: MapSeeker::new(spread),
@@ -152,17 +140,18 @@ impl Attachment {
     /// Whether no majority of the voters has been in reach for so long that the caller should be
     /// told `no-majority`.
     pub fn majority_lost(&self, now: Time) -> bool {
-        let wait = match self.has_seen_majority() {
-            true => timeouts::MAJORITY_LOST,
-            false => timeouts::MAJORITY_NEVER_SEEN,
-        };
-        now >= self.grace_until.max(self.majority_proven_at + wait)
+        self.majority.is_lost(now)
+    }
+
+    /// A client calls this before each poll while it has a write open.
+    pub fn note_writing(&mut self, now: Time) {
+        self.majority.note_writing(now);
     }
 
     /// Whether there is a leader now, or a majority has been in reach since this node started. If
     /// not, a call that ends before [`Self::majority_lost`] has no ground for saying `busy`.
     pub fn has_seen_majority(&self) -> bool {
-        self.has_seen_majority || self.route().is_some()
+        self.majority.has_proof() || self.route().is_some()
     }
 
     /// Whether voters refuse this node's key.
@@ -246,9 +235,7 @@ impl Attachment {
         self.denied = false;
         self.links[index].failed_dials = 0;
         if let Some(age_ms) = majority_age_ms {
-            let proven_at = Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000));
-            self.has_seen_majority |= proven_at > self.majority_proven_at;
-            self.majority_proven_at = self.majority_proven_at.max(proven_at);
+            self.majority.on_proof(Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000)));
         }
         if self.current == Some(stream) {
             return;
@@ -267,7 +254,7 @@ impl Attachment {
     }
 
     fn on_status_changed(&mut self, now: Time, index: usize, new: LeaderStatus, net: &mut NetOut) {
-        let proof_is_old = now - self.majority_proven_at >= timeouts::LEADERLESS_VOTER;
+        let proof_is_old = now - self.majority.proven_at() >= timeouts::LEADERLESS_VOTER;
         let connection = self.connection(index);
         connection.status = Some(new);
         // A leader is back after an outage, and only a pong can prove it.
@@ -306,9 +293,7 @@ impl Attachment {
 
     /// `waiting` says that the owner expects an answer from the voter, so silence matters at once.
     pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
-        if now - self.wake_at >= timeouts::OWN_STALL {
-            self.grace_until = now + timeouts::OWN_STALL_GRACE;
-        }
+        self.majority.on_polled(now, self.wake_at);
         self.review_route(now);
         let mut wake = self.poll_search(now, net);
         wake = wake.min(self.ping_voter_in_use(now, waiting, net));
@@ -339,18 +324,19 @@ impl Attachment {
             return Time::NEVER;
         };
         let connection = self.links[index].connection.as_mut().expect("it is in use");
+        let heartbeat = self.majority.heartbeat(now);
         let probe_at = |connection: &Connection, answers: &FailureDetector| {
             let is_new = !connection.owes_pong() && answers.suspect_at() > connection.pinged_at;
             if is_new { answers.suspect_at() } else { Time::NEVER }
         };
-        if now >= connection.heartbeat_at().min(probe_at(connection, &self.answers)) {
+        if now >= connection.heartbeat_at(heartbeat).min(probe_at(connection, &self.answers)) {
             connection.ask(now, Message::Ping, net);
         }
         // While the voter answers pings and nothing else, the pings come ever more seldom.
         if self.answers.suspect_at() <= connection.pinged_at {
             self.answers.back_off();
         }
-        connection.heartbeat_at().min(probe_at(connection, &self.answers))
+        connection.heartbeat_at(heartbeat).min(probe_at(connection, &self.answers))
     }
 
     /// From when other voters should be asked, as things stand.

@@ -116,7 +116,8 @@ impl World {
         let Some(process) = self.client(host).pid.and_then(|pid| self.process_mut(pid)) else {
             return;
         };
-        let (command, now) = (Command::Start { token, call, timeout }, process.clock.read(now));
+        let command = Command::Start { token, call, waited: Duration::ZERO, timeout };
+        let now = process.clock.read(now);
         if let Program::Client(client) = &mut process.program {
             client.core.on_input(now, command, &mut client.out);
         }

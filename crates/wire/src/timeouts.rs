@@ -13,7 +13,9 @@ const fn ms(millis: u64) -> Duration {
 }
 
 const _: () = {
-    assert!(HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + 1000 < MAJORITY_LOST.as_millis());
+    assert!(WRITER_HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + LATE_PROOF.as_millis() <= 1400);
+    assert!(HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + LATE_PROOF.as_millis() <= 1700);
+    assert!(ASK_FOR_PROOF.as_millis() < LATE_PROOF.as_millis());
     assert!(LEADERLESS_VOTER.as_millis() > 8 * RAFT_HEARTBEAT.as_millis());
     assert!(STANDBY_PING.longest.as_millis() * 2 < IDLE_CONNECTION.as_millis());
 };
@@ -50,6 +52,11 @@ pub const HOLD_COMMANDS: Duration = ms(1000);
 
 /// How often a node pings the voter that it uses. For a server this is also its sign of life.
 pub const HEARTBEAT: Duration = ms(400);
+/// The same for a client that is writing. Its proof of a majority is then fresher, so it knows
+/// sooner of a partition, without giving the voters any less time to answer.
+pub const WRITER_HEARTBEAT: Duration = ms(100);
+/// A client counts as writing for this long after it last had a write open.
+pub const WRITER_IDLE: Duration = ms(2000);
 /// How long the voter may owe answers and send none before it is pinged out of turn. It follows the
 /// usual gap between answers, so a log that is merely slow draws no pings.
 pub const ANSWER_GAP: TimeoutBounds = TimeoutBounds { min: ms(10), initial: ms(20), max: ms(400) };
@@ -76,19 +83,19 @@ pub const STANDBY_PING: BackoffPolicy = BackoffPolicy::new(ms(10_000), ms(10_000
 /// A voter closes a stream on which it has heard nothing for this long.
 pub const IDLE_CONNECTION: Duration = ms(30_000);
 
-/// A node says `no-majority` when its newest proof of a majority is this old. The promise is 2 s
-/// from the partition, and the rest is left for a busy host. A healthy node's proof is at most
-/// [`HEARTBEAT`] plus [`PEER_PROBE`] old, so its voter can be over a second late before it is wrong.
-pub const MAJORITY_LOST: Duration = ms(1700);
-/// The same for a node that has had no proof since it started. Its user has also waited for the
-/// process to start, and a node with no proof has none that could be old.
-pub const MAJORITY_NEVER_SEEN: Duration = ms(1400);
-/// Even then a new call waits this long, in case the partition has just healed.
+/// A node says `no-majority` when a new proof of a majority is overdue by this much. One is due a
+/// heartbeat and a [`PEER_PROBE`] after the last, so a writer says it within 1.4 s of a partition and
+/// any other node within 1.7 s. The promise is 2 s, and the rest is left for a busy host.
+pub const LATE_PROOF: Duration = ms(1100);
+/// The node must also have been running for this much of that time, which is enough to ask every
+/// voter. A node that was frozen thus asks before it concludes anything from their silence.
+pub const ASK_FOR_PROOF: Duration = ms(600);
+/// A node that is polled later than it asked counts as running for this much of the delay, and as
+/// frozen or starved for the rest.
+pub const OWN_STALL: Duration = ms(100);
+/// Even with no majority a call lasts this long, in case the partition has just healed. The time
+/// that it waited for its turn in the client counts.
 pub const NEW_CALL_GRACE: Duration = ms(400);
-/// A node that is polled this much later than it asked was itself frozen or starved. It then gives
-/// the voters [`OWN_STALL_GRACE`] to answer before it concludes anything from their silence.
-pub const OWN_STALL: Duration = ms(300);
-pub const OWN_STALL_GRACE: Duration = ms(800);
 /// Servers take writes through an election. Only a longer time with no leader refuses them.
 pub const RIDE_OUT_ELECTION: Duration = ms(900);
 

@@ -29,8 +29,9 @@ pub enum Call {
 
 #[derive(Debug)]
 pub enum Command {
-    /// A token is never used twice.
-    Start { token: u64, call: Call, timeout: Duration },
+    /// A token is never used twice. The call has `waited` for its turn already, and `timeout` is what
+    /// it has left.
+    Start { token: u64, call: Call, waited: Duration, timeout: Duration },
     /// The call ends with no answer. A write may still take effect.
     Cancel { token: u64 },
 }

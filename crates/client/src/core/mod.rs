@@ -47,6 +47,8 @@ pub struct ClientCore {
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
     calls: BTreeMap<u64, Open>,
+    /// How many of the calls are writes.
+    open_writes: usize,
     by_id: BTreeSet<(ChunkId, u64)>,
     /// Calls to look at, and when. Looking at one too often does no harm.
     agenda: BTreeSet<(Time, u64)>,
@@ -59,6 +61,8 @@ pub struct ClientCore {
 struct Open {
     task: Task,
     started_at: Time,
+    /// It is not told `no-majority` before this.
+    may_refuse_at: Time,
     deadline: Time,
 }
 
@@ -129,6 +133,7 @@ impl ClientCore {
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: BTreeMap::new(),
+            open_writes: 0,
             by_id: BTreeSet::new(),
             agenda: BTreeSet::new(),
             review_at: now,
@@ -204,8 +209,7 @@ impl ClientCore {
 
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         let Some(open) = self.calls.get_mut(&token) else { return };
-        let majority_lost =
-            self.attachment.majority_lost(now) && now - open.started_at >= timeouts::NEW_CALL_GRACE;
+        let majority_lost = self.attachment.majority_lost(now) && now >= open.may_refuse_at;
         let turn = &Turn {
             now,
             token,
@@ -249,7 +253,10 @@ impl ClientCore {
         }
         self.asked_of_voter.remove(&token);
         match task {
-            Task::Put(_) => self.sender.finish(now, token, net),
+            Task::Put(_) => {
+                self.open_writes -= 1;
+                self.sender.finish(now, token, net);
+            }
             Task::Read(read) => {
                 self.fetcher.cancel(token);
                 read.search().into_iter().for_each(|search| self.fallback.finish(now, search));
@@ -264,8 +271,8 @@ impl Core for ClientCore {
     type Effect = Finished;
 
     fn on_input(&mut self, now: Time, command: Command, out: &mut Outbox<Finished>) {
-        let (token, call, timeout) = match command {
-            Command::Start { token, call, timeout } => (token, call, timeout),
+        let (token, call, waited, timeout) = match command {
+            Command::Start { token, call, waited, timeout } => (token, call, waited, timeout),
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
         };
         let task = match call {
@@ -280,7 +287,10 @@ impl Core for ClientCore {
             Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));
-        self.calls.insert(token, Open { task, started_at: now, deadline: now + timeout });
+        self.open_writes += usize::from(matches!(task, Task::Put(_)));
+        let may_refuse_at = now + timeouts::NEW_CALL_GRACE.saturating_sub(waited);
+        let deadline = now + timeout;
+        self.calls.insert(token, Open { task, started_at: now, may_refuse_at, deadline });
         self.stir(token);
     }
 
@@ -329,6 +339,9 @@ impl Core for ClientCore {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<Finished>) -> Time {
+        if self.open_writes > 0 {
+            self.attachment.note_writing(now);
+        }
         let was_waiting = !self.asked_of_voter.is_empty();
         let mut attachment = self.attachment.poll(now, was_waiting, &mut out.net);
         if let Some(map) = self.attachment.take_new_map() {

@@ -220,10 +220,10 @@ impl Put {
 #[cfg(test)]
 mod tests {
     use chunkcast_transfer::{SenderConfig, Transport};
-    use chunkcast_wire::{ChunkId, ClusterMap, NetOut, Record};
+    use chunkcast_wire::{ChunkId, ClusterMap, Core, NetOut, Outbox, Record, timeouts};
 
     use super::*;
-    use crate::core::{ClientConfig, ClientCore};
+    use crate::core::{Call, ClientConfig, ClientCore, Command, Finished};
 
     fn placement(generation: u32, servers: [u16; 3]) -> Placement {
         let holders = servers.map(|n| Holder { server: ServerId(n), incarnation: 1 });
@@ -263,8 +263,8 @@ mod tests {
         assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1)]);
     }
 
-    #[test]
-    fn a_minority_does_not_wait_for_a_slow_holder() {
+    /// A client that has no voter to reach.
+    fn lone_client() -> ClientCore {
         let sender = SenderConfig {
             transport: Transport::Fanout,
             mtu: 1500,
@@ -273,7 +273,31 @@ mod tests {
             seed: 1,
         };
         let map = ClusterMap::seed("239.192.0.0:7399".parse().unwrap(), &[], &[]);
-        let mut core = ClientCore::new(ClientConfig { sender, may_write: true }, map, Time::ZERO);
+        ClientCore::new(ClientConfig { sender, may_write: true }, map, Time::ZERO)
+    }
+
+    /// Writes wait for memory in turn. If each then waited afresh, the last would wait for long.
+    #[test]
+    fn a_write_that_has_waited_for_its_turn_in_a_minority_is_refused_at_once() {
+        let (mut core, out) = (lone_client(), &mut Outbox::default());
+        let mut now = Time::ZERO;
+        while !core.attachment.majority_lost(now) {
+            now += Duration::from_millis(1);
+            core.poll(now, out);
+        }
+        for (token, waited) in [(1, Duration::ZERO), (2, timeouts::NEW_CALL_GRACE)] {
+            let call = Call::Put { chunk: sending().chunk, bytes: Bytes::new() };
+            let timeout = Duration::from_secs(9);
+            core.on_input(now, Command::Start { token, call, waited, timeout }, out);
+        }
+        core.poll(now, out);
+        let refused = &out.effects[..];
+        assert!(matches!(refused, [Finished { token: 2, result: Err(Error::NoMajority), .. }]));
+    }
+
+    #[test]
+    fn a_minority_does_not_wait_for_a_slow_holder() {
+        let mut core = lone_client();
         let means = &mut Means {
             attachment: &core.attachment,
             sender: &mut core.sender,

@@ -258,7 +258,11 @@ mod tests {
         let mut first = Some(Reply::Located(Some(record(1, [1, 2, 3]))));
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
         let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
-        core.on_input(Time::ZERO, Command::Start { token: 1, call, timeout }, out);
+        core.on_input(
+            Time::ZERO,
+            Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
+            out,
+        );
         for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             core.poll(now, out);
             for (stream, op) in std::mem::take(&mut out.net.stream_ops) {

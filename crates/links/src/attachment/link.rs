@@ -8,8 +8,9 @@ use chunkcast_wire::{
     timeouts,
 };
 
-/// A voter that owes this many pongs is sent no further heartbeats.
-const MAX_UNANSWERED_PINGS: usize = 8;
+/// A voter that owes this many pongs is sent no further heartbeats. Even a writer's take 2 s to
+/// reach it, by when no pong would be of use as a proof.
+const MAX_UNANSWERED_PINGS: usize = 20;
 
 /// A voter of the map, whether or not a stream to it is open.
 pub struct VoterLink {
@@ -92,9 +93,9 @@ impl Connection {
 
     /// Heartbeats do not wait for the last pong. Each pong is proof as of its ping, so on a slow
     /// path the proof would otherwise be up to two round trips old.
-    pub fn heartbeat_at(&self) -> Time {
+    pub fn heartbeat_at(&self, interval: Duration) -> Time {
         match self.pings.len() < MAX_UNANSWERED_PINGS {
-            true => self.pinged_at + timeouts::HEARTBEAT,
+            true => self.pinged_at + interval,
             false => Time::NEVER,
         }
     }

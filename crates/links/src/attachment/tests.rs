@@ -23,6 +23,9 @@ struct Rig {
     net: NetOut,
     now: u64,
     waiting: bool,
+    writing: bool,
+    /// How many milliseconds old the proof is that a voter with a majority has.
+    proof_age: u64,
     voters: [Voter; 5],
     /// The voter at the other end of each stream, and the time of each ping that it owes a pong.
     streams: BTreeMap<StreamId, (usize, VecDeque<u64>)>,
@@ -40,6 +43,8 @@ impl Rig {
             net: NetOut::default(),
             now: 0,
             waiting: false,
+            writing: false,
+            proof_age: 0,
             voters: [voter; 5],
             streams: BTreeMap::new(),
             handshakes: 0,
@@ -78,13 +83,17 @@ impl Rig {
             if dead {
                 events.push((stream, StreamEvent::Closed { denied: false }));
             } else if !frozen && pings.pop_front_if(|at| *at + delay <= self.now).is_some() {
-                let majority_age_ms = Some(cut_off_at.map_or(0, |at| self.now - at) as u32);
+                let majority_age_ms =
+                    Some(cut_off_at.map_or(self.proof_age, |at| self.now - at) as u32);
                 let pong = Message::Pong { status, majority_age_ms };
                 events.push((stream, StreamEvent::Message(pong)));
             }
         }
         for (stream, event) in events {
             self.attachment.on_stream(ms(self.now), stream, event, &mut self.net);
+        }
+        if self.writing {
+            self.attachment.note_writing(ms(self.now));
         }
         self.attachment.poll(ms(self.now), self.waiting, &mut self.net);
         for (stream, op) in std::mem::take(&mut self.net.stream_ops) {
@@ -190,6 +199,55 @@ fn a_lost_majority_is_known_within_1700_ms_however_late_the_pongs_are() {
             assert!(rig.until(Rig::majority_lost) <= 1700);
         }
     }
+}
+
+/// A writer that has just been cut off, `phase` milliseconds into a round of heartbeats.
+fn cut_off_writer(phase: u64) -> Rig {
+    let mut rig = Rig::settled();
+    rig.writing = true;
+    rig.run(1000 + phase);
+    rig.voters.iter_mut().for_each(|voter| voter.frozen = true);
+    rig
+}
+
+#[test]
+fn a_writer_knows_of_a_lost_majority_within_1400_ms() {
+    for phase in (0..400).step_by(10) {
+        let took = cut_off_writer(phase).until(Rig::majority_lost);
+        assert!((1300..=1400).contains(&took), "{took}");
+    }
+}
+
+#[test]
+fn a_writer_gives_late_voters_as_long_as_any_node_does_even_after_a_pause_in_its_writes() {
+    for phase in (0..400).step_by(50) {
+        let mut rig = Rig::settled();
+        rig.proof_age = 200;
+        rig.run(1000 + phase);
+        rig.writing = true;
+        rig.voters.iter_mut().for_each(|voter| voter.delay = 990);
+        for _ in 0..5000 {
+            rig.step();
+            assert!(!rig.majority_lost());
+        }
+    }
+}
+
+#[test]
+fn stalls_of_a_writer_do_not_restart_its_wait_for_a_majority() {
+    for stall_at in (0..1400).step_by(50) {
+        let mut rig = cut_off_writer(0);
+        rig.run(stall_at);
+        rig.now += 500;
+        let took = stall_at + 500 + rig.until(Rig::majority_lost);
+        assert!(took <= 1400.max(stall_at + 501), "{took} with a stall at {stall_at}");
+    }
+    let mut starved = cut_off_writer(0);
+    for _ in 0..5 {
+        starved.now += 350;
+        starved.run(30);
+    }
+    assert!(starved.majority_lost());
 }
 
 #[test]
