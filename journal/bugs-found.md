@@ -680,17 +680,22 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** not known. Full disks were our first guess, but in the runs at 878 and 917 nothing was refused as `busy`, and at most 51 of 81 GB were used.
 - **Not mended.**
 
-## Open: a loaded writer in a minority is refused after up to 2.3 s
+## A loaded writer in a minority was refused after up to 2.3 s
 
 - **Showed:** `scripts/promise-check --seed 8` at commit 3db0d0e, at a load average of about 65 on 32 cores. It broke promise 8 and no other.
   In `small_retiring_on_a_bad_network`, a cut-off writer's 4,096 open writes were refused between 1.92 and 2.10 s after the cut, 2,882 of them late.
   In `large_retiring_near_capacity`, refusals began after 1.7 s, but three writes waited 2.1 to 2.3 s.
-- **Likely cause, not confirmed:** the wait of 1.7 s leaves 0.3 s for a starved writer to notice and to answer all its calls. A writer that was itself stalled
-  for 300 ms also waits 800 ms more (`OWN_STALL_GRACE`), which fits a gap in the refusals of the second run.
-- **Not mended yet.** The shorter wait of a new client does not apply to these writers.
+- **Three causes, by reading and by unit tests.** The wait of 1.7 s left 0.3 s for a starved writer to notice and to answer all its calls. Any stall of 300 ms
+  began a new wait of 800 ms. And a write that had waited for memory, or for a place among the 4,096 open calls, waited 400 ms more once it reached
+  the core, as did each batch behind it. Only 64 chunks of 4 MB fit in that memory, so a backlog of them was refused at 160 a second, with no bound on the wait.
+- **Fix:** [a writer's proof is fresher](slow-is-not-dead.md#refusing-in-time-on-a-busy-host), so it refuses after 1.4 s; a stall no longer restarts the wait; and a call's earlier wait counts.
+  `a_writer_knows_of_a_lost_majority_within_1400_ms`, `stalls_of_a_writer_do_not_restart_its_wait_for_a_majority`,
+  `a_write_that_has_waited_for_its_turn_in_a_minority_is_refused_at_once`.
 
-## Open: a retry waits if its suspect dies between its claim and its verdict
+## A retry waited if its suspect died between its claim and its verdict
 
 - **Showed:** by reading. It is what remains of the two entries above on retries that waited 10 s.
-- **Cause:** the log keeps that suspect against this round of the retry for 10 s, and the writer does not start a new round. Promise 2 names no such wait.
-- **Not mended yet.** The writer should name its suspects afresh when one that the log has kept falls silent.
+- **Cause:** the log kept that suspect against this round of the retry for 10 s, and the writer did not start a new round. Promise 2 names no such wait.
+- **Fix:** when a suspect that the log has kept is silent, late or refusing, the writer ends the round's transfers and names its suspects afresh;
+  `a_retry_replaces_a_suspect_that_died_between_its_claim_and_its_verdict`. Renewing the suspicion within the old transfers would have been wrong: a late verdict on the old
+  claim would confirm a holder that the new claims were about to replace.

@@ -33,6 +33,23 @@ Now voters probe each other, and each pong says how old the voter's proof of a c
 left, and keeps the latest result from any voter. A late message carries an old date, so the exceptions went. `no-majority` means that this date is 1.7 s ago.
 The price is that a new client in a minority is refused after 1.7 s, where it was 1.1 s. The slowest refusal in three outside scenarios took 1.76 s.
 
+## Refusing in time on a busy host
+
+Later, a starved writer [was refused after up to 2.3 s](bugs-found.md#a-loaded-writer-in-a-minority-was-refused-after-up-to-23-s). The 2 s of the promise are shared
+between the age of a healthy proof, the lateness that we allow the voters, and what is left for the writer's own host.
+
+| Option | Healthy age | Voters may be late by | Left for the host | |
+|---|---|---|---|---|
+| As it was | 600 ms | 1,100 ms | 300 ms | |
+| A shorter timeout | 600 ms | 800 ms | 600 ms | It trades one broken promise for the other, a false `no-majority`. |
+| Every node pings each 100 ms | 300 ms | 1,100 ms | 600 ms | 600 servers would send 6,000 pings a second, and the promise does not concern them. |
+| **A client pings each 100 ms while it writes** | 300 ms | 1,100 ms | 600 ms | Chosen. Larkspur's 64 writers send 480 more pings a second. |
+
+The options that lost were judged by this arithmetic, and were not built.
+
+A node that was frozen must ask before it concludes. The old rule gave it 800 ms after any stall of 300 ms, however long it had been asking before, so a writer that stalled
+again and again never refused. Now it needs 600 ms of running time in all while the proof is overdue. A stall of up to 600 ms thus costs nothing unless it covers the deadline itself.
+
 ## Starved links
 
 `log-starved.toml` in the simulator: 10,000 writes a second, and for ten seconds the voters' links carry 20 Mbit/s.

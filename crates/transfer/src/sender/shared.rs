@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, REPLICAS, ServerId, Stamp, Time, TransferId,
+    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, REPLICAS, ServerId, Stamp, Suspicion, Time,
+    TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -117,6 +118,10 @@ impl Shared {
         self.last_transfer += 1;
         self.transfers.insert(TransferId(self.last_transfer), write);
         TransferId(self.last_transfer)
+    }
+
+    pub fn new_suspicion(&mut self) -> Suspicion {
+        Suspicion(self.rng.random())
     }
 
     pub fn ids_back_to_oldest(&self, id: TransferId) -> u32 {

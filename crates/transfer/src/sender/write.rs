@@ -274,6 +274,13 @@ impl Write {
             self.note_short();
             self.mark_starved(now);
             wake = self.mark_late(now, shared);
+            if self.suspects_kept_by_log().any(|server| self.is_lost(now, server, shared)) {
+                // The log keeps it only against this suspicion. The old transfers end too, as its
+                // verdict on one of them would not protect it from the claims of the new ones.
+                self.payload.suspects.1 = shared.new_suspicion();
+                self.close(now, shared, net);
+                return Time::NEVER;
+            }
             if !self.name_keepers(now, shared, net) {
                 let gap = ((now - self.progress_at) / 4).max(shared.timing.patience());
                 self.legs.iter_mut().for_each(|leg| leg.ask_the_silent(now, gap, shared));
@@ -476,6 +483,14 @@ impl Write {
         let placement = self.short.filter(|_| self.members().any(is_turned_away));
         let holders = placement.into_iter().flat_map(|placement| placement.servers());
         holders.filter(|&server| self.payload.suspects.contains(server))
+    }
+
+    /// Whether no verdict is to be expected of `server`, even if it is sent the chunk.
+    fn is_lost(&self, now: Time, server: ServerId, shared: &Shared) -> bool {
+        match self.members().find(|member| member.server == server && member.keep) {
+            Some(keeper) => !keeper.counts(),
+            None => !shared.peers.knows(server) || !shared.peers[server].is_usable(now),
+        }
     }
 
     fn dismiss_spares(&mut self, now: Time) {
