@@ -173,8 +173,8 @@ impl Core for Worker {
         }
     }
 
-    fn on_data(&mut self, _: Time, _: Source, data: Data<'_>, _: &mut NetOut) {
-        self.tally.bytes += data.payload.len();
+    fn on_data(&mut self, _: Time, _: Source, pieces: &[Data<'_>], _: &mut NetOut) {
+        self.tally.bytes += pieces.iter().map(|data| data.payload.len()).sum::<usize>();
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<()>) -> Time {

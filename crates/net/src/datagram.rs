@@ -131,6 +131,7 @@ impl Datagrams {
     fn deliver(&mut self, core: &mut impl Core, net: &mut NetOut, counters: &mut NetCounters) {
         let now = clock::now();
         let stamp = clock::stamp(now);
+        let mut run = PieceRun::default();
         for (socket, waited, datagram) in self.batch.datagrams(SystemTime::now()) {
             if let Route::Relay(relays) = &mut self.route
                 && Notice::is_notice(datagram)
@@ -148,8 +149,9 @@ impl Datagrams {
                         let held = Held { by_writer_us: late_us.into(), in_socket_us };
                         let data = Data { transfer, index, repair, stamp: sent, held, payload };
                         self.bulk_bytes += payload.len() as u64;
-                        core.on_data(now, from, data, net);
+                        run.push(now, from, data, core, net);
                     } else if let Ok(control) = codec::decode(payload) {
+                        run.deliver(now, core, net);
                         core.on_control(now, from, control, net);
                     } else {
                         counters.bad_datagrams += 1;
@@ -169,6 +171,7 @@ impl Datagrams {
                 Admission::Replay => counters.replays += 1,
             }
         }
+        run.deliver(now, core, net);
     }
 
     pub fn set_joins(&mut self, joins: Vec<Addr>) {
@@ -232,6 +235,38 @@ impl Datagrams {
 
     pub fn flush(&mut self, counters: &mut NetCounters) {
         self.outflow.send(self.sockets.own(), counters);
+    }
+}
+
+/// Pieces of one transfer that arrived one after the other. The core takes them together.
+#[derive(Default)]
+struct PieceRun<'a> {
+    from: Option<Source>,
+    pieces: Vec<Data<'a>>,
+}
+
+impl<'a> PieceRun<'a> {
+    fn push(
+        &mut self,
+        now: Time,
+        from: Source,
+        data: Data<'a>,
+        core: &mut impl Core,
+        net: &mut NetOut,
+    ) {
+        let transfer = self.pieces.last().map(|last| last.transfer);
+        if (self.from, transfer) != (Some(from), Some(data.transfer)) {
+            self.deliver(now, core, net);
+        }
+        self.from = Some(from);
+        self.pieces.push(data);
+    }
+
+    fn deliver(&mut self, now: Time, core: &mut impl Core, net: &mut NetOut) {
+        if let Some(from) = self.from.take() {
+            core.on_data(now, from, &self.pieces, net);
+            self.pieces.clear();
+        }
     }
 }
 

@@ -188,7 +188,7 @@ impl Process {
                 self.bill.add(Cost::Packet, count);
                 for data in burst.pieces().skip(first).take(count) {
                     bytes += data.payload.len();
-                    core.on_data(local_now, from, Data { held, ..data }, &mut out.net);
+                    core.on_data(local_now, from, &[Data { held, ..data }], &mut out.net);
                 }
             }
         });

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use chunkcast_disk::{Aligned, BLOCK_BYTES};
-use chunkcast_sys::PrefixBuffer;
+use chunkcast_sys::{PrefixBuffer, copy_streaming};
 use chunkcast_wire::{Assembler, Assembly};
 
 use crate::lock;
@@ -99,6 +99,13 @@ impl Assembly for LargeAssembly {
 
     fn prefix(&mut self, len: usize) -> Bytes {
         self.0.freeze_prefix(len)
+    }
+
+    fn put_all(&mut self, pieces: &[(usize, &[u8])]) {
+        for run in pieces.chunk_by(|(offset, piece), (next, _)| offset + piece.len() == *next) {
+            let bytes = run.iter().map(|(_, piece)| piece.len()).sum();
+            copy_streaming(self.0.range_mut(run[0].0, bytes), run.iter().map(|&(_, piece)| piece));
+        }
     }
 
     fn finish(self: Box<Self>) -> Bytes {

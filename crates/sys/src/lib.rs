@@ -1,9 +1,10 @@
-//! The system calls that `std`, `mio` and `socket2` lack. All networking `unsafe` is here.
+//! The system calls and instructions that `std`, `mio` and `socket2` lack. All `unsafe` is here.
 
 #![allow(unsafe_code)]
 
 mod batch;
 mod prefix_buffer;
+mod streaming;
 
 use std::ffi::CString;
 use std::os::fd::AsRawFd;
@@ -14,6 +15,7 @@ use libc::c_int;
 
 pub use batch::{Message, Outgoing, RecvBatch, send_batch, send_each};
 pub use prefix_buffer::PrefixBuffer;
+pub use streaming::copy_streaming;
 
 fn checked(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())

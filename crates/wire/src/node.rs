@@ -29,7 +29,8 @@ pub trait Core {
 
     fn on_control(&mut self, _now: Time, _from: Source, _control: Control, _net: &mut NetOut) {}
 
-    fn on_data(&mut self, _now: Time, _from: Source, _data: Data<'_>, _net: &mut NetOut) {}
+    /// Takes one or more pieces of one transfer, in the order in which they arrived.
+    fn on_data(&mut self, _now: Time, _from: Source, _pieces: &[Data<'_>], _net: &mut NetOut) {}
 
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
@@ -194,6 +195,12 @@ impl<E> Default for Outbox<E> {
 pub trait Assembly: Send {
     /// `offset + piece.len()` is within the size that the assembly was made for.
     fn put(&mut self, offset: usize, piece: &[u8]);
+
+    /// Puts each piece at its offset. Pieces that follow each other can be cheaper to copy together.
+    fn put_all(&mut self, pieces: &[(usize, &[u8])]) {
+        pieces.iter().for_each(|&(offset, piece)| self.put(offset, piece));
+    }
+
     /// The first `len` bytes, all of which have been put. None of them is put again.
     fn prefix(&mut self, len: usize) -> Bytes;
     fn finish(self: Box<Self>) -> Bytes;

@@ -40,9 +40,10 @@ impl Core for Puppet {
         let _ = self.0.send(Heard::Control(from, control));
     }
 
-    fn on_data(&mut self, _: Time, _: Source, data: Data<'_>, _: &mut NetOut) {
-        let Data { index, stamp, payload, .. } = data;
-        let _ = self.0.send(Heard::Data { index, stamp, payload: payload.into() });
+    fn on_data(&mut self, _: Time, _: Source, pieces: &[Data<'_>], _: &mut NetOut) {
+        for &Data { index, stamp, payload, .. } in pieces {
+            let _ = self.0.send(Heard::Data { index, stamp, payload: payload.into() });
+        }
     }
 
     fn poll(&mut self, _: Time, _: &mut Outbox<()>) -> Time {

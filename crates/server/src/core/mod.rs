@@ -490,9 +490,9 @@ impl Core for ServerCore {
         }
     }
 
-    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, _net: &mut NetOut) {
-        self.tally.on_data(&data);
-        self.receiver.on_data(now, from, data);
+    fn on_data(&mut self, now: Time, from: Source, pieces: &[Data<'_>], _net: &mut NetOut) {
+        pieces.iter().for_each(|data| self.tally.on_data(data));
+        self.receiver.on_pieces(now, from, pieces);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {

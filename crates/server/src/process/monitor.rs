@@ -72,8 +72,8 @@ impl Core for Monitored {
         self.core.on_control(now, from, control, net);
     }
 
-    fn on_data(&mut self, now: Time, from: Source, data: Data<'_>, net: &mut NetOut) {
-        self.core.on_data(now, from, data, net);
+    fn on_data(&mut self, now: Time, from: Source, pieces: &[Data<'_>], net: &mut NetOut) {
+        self.core.on_data(now, from, pieces, net);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {

@@ -165,9 +165,16 @@ impl Inbound {
         self.gaps_mut().into_iter().for_each(|gaps| gaps.await_data_behind(stamp, at + wait));
     }
 
-    /// Takes a piece if it fits the offer. Returns how many pieces it skipped.
-    pub fn on_piece(&mut self, now: Time, data: Data<'_>, rng: &mut SmallRng) -> u32 {
-        let State::Receiving { assembly, gaps, .. } = &mut self.state else { return 0 };
+    /// Counts a piece as arrived if it fits the offer. A new one is added to `new`, with its
+    /// offset, for [`Inbound::assemble`]. Returns how many pieces it skipped.
+    pub fn on_piece<'a>(
+        &mut self,
+        now: Time,
+        data: Data<'a>,
+        new: &mut Vec<(usize, &'a [u8])>,
+        rng: &mut SmallRng,
+    ) -> u32 {
+        let State::Receiving { gaps, .. } = &mut self.state else { return 0 };
         let offset = data.index as usize * self.piece_bytes;
         if data.index >= self.pieces
             || data.payload.len() != self.piece_bytes.min(self.size - offset)
@@ -176,9 +183,16 @@ impl Inbound {
         }
         let skipped = data.index.saturating_sub(gaps.frontier());
         if gaps.on_piece(now, data.index, data.stamp, rng) {
-            assembly.put(offset, data.payload);
+            new.push((offset, data.payload));
         }
         skipped
+    }
+
+    /// Copies in the pieces that [`Inbound::on_piece`] found to be new.
+    pub fn assemble(&mut self, new: &[(usize, &[u8])]) {
+        if let State::Receiving { assembly, .. } = &mut self.state {
+            assembly.put_all(new);
+        }
     }
 
     pub fn expects_data(&self) -> bool {

@@ -177,13 +177,24 @@ impl Receiver {
     }
 
     pub fn on_data(&mut self, now: Time, from: Source, data: Data<'_>) {
-        let (key, host) = ((from, data.transfer), &mut self.host);
-        let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
-        host.strain.on_packet(now, Duration::from_micros(data.held.in_socket_us.into()));
-        host.arrivals.note(now, from, data.stamp);
-        if let Some(inbound) = self.transfers.get_mut(&key) {
+        self.on_pieces(now, from, &[data]);
+    }
+
+    /// Takes pieces of one transfer that arrived together.
+    pub fn on_pieces(&mut self, now: Time, from: Source, pieces: &[Data<'_>]) {
+        let (Some(first), Some(last)) = (pieces.first(), pieces.last()) else { return };
+        let (key, host) = ((from, first.transfer), &mut self.host);
+        debug_assert!(pieces.iter().all(|data| data.transfer == first.transfer));
+        host.strain.on_packet(now, Duration::from_micros(first.held.in_socket_us.into()));
+        host.arrivals.note(now, from, last.stamp);
+        let Some(inbound) = self.transfers.get_mut(&key) else {
+            return pieces.iter().for_each(|&data| self.on_stray_piece(now, key, data));
+        };
+        let mut new = Vec::with_capacity(pieces.len());
+        for &data in pieces {
+            let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
             let delay_us = inbound.heard_data(now, data);
-            let skipped = inbound.on_piece(now, data, &mut host.rng);
+            let skipped = inbound.on_piece(now, data, &mut new, &mut host.rng);
             host.port.on_packet(now, wire_bytes, delay_us, skipped);
             let held_us = data.held.by_writer_us.saturating_add(data.held.in_socket_us);
             host.port.note_lateness(held_us.saturating_add(delay_us.unwrap_or(0)));
@@ -191,13 +202,21 @@ impl Receiver {
                 host.port.note_blind();
             }
             host.port.attribute(&mut inbound.usage, wire_bytes);
-            host.follow_up(now, key, inbound, false);
-        } else if from.key.may_write() {
-            let skipped = self.ended.on_piece(key, data.index);
-            host.port.on_packet(now, wire_bytes, None, skipped.unwrap_or(0));
-            if skipped.is_none() {
-                self.early.hold(now, key, data);
-            }
+        }
+        inbound.assemble(&new);
+        host.follow_up(now, key, inbound, false);
+    }
+
+    /// Takes a piece of a transfer that has ended, or whose offer has not come yet.
+    fn on_stray_piece(&mut self, now: Time, key: Key, data: Data<'_>) {
+        if !key.0.key.may_write() {
+            return;
+        }
+        let skipped = self.ended.on_piece(key, data.index);
+        let wire_bytes = data.payload.len() + DATA_OVERHEAD_BYTES;
+        self.host.port.on_packet(now, wire_bytes, None, skipped.unwrap_or(0));
+        if skipped.is_none() {
+            self.early.hold(now, key, data);
         }
     }
 
@@ -309,7 +328,8 @@ impl Receiver {
             let size = offer.size() as usize;
             host.memory.open(from, size);
             let mut inbound = Inbound::new(now, offer, (self.assembler)(size));
-            for early in self.early.take(now, key) {
+            let (early, mut new) = (self.early.take(now, key), Vec::new());
+            for early in &early {
                 let (index, stamp, payload) = (early.index, early.stamp, &early.payload[..]);
                 let data = Data {
                     transfer: offer.transfer,
@@ -319,8 +339,9 @@ impl Receiver {
                     held: Held::default(),
                     payload,
                 };
-                inbound.on_piece(now, data, &mut host.rng);
+                inbound.on_piece(now, data, &mut new, &mut host.rng);
             }
+            inbound.assemble(&new);
             Box::new(inbound)
         });
         inbound.on_offer(now, offer, duty, host.port.queueing());
