@@ -1,12 +1,9 @@
 //! New, incompressible bytes for every chunk, made far faster than a cluster can take them.
 
+use aegis::aegis128x2::Aegis128X2;
 use chunkcast_check::Content;
 
-use crate::{content_of, mix};
-
-/// Independent generators that run side by side, so that the compiler can use vector registers.
-const LANES: usize = 8;
-const BLOCK_BYTES: usize = LANES * 8;
+use crate::content_of;
 
 /// Stands for a chunk's bytes, which any host can make again from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,20 +13,12 @@ pub struct Payload {
 }
 
 impl Payload {
-    /// Overwrites `buffer`, which has `size` bytes.
+    /// Overwrites `buffer`, which has `size` bytes, with the key stream of a cipher. With the
+    /// processor's AES instructions that is as fast as the memory takes it.
     pub fn fill(&self, buffer: &mut [u8]) {
         assert_eq!(buffer.len(), self.size as usize);
-        let mut stream = XorShift {
-            older: std::array::from_fn(|lane| mix(&[self.key, lane as u64, 0])),
-            newer: std::array::from_fn(|lane| mix(&[self.key, lane as u64, 1])),
-        };
-        let (blocks, tail) = buffer.as_chunks_mut::<BLOCK_BYTES>();
-        for block in blocks {
-            stream.next(block);
-        }
-        let mut last = [0; BLOCK_BYTES];
-        stream.next(&mut last);
-        tail.copy_from_slice(&last[..tail.len()]);
+        let key = u128::from(self.key).to_le_bytes();
+        Aegis128X2::<16>::new(&key, &Default::default()).stream(buffer);
     }
 
     pub fn bytes(&self) -> Vec<u8> {
@@ -40,25 +29,6 @@ impl Payload {
 
     pub fn content(&self) -> Content {
         content_of(&self.bytes())
-    }
-}
-
-/// Vigna's xorshift128+, once in each lane.
-struct XorShift {
-    older: [u64; LANES],
-    newer: [u64; LANES],
-}
-
-impl XorShift {
-    #[inline(always)]
-    fn next(&mut self, block: &mut [u8; BLOCK_BYTES]) {
-        for (lane, word) in block.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-            let (older, newer) = (self.older[lane], self.newer[lane]);
-            let shifted = older ^ older << 23;
-            self.older[lane] = newer;
-            self.newer[lane] = shifted ^ newer ^ shifted >> 18 ^ newer >> 5;
-            *word = older.wrapping_add(newer).to_le_bytes();
-        }
     }
 }
 

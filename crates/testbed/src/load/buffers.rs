@@ -1,8 +1,10 @@
-//! Memory for large payloads, used again: fresh pages cost more to fault in than to fill.
+//! Memory for large payloads, used again: fresh pages cost more to fault in than to fill. The
+//! largest are in huge pages, as a detector's frame buffers would be.
 
 use std::sync::{Arc, Mutex};
 
 use chunkcast_client::Bytes;
+use chunkcast_disk::Aligned;
 use chunkcast_lab::Payload;
 
 /// The allocator recycles anything smaller by itself.
@@ -10,10 +12,11 @@ const SMALLEST_POOLED: usize = 128 << 10;
 const IDLE_BUFFERS_MAX: usize = 32;
 
 #[derive(Clone, Default)]
-pub struct Buffers(Arc<Mutex<Vec<Vec<u8>>>>);
+pub struct Buffers(Arc<Mutex<Vec<Aligned>>>);
 
 struct Loan {
-    buffer: Vec<u8>,
+    buffer: Aligned,
+    size: usize,
     home: Buffers,
 }
 
@@ -23,16 +26,17 @@ impl Buffers {
         if size < SMALLEST_POOLED {
             return payload.bytes().into();
         }
-        let mut buffer = self.0.lock().ok().and_then(|mut idle| idle.pop()).unwrap_or_default();
-        buffer.resize(size, 0);
-        payload.fill(&mut buffer);
-        Bytes::from_owner(Loan { buffer, home: self.clone() })
+        let idle = self.0.lock().ok().and_then(|mut idle| idle.pop());
+        let large_enough = idle.filter(|buffer| buffer.len() >= size);
+        let mut buffer = large_enough.unwrap_or_else(|| Aligned::zeroed(size));
+        payload.fill(&mut buffer[..size]);
+        Bytes::from_owner(Loan { buffer, size, home: self.clone() })
     }
 }
 
 impl AsRef<[u8]> for Loan {
     fn as_ref(&self) -> &[u8] {
-        &self.buffer
+        &self.buffer[..self.size]
     }
 }
 
