@@ -23,3 +23,12 @@ pub struct NetCounters {
     /// Streams that ended because one side refused the other's key.
     pub streams_denied: u64,
 }
+
+impl NetCounters {
+    /// Adds what another thread has counted while it sent.
+    pub(crate) fn add_sent(&mut self, other: &NetCounters) {
+        self.datagrams_sent += other.datagrams_sent;
+        self.datagram_bytes_sent += other.datagram_bytes_sent;
+        self.send_drops += other.send_drops;
+    }
+}

@@ -1,7 +1,9 @@
 //! The datagram half of an endpoint: from a core's [`Transmit`]s to the wire, and back.
 
 mod gate;
+mod lanes;
 mod outflow;
+mod packets;
 mod relays;
 mod seal;
 mod sockets;
@@ -10,14 +12,16 @@ mod window;
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
+use chunkcast_wire::frame::{Header, Kind};
 use chunkcast_wire::relay::{Notice, Place};
-use chunkcast_wire::{Addr, Body, Core, Data, Held, NetOut, Source, Stamp, Time, Transmit, codec};
+use chunkcast_wire::{Addr, Core, Data, Held, NetOut, Source, Time, Transmit, codec};
 use mio::Registry;
 use socket2::InterfaceIndexOrAddress;
 
 use self::gate::{Admission, Gate};
+use self::lanes::Lanes;
 use self::outflow::Outflow;
+use self::packets::Packets;
 use self::relays::Relays;
 use self::seal::Sealer;
 pub use self::sockets::SOCKETS_MAX;
@@ -48,6 +52,7 @@ pub struct Datagrams {
     gate: Gate,
     sealer: Sealer,
     outflow: Outflow,
+    pub lanes: Lanes,
     /// Groups that the kernel has not let us join yet, and when to try again.
     pending_joins: Option<(Vec<Addr>, Time)>,
     /// Chunk bytes received so far.
@@ -89,6 +94,7 @@ impl Datagrams {
             gate: Gate::new(keys.clone(), addr, stamp),
             sealer: Sealer::new(keys.clone()),
             outflow: Outflow::new(sockets.own()),
+            lanes: Lanes::new(),
             sockets,
             pending_joins: None,
             bulk_bytes: 0,
@@ -200,36 +206,22 @@ impl Datagrams {
         self.pending_joins.as_ref().map_or(Time::NEVER, |(_, due)| *due)
     }
 
+    /// Takes out of a turn's `transmits` those that other threads will send.
+    pub fn send_by_lanes(&mut self, transmits: &mut Vec<Transmit>) {
+        self.lanes.take_from(transmits, self.sockets.own(), |transmit| {
+            let hop = self.route.hop(transmit.to);
+            Packets::new(transmit, self.addr, hop, &mut self.sealer)
+        });
+    }
+
     /// Seals and queues. [`Datagrams::flush`] sends the last of it.
     pub fn send(&mut self, transmit: Transmit, counters: &mut NetCounters) -> Result<(), NetError> {
-        let Transmit { to, key, body } = transmit;
-        if to.ip().is_multicast() && matches!(self.route, Route::Unicast) {
+        if transmit.to.ip().is_multicast() && matches!(self.route, Route::Unicast) {
             return Err(NetError::NoMulticast);
         }
-        let now = clock::now();
-        let (stamp, hop) = (clock::stamp(now), self.route.hop(to));
-        let header = Header { key, stamp, ..Header::new(Kind::Control, to, self.addr) };
-        let mut push = |header: Header, follows, payload: &[u8]| {
-            if self.outflow.is_full(HEADER_BYTES + payload.len() + SEAL_BYTES) {
-                self.outflow.send(self.sockets.own(), counters);
-            }
-            let tos = if header.kind.is_bulk() { 0 } else { CONTROL_TOS };
-            self.outflow.push(hop, tos, follows, |out| self.sealer.seal(header, payload, out));
-        };
-        match body {
-            Body::Control(control) => {
-                let kind = Kind::of_control(&control);
-                push(Header { kind, ..header }, false, &codec::encode(&control));
-            }
-            Body::Burst(burst) => {
-                let late_us = Stamp::of(now).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
-                for Data { transfer, index, repair, stamp: sent, payload, .. } in burst.pieces() {
-                    let kind = Kind::of_data(repair);
-                    let header = Header { kind, transfer, index, sent, late_us, ..header };
-                    push(header, index != burst.first_index, payload);
-                }
-            }
-        }
+        let hop = self.route.hop(transmit.to);
+        let packets = Packets::new(transmit, self.addr, hop, &mut self.sealer);
+        packets.send(&mut self.outflow, self.sockets.own(), counters);
         Ok(())
     }
 

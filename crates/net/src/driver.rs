@@ -80,10 +80,11 @@ impl<I> Driver<I> {
         sys::set_timer_slack(TIMER_SLACK);
         let mut out = Outbox::default();
         loop {
+            self.catch_up_with_lanes(&mut out);
             let moment = self.take_in(&mut core, &mut out)?;
             let mut deadline = core.poll(moment, &mut out);
             out.effects.drain(..).for_each(&mut on_effect);
-            deadline = deadline.min(self.send_datagrams(&mut out)?);
+            deadline = self.send_datagrams(&mut out, moment, deadline)?;
             self.apply_stream_ops(&mut out);
             if self.serve_streams(Direction::Write, &mut core, &mut out) {
                 deadline = Time::ZERO;
@@ -189,16 +190,33 @@ impl<I> Driver<I> {
         }
     }
 
-    /// Returns when the datagram half next needs a turn.
-    fn send_datagrams<E>(&mut self, out: &mut Outbox<E>) -> Result<Time, NetError> {
+    /// This comes before the sockets are read, so that the answers that arrive during a wait for a
+    /// lane reach the core before its timers run.
+    fn catch_up_with_lanes<E>(&mut self, out: &mut Outbox<E>) {
+        if let Some(datagrams) = &mut self.endpoint.datagrams {
+            datagrams.lanes.catch_up(&mut self.counters);
+            out.net.backlogged.clear();
+            out.net.backlogged.extend(datagrams.lanes.backlogged());
+        }
+    }
+
+    /// The core was polled at `polled_at`, and wants its next poll at `wanted`. Returns when the next
+    /// turn is due.
+    fn send_datagrams<E>(
+        &mut self,
+        out: &mut Outbox<E>,
+        polled_at: Time,
+        wanted: Time,
+    ) -> Result<Time, NetError> {
         let Some(datagrams) = &mut self.endpoint.datagrams else {
             self.counters.send_drops += out.net.transmits.drain(..).len() as u64;
-            return Ok(Time::NEVER);
+            return Ok(wanted);
         };
         if let Some(joins) = out.net.joins.take() {
             datagrams.set_joins(joins);
         }
         let deadline = datagrams.poll(now(), self.endpoint.poll.registry());
+        datagrams.send_by_lanes(&mut out.net.transmits);
         for transmit in out.net.transmits.drain(..) {
             match (datagrams.send(transmit, &mut self.counters), self.endpoint.role) {
                 // A server only answers, and no client's mistake may stop it.
@@ -207,7 +225,7 @@ impl<I> Driver<I> {
             }
         }
         datagrams.flush(&mut self.counters);
-        Ok(deadline)
+        Ok(deadline.min(datagrams.lanes.next_poll(polled_at, wanted)))
     }
 
     /// Waits until there is something to do.

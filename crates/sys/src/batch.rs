@@ -103,7 +103,12 @@ pub fn send_each<'a>(
 /// # Safety
 ///
 /// `header.msg_control` must be aligned, with room for `value` after `msg_controllen` bytes.
-unsafe fn push_control<T>(header: &mut libc::msghdr, level: c_int, kind: c_int, value: T) {
+pub(crate) unsafe fn push_control<T>(
+    header: &mut libc::msghdr,
+    level: c_int,
+    kind: c_int,
+    value: T,
+) {
     // SAFETY: the caller vouches for the room, and `CMSG_SPACE` keeps the alignment.
     unsafe {
         let control = header.msg_control.byte_add(header.msg_controllen as _);

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod batch;
+mod gather;
 mod prefix_buffer;
 mod streaming;
 
@@ -14,6 +15,7 @@ use std::{io, ptr};
 use libc::c_int;
 
 pub use batch::{Message, Outgoing, RecvBatch, send_batch, send_each};
+pub use gather::send_gathered;
 pub use prefix_buffer::PrefixBuffer;
 pub use streaming::copy_streaming;
 
@@ -86,4 +88,17 @@ pub fn allow_open_files(wanted: u64) {
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
         }
     }
+}
+
+/// Asks the processor to bring `bytes` into its cache, and does not wait for them.
+#[inline]
+pub fn prefetch(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 processor has this instruction, which changes no memory.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = bytes;
 }

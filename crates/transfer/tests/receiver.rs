@@ -216,6 +216,34 @@ fn a_chunk_that_waited_until_its_deadline_was_near_is_not_sent() {
     assert_eq!((sender.next_event(), sender.counters().chunks), (None, 1));
 }
 
+#[test]
+fn a_backlogged_transfer_gives_way_to_others() {
+    let at = |n| Location { server: ServerId(n), rack: n, addr: source(n, true).addr };
+    // The transfers that send data in the first poll of a write by three unicasts.
+    let sending = |backlogged: &[TransferId]| {
+        let mut sender = Sender::new(SenderConfig {
+            transport: Transport::Fanout,
+            mtu: 1500,
+            rate_limit_bits: None,
+            share_transfers: false,
+            seed: 1,
+        });
+        sender.set_map(&ClusterMap::seed(source(9, true).addr, &[at(0), at(1), at(2)], &[]));
+        sender.start(Time::ZERO, 1, offer(0, 1).chunks.remove(0), PIECE.to_vec().into());
+        let mut net = NetOut::default();
+        net.backlogged = backlogged.into();
+        sender.poll(Time::ZERO, &mut net);
+        let transfer = |transmit: Transmit| match transmit.body {
+            Body::Burst(burst) => Some(burst.transfer),
+            Body::Control(_) => None,
+        };
+        net.transmits.into_iter().filter_map(transfer).collect::<Vec<_>>()
+    };
+    let all = sending(&[]);
+    assert_eq!(all.len(), 3);
+    assert_eq!(sending(&all[..1]), all[1..]);
+}
+
 /// Random bytes seldom decode to a packet of an open transfer, so this damages real ones instead.
 #[test]
 fn fuzz_both_ends_with_damaged_packets() {

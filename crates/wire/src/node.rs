@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Addr, Burst, Control, Data, Message, Role, Time};
+use crate::{Addr, Burst, Control, Data, Message, Role, Time, TransferId};
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
 ///
@@ -134,13 +134,16 @@ pub enum StreamOp {
     Close,
 }
 
-/// What a core wants of the network. The driver empties the public fields.
+/// What a core wants of the network. The driver empties the fields that the core fills.
 #[derive(Debug, Default)]
 pub struct NetOut {
     pub transmits: Vec<Transmit>,
     pub stream_ops: Vec<(StreamId, StreamOp)>,
     /// Replaces the set of multicast addresses that the node listens to.
     pub joins: Option<Vec<Addr>>,
+    /// Set by the driver, for the core to read: the transfers of which so much is still waiting to be
+    /// sent that the core should turn to others. The driver polls again soon while there are any.
+    pub backlogged: Vec<TransferId>,
     streams_opened: u64,
 }
 

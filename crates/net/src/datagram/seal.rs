@@ -15,6 +15,7 @@ const BULK_COUNTS: u64 = 1 << 47;
 
 /// The key that one sealer uses for one client key. No two processes share one, so each need only
 /// keep its own nonces apart.
+#[derive(Clone)]
 pub struct Subkey(Key);
 
 impl Subkey {
@@ -30,7 +31,17 @@ impl Subkey {
             .is_some_and(|(covered, seal)| self.mac(header, covered).verify(seal).is_ok())
     }
 
-    fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X2Mac<SEAL_BYTES> {
+    /// Appends a whole datagram to `out`.
+    pub fn append(&self, header: &Header, payload: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend_from_slice(&header.encode());
+        out.extend_from_slice(payload);
+        let seal = self.mac(header, &out[start..]).finalize();
+        out.extend_from_slice(&seal);
+    }
+
+    /// Starts the MAC of the datagram with this header, whose first bytes are `covered`.
+    pub fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X2Mac<SEAL_BYTES> {
         let mut mac = Aegis128X2Mac::new_with_nonce(&self.0, &nonce(header));
         mac.update(covered);
         mac
@@ -68,7 +79,13 @@ impl Sealer {
 
     /// Appends the datagram to `out`. Fills in the sealer, the count, and a client's own key.
     pub fn seal(&mut self, mut header: Header, payload: &[u8], out: &mut Vec<u8>) {
-        if self.total == BULK_COUNTS {
+        self.number(&mut header, 1).append(&header, payload, out);
+    }
+
+    /// Fills in `header` as [`Sealer::seal`] does, for the first of `datagrams` that have consecutive
+    /// counts. Returns the key for their MACs.
+    pub fn number(&mut self, header: &mut Header, datagrams: u64) -> &Subkey {
+        if self.total + datagrams > BULK_COUNTS {
             *self = Sealer::new(self.keys.clone());
         }
         if self.counts.len() > FLOWS_MAX {
@@ -82,17 +99,12 @@ impl Sealer {
         let count = self.counts.entry((header.key, header.to, bulk)).or_insert(self.total);
         header.sealer = self.id;
         header.count = *count | if bulk { BULK_COUNTS } else { 0 };
-        *count += 1;
-        self.total += 1;
+        *count += datagrams;
+        self.total += datagrams;
 
-        let subkey = self.subkeys.entry(header.key).or_insert_with(|| {
+        self.subkeys.entry(header.key).or_insert_with(|| {
             Subkey::derive(&self.keys, header.key, self.id).expect("the key is ours to use")
-        });
-        let start = out.len();
-        out.extend_from_slice(&header.encode());
-        out.extend_from_slice(payload);
-        let seal = subkey.mac(&header, &out[start..]).finalize();
-        out.extend_from_slice(&seal);
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod hiccups;
+mod lanes;
 mod multicast;
 mod puppet;
 mod relay;

@@ -380,7 +380,7 @@ impl Sender {
             if let Some(at) = self.shared.outlet.flush(now, net) {
                 return at;
             }
-            let (number, leg) = match self.next_sendable(now) {
+            let (number, leg) = match self.next_sendable(now, &net.backlogged) {
                 Ok(sendable) => sendable,
                 Err(paced_until) => match self.open_next(now, net) {
                     Ok(()) => continue,
@@ -411,10 +411,11 @@ impl Sender {
     }
 
     /// The oldest write that may send now and its least advanced leg, or else when one may.
-    fn next_sendable(&self, now: Time) -> Result<(u64, usize), Time> {
+    fn next_sendable(&self, now: Time, backlogged: &[TransferId]) -> Result<(u64, usize), Time> {
         let mut soonest = Time::NEVER;
         for &number in &self.sending {
-            let ready = self.writes[&number].legs.iter().enumerate().filter(|(_, leg)| {
+            let legs = self.writes[&number].legs.iter().enumerate();
+            let ready = legs.filter(|(_, leg)| !backlogged.contains(&leg.id)).filter(|(_, leg)| {
                 let at = leg.next_burst_at(&self.shared.peers);
                 soonest = soonest.min(at);
                 at <= now

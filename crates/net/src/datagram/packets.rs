@@ -1,0 +1,120 @@
+//! The datagrams of one [`Transmit`], numbered and ready for any thread to authenticate and send.
+
+use std::io::IoSlice;
+use std::net::UdpSocket;
+
+use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
+use chunkcast_wire::{Addr, Body, Burst, Stamp, Transmit, codec};
+
+use super::CONTROL_TOS;
+use super::outflow::Outflow;
+use super::seal::{Sealer, Subkey};
+use crate::{NetCounters, clock, sys};
+
+/// A burst of this size is worth a system call of its own, which reads the payload from the chunk.
+/// Smaller ones are copied into a buffer, so that many can share a call.
+const MIN_GATHERED_BYTES: usize = 32 << 10;
+/// A chunk is seldom in the cache when it is sent, and the processor's own prefetching stops at
+/// each page's end. So the MAC is computed in steps, each of which asks for the bytes this far ahead.
+const PREFETCH_DISTANCE: usize = 4096;
+const PREFETCH_STEP: usize = 1536;
+
+pub struct Packets {
+    /// Where the socket sends them, which is a relay or else their destination.
+    hop: Addr,
+    /// The header of the first datagram. Those of the others count up from it.
+    header: Header,
+    subkey: Subkey,
+    body: Body,
+}
+
+impl Packets {
+    pub fn new(transmit: Transmit, from: Addr, hop: Addr, sealer: &mut Sealer) -> Packets {
+        let Transmit { to, key, body } = transmit;
+        let (kind, datagrams) = match &body {
+            Body::Control(control) => (Kind::of_control(control), 1),
+            Body::Burst(burst) => (Kind::of_data(burst.repair), piece_count(burst)),
+        };
+        let stamp = clock::stamp(clock::now());
+        let mut header = Header { key, stamp, ..Header::new(kind, to, from) };
+        let subkey = sealer.number(&mut header, datagrams as u64).clone();
+        Packets { hop, header, subkey, body }
+    }
+
+    pub fn data_bytes(&self) -> usize {
+        match &self.body {
+            Body::Control(_) => 0,
+            Body::Burst(burst) => burst.payload.len(),
+        }
+    }
+
+    /// Sends the datagrams after all that `outflow` holds. Some may stay there until it is flushed.
+    pub fn send(&self, outflow: &mut Outflow, socket: &UdpSocket, counters: &mut NetCounters) {
+        match &self.body {
+            Body::Control(control) => {
+                let payload = codec::encode(control);
+                outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
+                let write = |out: &mut _| self.subkey.append(&self.header, &payload, out);
+                outflow.push(self.hop, CONTROL_TOS, false, write);
+            }
+            Body::Burst(burst) if burst.payload.len() >= MIN_GATHERED_BYTES => {
+                self.send_gathered(burst, outflow, socket, counters);
+            }
+            Body::Burst(burst) => {
+                for (header, payload) in self.pieces(burst) {
+                    outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
+                    let write = |out: &mut _| self.subkey.append(&header, payload, out);
+                    outflow.push(self.hop, 0, header.index != burst.first_index, write);
+                }
+            }
+        }
+    }
+
+    fn send_gathered(
+        &self,
+        burst: &Burst,
+        outflow: &mut Outflow,
+        socket: &UdpSocket,
+        counters: &mut NetCounters,
+    ) {
+        // One datagram's MAC and the next one's header are neighbours on the wire. Keeping them
+        // so here saves the kernel a third of its separate copies.
+        let mut frames = Vec::with_capacity(piece_count(burst) * (HEADER_BYTES + SEAL_BYTES));
+        let mut not_prefetched = burst.payload.get(PREFETCH_DISTANCE..).unwrap_or_default();
+        for (header, payload) in self.pieces(burst) {
+            let encoded = header.encode();
+            let mut mac = self.subkey.mac(&header, &encoded);
+            for step in payload.chunks(PREFETCH_STEP) {
+                let (ahead, rest) = not_prefetched.split_at(step.len().min(not_prefetched.len()));
+                sys::prefetch(ahead);
+                not_prefetched = rest;
+                mac.update(step);
+            }
+            frames.extend_from_slice(&encoded);
+            frames.extend_from_slice(&mac.finalize());
+        }
+        let (first_header, joints) = frames.split_at(HEADER_BYTES);
+        let mut parts = Vec::with_capacity(1 + 2 * piece_count(burst));
+        parts.push(IoSlice::new(first_header));
+        for (piece, joint) in burst.pieces().zip(joints.chunks(SEAL_BYTES + HEADER_BYTES)) {
+            parts.extend([IoSlice::new(piece.payload), IoSlice::new(joint)]);
+        }
+        let segment = HEADER_BYTES + usize::from(burst.piece_bytes) + SEAL_BYTES;
+        outflow.send_gathered(self.hop, segment, &parts, socket, counters);
+    }
+
+    /// Each piece with its header. The header says how long after its stamp the piece is leaving, so
+    /// that receivers do not take a wait in this host for a queue in the network.
+    fn pieces<'a>(&self, burst: &'a Burst) -> impl Iterator<Item = (Header, &'a [u8])> {
+        let late_us = Stamp::of(clock::now()).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
+        let first = Header { transfer: burst.transfer, sent: burst.stamp, late_us, ..self.header };
+        let counts = first.count..;
+        burst.pieces().zip(counts).map(move |(piece, count)| {
+            (Header { index: piece.index, count, ..first }, piece.payload)
+        })
+    }
+}
+
+fn piece_count(burst: &Burst) -> usize {
+    burst.payload.len().div_ceil(burst.piece_bytes.into())
+}
