@@ -51,7 +51,7 @@ struct JobLane {
 
 fn lane_and_bytes(job: &Job) -> (usize, u64) {
     match job {
-        Job::Keep { chunk, .. } => (KEEPS, chunk.size.into()),
+        Job::Keep { .. } | Job::WriteAhead { .. } => (KEEPS, job.new_bytes() as u64),
         Job::Note(_)
         | Job::Free(_)
         | Job::Retire(_)
@@ -119,7 +119,8 @@ impl World {
             under_way.push(task);
         }
         let jobs = under_way.len();
-        self.occupy(number, pid, lane, jobs, bytes, SYNCS[lane]);
+        let needs_sync = under_way.iter().any(|task| !matches!(task.job, Job::WriteAhead { .. }));
+        self.occupy(number, pid, lane, jobs, bytes, if needs_sync { SYNCS[lane] } else { 0 });
     }
 
     /// Keeps a lane busy for as long as the workload's disk takes, give or take a tenth, and
@@ -195,6 +196,9 @@ impl World {
 fn trace(job: &Job) {
     match job {
         Job::Keep { chunk, .. } => tracing::debug!("runs Keep({chunk:?})"),
+        Job::WriteAhead { chunk, prefix, .. } => {
+            tracing::debug!("runs WriteAhead({chunk:?}, {})", prefix.len());
+        }
         Job::Measure => {}
         Job::SaveMap(_) => tracing::debug!("runs SaveMap"),
         _ => tracing::debug!("runs {job:?}"),

@@ -107,6 +107,7 @@ impl HollowStore {
                 self.copies.entry(chunk).or_default().rotten = false;
                 Ok(Done::Kept { mark: self.mark() })
             }
+            Job::WriteAhead { .. } => Ok(Done::Saved),
             Job::Verify(chunk) => self.good(&chunk).map(|_| Done::Kept { mark: self.mark() }),
             Job::Note(Record { chunk, placement, .. }) => {
                 self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);

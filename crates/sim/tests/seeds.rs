@@ -28,6 +28,18 @@ fn drawn_seeds_keep_every_promise() {
     assert_eq!(failures.into_inner().unwrap(), [], "see one with `chunkcast sim --seed N`");
 }
 
+/// Drawn chunks are too small to be written while they arrive, so here some are made larger.
+#[test]
+fn drawn_seeds_keep_every_promise_with_chunks_that_are_written_while_they_arrive() {
+    let seeds = std::env::var("CHUNKCAST_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut workload = draw(seed);
+        workload.writers.sizes.push((1_200_000, 0.04));
+        let (report, _) = run_with(&workload, transport_of(seed), draw_hazards(seed)).unwrap();
+        assert_eq!(report.first_violations, [], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_retry_turns_to_a_suspect_that_the_log_will_not_replace() {
     assert_eq!(try_seed(5218).unwrap().first_violations, []);

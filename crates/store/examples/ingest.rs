@@ -61,7 +61,7 @@ fn ingest(options: &Options, store: Store, bytes: &Bytes) -> (Measured, Option<W
     loop {
         for n in waiting.by_ref().take(options.in_flight as usize - since.len()) {
             since.insert(n, Instant::now());
-            workers.submit(n, Job::Keep { chunk: chunk(n), bytes: bytes.clone() });
+            workers.submit(n, Job::keep(chunk(n), bytes.clone()));
         }
         if since.is_empty() {
             return (

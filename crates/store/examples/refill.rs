@@ -96,7 +96,7 @@ impl Bench {
         let name = if self.options.nested { "/data" } else { "" };
         let id = ChunkId::new(&format!("run{run}/{}{name}", self.next_tag)).unwrap();
         let chunk = Chunk { id, digest, size: bytes.len() as u32 };
-        (self.submit(Job::Keep { chunk: chunk.clone(), bytes }), (chunk, run, Instant::now()))
+        (self.submit(Job::keep(chunk.clone(), bytes)), (chunk, run, Instant::now()))
     }
 
     /// Ends runs at random, and retires the oldest as the space requires.

@@ -7,7 +7,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Standing;
+use crate::{PartialRecord, Standing};
 
 /// Jobs may finish in any order. The server never has two jobs open that change one chunk, nor two
 /// that save the same thing.
@@ -15,7 +15,11 @@ use crate::Standing;
 pub enum Job {
     /// Checks `bytes` against `chunk` and makes them durable. A good copy that is there already is
     /// verified and kept, with its note; a damaged one is replaced. Ends in [`Done::Kept`].
-    Keep { chunk: Chunk, bytes: Bytes },
+    /// With `partial`, it continues where the `WriteAhead` jobs for the same bytes have come to.
+    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord> },
+    /// Starts on a chunk that is still arriving; see [`PartialRecord::write_ahead`]. It changes no
+    /// copy, and may be open together with the chunk's `Keep`. Ends in [`Done::Saved`].
+    WriteAhead { chunk: Chunk, prefix: Bytes, partial: PartialRecord },
     /// Reads the copy from the disk and checks it. Ends in [`Done::Kept`].
     Verify(Chunk),
     /// Durably notes that the copy is committed. Ends in [`Done::Saved`].
@@ -48,6 +52,23 @@ pub enum Job {
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
     /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].
     ReadArchive { offset: u64 },
+}
+
+impl Job {
+    /// Keeps a chunk of which nothing has been written ahead.
+    pub fn keep(chunk: Chunk, bytes: Bytes) -> Job {
+        Job::Keep { chunk, bytes, partial: None }
+    }
+
+    /// How many of a chunk's bytes this job brings that no earlier one did.
+    pub fn new_bytes(&self) -> usize {
+        let (bytes, partial) = match self {
+            Job::Keep { bytes, partial, .. } => (bytes, partial.as_ref()),
+            Job::WriteAhead { prefix, partial, .. } => (prefix, Some(partial)),
+            _ => return 0,
+        };
+        bytes.len().saturating_sub(partial.map_or(0, PartialRecord::submitted_bytes))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -30,7 +30,7 @@ pub use job::*;
 #[cfg(feature = "faults")]
 pub use rot::rot;
 pub use standing::Standing;
-pub use store::Store;
+pub use store::{PartialRecord, Store};
 pub use workers::Workers;
 
 const BLOCK: u64 = chunkcast_disk::BLOCK_BYTES as u64;

@@ -86,6 +86,30 @@ impl<T: Send + 'static> Pool<T> {
         }
     }
 
+    /// Works on a light batch on the calling thread if the pool has nothing else to do, which saves
+    /// waking one of its threads. Otherwise it queues the items.
+    pub fn run_or_push(self: &Arc<Self>, items: Vec<(usize, T)>) {
+        if items.is_empty() {
+            return;
+        }
+        let mut queue = lock(&self.queue);
+        let is_idle = queue.items.is_empty() && queue.idle == queue.threads.len();
+        if !is_idle || queue.light_out || queue.threads.is_empty() {
+            drop(queue);
+            return self.push(items);
+        }
+        queue.light_out = true;
+        drop(queue);
+        (self.work)(items.into_iter().map(|(_, item)| item).collect());
+        let mut queue = lock(&self.queue);
+        queue.light_out = false;
+        let wake = !queue.items.is_empty();
+        drop(queue);
+        if wake {
+            self.has_work.notify_one();
+        }
+    }
+
     fn is_light(&self, weight: usize) -> bool {
         weight < self.batch_weight / LIGHT_SHARE
     }

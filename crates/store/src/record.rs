@@ -157,6 +157,7 @@ pub(crate) fn decode_header(file: u32, start: u64, bytes: &[u8]) -> Option<(Chun
 pub(crate) struct Layout<'a> {
     /// In the order in which the chunks were given.
     pub extents: Vec<Extent>,
+    pub start: u64,
     pub end: u64,
     /// Everything that had to be copied, and the padding.
     staged: Buffer,
@@ -180,13 +181,7 @@ impl<'a> Layout<'a> {
         pool: &Buffers,
     ) -> Self {
         let room = |(_, bytes): &&(Chunk, Bytes)| 3 * BLOCK_BYTES + split_borrowable(bytes).1.len();
-        let mut layout = Layout {
-            extents: Vec::with_capacity(chunks.len()),
-            end: start,
-            staged: pool.take(chunks.iter().map(room).sum()),
-            staged_bytes: 0,
-            borrowed: Vec::new(),
-        };
+        let mut layout = Layout::empty(start, pool.take(chunks.iter().map(room).sum()));
         for (chunk, bytes) in chunks {
             if bytes.len() >= LARGE_BYTES {
                 layout.pad_to(layout.end.next_multiple_of(BLOCK));
@@ -195,17 +190,57 @@ impl<'a> Layout<'a> {
             let extent = Extent::new(segment, layout.end, header.len(), chunk.size);
             layout.copy(&header);
             layout.pad_to(extent.payload().start);
-            let (blocks, rest) = split_borrowable(bytes);
-            if !blocks.is_empty() {
-                layout.borrowed.push((layout.staged_bytes, blocks));
-                layout.end += blocks.len() as u64;
-            }
-            layout.copy(rest);
+            layout.add_payload(bytes);
             layout.pad_to(extent.end());
             layout.extents.push(extent);
         }
         layout.pad_to(layout.end.next_multiple_of(BLOCK));
         layout
+    }
+
+    /// Lays out `part`, which lies at `offset` in the large `chunk`, whose record is at `start`. The
+    /// header goes with the first part. Only the last part may end within a block.
+    pub fn of_part(
+        segment: SegmentId,
+        start: u64,
+        chunk: &Chunk,
+        offset: usize,
+        part: &'a [u8],
+        pool: &Buffers,
+    ) -> Self {
+        assert!(chunk.size as usize >= LARGE_BYTES && offset.is_multiple_of(BLOCK_BYTES));
+        let extent = Extent::new(segment, start, BLOCK_BYTES, chunk.size);
+        let part_start = extent.payload().start + offset as u64;
+        let staged = pool.take(2 * BLOCK_BYTES + split_borrowable(part).1.len());
+        let mut layout = Layout::empty(if offset == 0 { start } else { part_start }, staged);
+        if offset == 0 {
+            layout.copy(&encode_header(segment, start, chunk));
+            layout.pad_to(part_start);
+        }
+        layout.add_payload(part);
+        layout.pad_to(layout.end.next_multiple_of(BLOCK));
+        layout.extents.push(extent);
+        layout
+    }
+
+    fn empty(start: u64, staged: Buffer) -> Self {
+        Layout {
+            extents: Vec::new(),
+            start,
+            end: start,
+            staged,
+            staged_bytes: 0,
+            borrowed: Vec::new(),
+        }
+    }
+
+    fn add_payload(&mut self, bytes: &'a [u8]) {
+        let (blocks, rest) = split_borrowable(bytes);
+        if !blocks.is_empty() {
+            self.borrowed.push((self.staged_bytes, blocks));
+            self.end += blocks.len() as u64;
+        }
+        self.copy(rest);
     }
 
     fn advance(&mut self, len: usize) -> &mut [u8] {

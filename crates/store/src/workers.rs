@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
-use chunkcast_wire::Chunk;
 
 use crate::pool::Pool;
-use crate::store::{Change, Errand, Outcome, Staged, Task};
+use crate::store::{Change, Errand, Outcome, Staged, Task, Write};
 use crate::{Done, Failure, Job, Meter, Store};
 
 /// Chunks that are waiting share one write and one sync up to this size.
@@ -23,7 +21,7 @@ type Report = Arc<dyn Fn(u64, Outcome) + Send + Sync>;
 /// Dropping it finishes the jobs that were submitted, and closes the store.
 pub struct Workers {
     meter: Meter,
-    writes: Arc<Pool<(u64, (Chunk, Bytes))>>,
+    writes: Arc<Pool<(u64, Write)>>,
     changes: Arc<Pool<(u64, Change)>>,
     reads: Arc<Pool<(u64, Errand)>>,
     lookups: Arc<Pool<(u64, Errand)>>,
@@ -65,7 +63,13 @@ impl Workers {
         });
         let writes = Pool::new("store-write", store.config.write_lanes, MAX_WRITE_BYTES, {
             let (store, report, changes) = (store.clone(), report.clone(), changes.clone());
-            move |batch| changes.push(write(&store, &report, batch))
+            move |batch: Vec<(u64, Write)>| {
+                // Small chunks leave the journal to its own thread, so that the next of them can
+                // be written meanwhile. A large chunk has a lane to itself, and saves a wake-up.
+                let is_large = batch.iter().any(|(_, write)| weight(write) >= MAX_WRITE_BYTES / 4);
+                let written = write(&store, &report, batch);
+                if is_large { changes.run_or_push(written) } else { changes.push(written) }
+            }
         });
         let errands = |name, threads| {
             let (store, report) = (store.clone(), report.clone());
@@ -89,9 +93,7 @@ impl Workers {
 
     pub fn submit(&self, tag: u64, job: Job) {
         match job.into() {
-            Task::Keep(chunk, bytes) => {
-                self.writes.push([(bytes.len().max(BLOCK_BYTES), (tag, (chunk, bytes)))]);
-            }
+            Task::Write(write) => self.writes.push([(weight(&write), (tag, write))]),
             Task::Change(change) => self.changes.push([(1, (tag, change))]),
             Task::Errand(errand @ (Errand::Lookup(_) | Errand::Measure)) => {
                 self.lookups.push([(1, (tag, errand))]);
@@ -106,15 +108,19 @@ impl Workers {
     }
 }
 
+/// A write to a partial record can share nothing with others, so it fills a batch.
+fn weight(write: &Write) -> usize {
+    match write {
+        Write::Keep { bytes, partial: None, .. } => bytes.len().max(BLOCK_BYTES),
+        Write::Keep { .. } | Write::Ahead { .. } => MAX_WRITE_BYTES,
+    }
+}
+
 /// Gives what is left for the journal, each with its weight there.
-fn write(
-    store: &Store,
-    report: &Report,
-    batch: Vec<(u64, (Chunk, Bytes))>,
-) -> Vec<(usize, (u64, Change))> {
-    let (tags, keeps): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+fn write(store: &Store, report: &Report, batch: Vec<(u64, Write)>) -> Vec<(usize, (u64, Change))> {
+    let (tags, writes): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let mut written = Vec::new();
-    for (tag, staged) in tags.into_iter().zip(store.stage(&keeps)) {
+    for (tag, staged) in tags.into_iter().zip(store.stage(writes)) {
         match staged {
             Staged::Finished(outcome) => report(tag, outcome),
             Staged::Written(change) => written.push((1, (tag, change))),

@@ -11,11 +11,13 @@
 //! through `Releasing`, which reads the copy's mark, and a marked copy is kept.
 
 mod inherited;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use chunkcast_store::{Done, Failure, Job};
+use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
@@ -37,7 +39,12 @@ const MAX_COPIES_TO_RELEASE: usize = 4096;
 /// Why a copy is wanted.
 pub enum Want {
     /// A writer sent these bytes, or with no ticket, the server fetched them to heal.
-    Keep { bytes: Bytes, ticket: Option<Ticket>, suspects: Option<Suspects> },
+    Keep {
+        bytes: Bytes,
+        ticket: Option<Ticket>,
+        suspects: Option<Suspects>,
+        partial: Option<PartialRecord>,
+    },
     /// Verify the copy on the disk and claim it.
     Reclaim,
     /// The same for a copy from before a recovery, which is marked committed with this placement.
@@ -252,8 +259,8 @@ impl Copies {
         let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
         let inherited = self.inheritance(&chunk, &want);
         let (phase, job, ticket) = match want {
-            Want::Keep { bytes, ticket, .. } => {
-                (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes }, ticket)
+            Want::Keep { bytes, ticket, partial, .. } => {
+                (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes, partial }, ticket)
             }
             Want::Reclaim | Want::Report(_) => {
                 (checking(Check::Reclaim), Job::Verify(chunk.clone()), None)
@@ -452,166 +459,4 @@ fn just_before(chunk: &Chunk) -> Chunk {
         }
     }
     Chunk { id: chunk.id.clone(), digest, size: u32::MAX }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::core::tests::{chunk, placement};
-
-    #[derive(Default)]
-    struct Bench {
-        copies: Copies,
-        jobs: Jobs,
-    }
-
-    impl Bench {
-        fn keep(&mut self) {
-            let want = Want::Keep { bytes: Bytes::new(), ticket: None, suspects: None };
-            self.copies.want(chunk(1), want, &mut self.jobs);
-        }
-
-        /// Finishes the one open job, and returns it.
-        fn finish(&mut self, result: Result<Done, Failure>) -> Job {
-            let [(_, _, job)] = self.jobs.drain_new().collect::<Vec<_>>().try_into().unwrap();
-            self.copies.on_done(chunk(1), 0, result, &mut self.jobs);
-            job
-        }
-
-        fn claim(&mut self) -> Option<(u64, ClaimKind)> {
-            self.copies
-                .claims
-                .take_batch(Time::ZERO)?
-                .1
-                .pop()
-                .map(|claim| (claim.number, claim.kind))
-        }
-
-        fn outcome(&mut self, number: u64, outcome: Outcome) {
-            self.copies.on_outcome(Time::ZERO, number, outcome, &mut self.jobs);
-        }
-    }
-
-    #[test]
-    fn a_copy_is_claimed_only_once_durable_and_never_freed_by_time() {
-        let mut bench = Bench::default();
-        bench.keep();
-        assert_eq!(bench.claim(), None);
-        bench.finish(Ok(Done::Saved));
-        let (number, _) = bench.claim().unwrap();
-        bench.copies.on_tick(Time::NEVER, &mut bench.jobs);
-        assert_eq!(bench.jobs.drain_new().count(), 0);
-        bench.outcome(
-            number,
-            Outcome::Holder { placement: placement(), whole: true, existing: false },
-        );
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Note(_)));
-        assert_eq!(bench.copies.len(), 0);
-    }
-
-    #[test]
-    fn a_retry_that_meets_a_copy_being_freed_stores_it_again() {
-        let mut bench = Bench::default();
-        bench.keep();
-        bench.finish(Ok(Done::Saved));
-        let (number, _) = bench.claim().unwrap();
-        bench.outcome(number, Outcome::Expired);
-        bench.finish(Ok(Done::Listed(Vec::new())));
-        bench.keep();
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
-        assert_eq!(bench.claim(), None);
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
-        assert!(bench.claim().is_some());
-    }
-
-    #[test]
-    fn a_committed_copy_outlives_a_log_that_has_no_record_of_it_until_an_admin_says_otherwise() {
-        for outcome in [Outcome::Expired, Outcome::Conflict, Outcome::Retired] {
-            let mut bench = Bench::default();
-            let release = |bench: &mut Bench| {
-                bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
-                bench.finish(Ok(Done::Saved));
-                let (number, _) = bench.claim().unwrap();
-                bench.outcome(number, outcome);
-            };
-            release(&mut bench);
-            let marked = chunkcast_store::Copy { chunk: chunk(1), noted: Some(placement()) };
-            let job = bench.finish(Ok(Done::Listed(vec![marked])));
-            assert!(matches!(job, Job::List { after: Some(after), .. } if after < chunk(1)));
-            assert_eq!((bench.jobs.drain_new().count(), bench.copies.len()), (0, 0));
-            assert_eq!(bench.copies.unexplained, u64::from(outcome != Outcome::Retired));
-
-            bench.copies.may_discard = true;
-            release(&mut bench);
-            assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
-        }
-    }
-
-    #[test]
-    fn a_release_that_a_full_disk_refused_is_tried_again_unless_the_copy_is_kept_anew() {
-        let mut bench = Bench::default();
-        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
-        bench.finish(Ok(Done::Saved));
-        let (number, _) = bench.claim().unwrap();
-        bench.outcome(number, Outcome::Surplus { placement: placement() });
-        bench.finish(Err(Failure::Full));
-        assert!(bench.copies.in_progress(&chunk(1)), "the lapse is not made good yet");
-        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
-        assert!(matches!(bench.finish(Err(Failure::Full)), Job::Free(_)));
-        bench.keep();
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
-        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
-        assert_eq!(bench.jobs.drain_new().count(), 0);
-    }
-
-    #[test]
-    fn a_damaged_copy_that_could_not_be_replaced_is_not_forgotten() {
-        let mut bench = Bench::default();
-        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
-        bench.finish(Err(Failure::Damaged));
-        bench.keep();
-        bench.finish(Err(Failure::Full));
-        assert!(matches!(bench.finish(Err(Failure::Damaged)), Job::Verify(_)));
-        assert_eq!(bench.claim().unwrap().1, ClaimKind::Damaged);
-    }
-
-    #[test]
-    fn a_wholly_rotten_disk_is_reported_in_bounded_memory() {
-        let mut bench = Bench::default();
-        for index in 0..3 * MAX_DAMAGED_REMEMBERED {
-            bench.copies.want(chunk(index), Want::Inspect, &mut bench.jobs);
-            bench.copies.on_done(chunk(index), 0, Err(Failure::Damaged), &mut bench.jobs);
-            let (number, _) = bench.claim().unwrap();
-            bench.outcome(number, Outcome::Pending);
-        }
-        assert_eq!(bench.copies.len(), MAX_DAMAGED_REMEMBERED);
-    }
-
-    #[test]
-    fn a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer() {
-        let mut bench = Bench::default();
-        bench.copies.want(chunk(1), Want::Inspect, &mut bench.jobs);
-        bench.finish(Err(Failure::Damaged));
-        let (number, _) = bench.claim().unwrap();
-        bench.outcome(number, Outcome::Pending);
-        assert_eq!(bench.claim(), None);
-        bench.copies.on_replaced(chunk(1), &mut bench.jobs);
-        assert_eq!(bench.jobs.drain_new().count(), 0, "the hint alone frees nothing");
-        let (number, _) = bench.claim().unwrap();
-        bench.outcome(number, Outcome::Surplus { placement: placement() });
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
-    }
-
-    #[test]
-    fn a_rebuilt_copy_survives_the_release_of_the_damaged_one() {
-        let mut bench = Bench::default();
-        bench.copies.want(chunk(1), Want::Inspect, &mut bench.jobs);
-        bench.finish(Err(Failure::Damaged));
-        let (number, kind) = bench.claim().unwrap();
-        assert_eq!(kind, ClaimKind::Damaged);
-        bench.keep();
-        bench.outcome(number, Outcome::Surplus { placement: placement() });
-        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
-        assert_eq!(bench.claim().unwrap().1, ClaimKind::Holds);
-    }
 }

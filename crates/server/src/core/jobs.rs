@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
+use chunkcast_transfer::ArrivalId;
 use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source, StreamId};
 
 use super::reads::Read;
@@ -10,6 +11,7 @@ use super::reads::Read;
 pub enum Purpose {
     /// A step in the life of a copy.
     Copy(Chunk),
+    WriteAhead(ArrivalId),
     Read(Read),
     /// One of the IDs in a reader's `Lookup`.
     Lookup(Requester),
@@ -41,7 +43,9 @@ pub enum Purpose {
 /// Each purpose bounds its own jobs.
 #[derive(Default)]
 pub struct Jobs {
-    open: BTreeMap<u64, Purpose>,
+    /// With the bytes that each has to write.
+    open: BTreeMap<u64, (Purpose, usize)>,
+    unwritten_bytes: usize,
     new: Vec<(u64, Option<DiskNumber>, Job)>,
     last_tag: u64,
 }
@@ -54,7 +58,8 @@ impl Jobs {
 
     pub fn submit_to(&mut self, disk: Option<DiskNumber>, job: Job, purpose: Purpose) {
         self.last_tag += 1;
-        self.open.insert(self.last_tag, purpose);
+        self.unwritten_bytes += job.new_bytes();
+        self.open.insert(self.last_tag, (purpose, job.new_bytes()));
         self.new.push((self.last_tag, disk, job));
     }
 
@@ -63,6 +68,13 @@ impl Jobs {
     }
 
     pub fn finish(&mut self, tag: u64) -> Option<Purpose> {
-        self.open.remove(&tag)
+        let (purpose, bytes) = self.open.remove(&tag)?;
+        self.unwritten_bytes -= bytes;
+        Some(purpose)
+    }
+
+    /// The bytes of chunks that the open jobs have to write.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
     }
 }

@@ -23,6 +23,7 @@ mod shelves;
 mod space_report;
 mod standing;
 mod tally;
+mod write_ahead;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -54,6 +55,7 @@ use self::space_report::SpaceReport;
 use self::standing::Standings;
 pub(crate) use self::standing::founding_of;
 use self::tally::Tally;
+use self::write_ahead::WriteAhead;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 const MAX_COPIES_IN_PROGRESS: usize = 16_384;
@@ -126,6 +128,7 @@ pub struct ServerCore {
     attachment: Attachment,
     registrar: Registrar,
     receiver: Receiver,
+    write_ahead: WriteAhead,
     copies: Copies,
     rebuilder: Rebuilder,
     patrol: Patrol,
@@ -202,6 +205,7 @@ impl ServerCore {
             attachment: Attachment::new(map, Some(me), me.0.into(), now),
             registrar: Registrar::new(location, &recovered, seed),
             receiver,
+            write_ahead: WriteAhead::default(),
             copies,
             rebuilder: Rebuilder::new(me, seed),
             patrol: Patrol::new(now, opened().find_map(|(_, it)| it.scrub_cursor.clone())),
@@ -349,6 +353,7 @@ impl ServerCore {
             (Purpose::Copy(chunk), result) => {
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
+            (Purpose::WriteAhead(id), _) => self.write_ahead.on_job_done(id),
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
             (Purpose::Lookup(from), result) => {
                 let found = if let Ok(Done::Found(found)) = result { found } else { None };
@@ -388,6 +393,24 @@ impl ServerCore {
                 self.on_archive_read((stream, number), result, net)
             }
             (Purpose::Map, _) => self.saving_map = false,
+        }
+    }
+
+    /// Turns what the receiver has put together into jobs, whole chunks first.
+    fn store_received(&mut self, now: Time) {
+        let mut kept = 0;
+        while let Some(keep) = self.receiver.next_keep() {
+            let Keep { ticket, chunk, bytes, suspects, arrival } = keep;
+            self.rebuilder.on_ingest(now);
+            kept += 1;
+            self.tally.on_keep(now, ticket, chunk.size);
+            let partial = arrival.and_then(|id| self.write_ahead.take(id));
+            let want = Want::Keep { bytes, ticket: Some(ticket), suspects, partial };
+            self.copies.want(chunk, want, &mut self.jobs);
+        }
+        self.bustle.count(now, kept);
+        while let Some((id, arrival)) = self.receiver.next_arrival() {
+            self.write_ahead.on_arrival(now, id, arrival, &mut self.jobs);
         }
     }
 
@@ -433,6 +456,7 @@ impl ServerCore {
         self.disks.on_tick(now);
         self.take_disk_news(now, &mut out.net);
         self.copies.on_tick(now, &mut self.jobs);
+        self.write_ahead.on_tick(now);
         self.purge.on_tick();
         while let Some(stream) = self.reads.stalled_stream(now) {
             self.dismiss(stream, &mut out.net);
@@ -509,19 +533,7 @@ impl Core for ServerCore {
             let seatless = map.version > 0 && map.seats.iter().all(|seat| seat.server != me);
             out.effects.extend(newest.filter(|_| seatless).map(ServerEffect::LeaveSeatBelow));
         }
-        let mut kept = 0;
-        while self.receiver.next_arrival().is_some() {}
-        while let Some(Keep { ticket, chunk, bytes, suspects, .. }) = self.receiver.next_keep() {
-            self.rebuilder.on_ingest(now);
-            kept += 1;
-            self.tally.on_keep(now, ticket, chunk.size);
-            self.copies.want(
-                chunk,
-                Want::Keep { bytes, ticket: Some(ticket), suspects },
-                &mut self.jobs,
-            );
-        }
-        self.bustle.count(now, kept);
+        self.store_received(now);
         while let Some(read) = self.reads.start_next(now) {
             self.jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
         }

@@ -147,7 +147,7 @@ impl Rebuilder {
                     self.storing.push_back(record.chunk.clone());
                     copies.want(
                         record.chunk,
-                        Want::Keep { bytes, ticket: None, suspects: None },
+                        Want::Keep { bytes, ticket: None, suspects: None, partial: None },
                         jobs,
                     );
                 }

@@ -90,7 +90,7 @@ impl Shelves {
             None => self.disks.keys().copied().collect(),
         };
         match &job {
-            Job::Keep { chunk, .. } if only.is_none() => {
+            Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
                 untried.sort_by_key(|disk| (!self.disks[disk].is_full(), rank(chunk, *disk)));
             }
             Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
@@ -273,7 +273,7 @@ mod tests {
     }
 
     fn keep() -> Job {
-        Job::Keep { chunk: chunk(1), bytes: Bytes::new() }
+        Job::keep(chunk(1), Bytes::new())
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Decides which segment takes each write. It does no I/O.
+//! Decides which segment takes each write. The allocator itself does no I/O.
 //!
 //! Chunks of one directory (their ID up to its last slash) go to the same *open* segment. Every
 //! run is made of whole directories, so retiring it empties whole segments, and their files are
@@ -10,10 +10,12 @@
 //! be compacted later, but no naming of chunks can make the store waste more than the bound.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::{Arc, Weak};
 
 use chunkcast_disk::File;
 use chunkcast_wire::Chunk;
+use chunkcast_wire::plant::{Flaw, planted};
 
 use super::{Budget, Pin, Writer};
 use crate::BLOCK;
@@ -22,6 +24,8 @@ use crate::record::{SegmentId, end_after, shared_directory};
 /// A file grows by half its size within these bounds, so that a small store stays small.
 const MIN_GROWTH_BYTES: u64 = 256 << 10;
 const MAX_GROWTH_BYTES: u64 = 64 << 20;
+/// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
+const WRITES_PER_LATE_SYNC: u64 = 64;
 
 /// The end of a segment that takes more records. One thread at a time writes to it and syncs it,
 /// so that no other thread can be told of a failed sync in its place.
@@ -31,10 +35,26 @@ pub(super) struct OpenSegment {
     pub file: Option<Arc<dyn File>>,
     pub pin: Pin,
     pub end: u64,
-    pub writes: u64,
+    writes: u64,
     directory: String,
     /// What compaction has packed stays apart from new writes, whose padding would have it moved again.
     writer: Writer,
+}
+
+impl OpenSegment {
+    pub fn prepared_file(&self) -> &dyn File {
+        self.file.as_deref().expect("a segment's file is opened before it is written")
+    }
+
+    /// Makes what has been written up to `end` a durable part of the segment.
+    pub fn sync_up_to(&mut self, end: u64) -> io::Result<()> {
+        self.end = end;
+        self.writes += 1;
+        if planted(Flaw::ClaimBeforeFsync) && !self.writes.is_multiple_of(WRITES_PER_LATE_SYNC) {
+            return Ok(());
+        }
+        self.prepared_file().sync()
+    }
 }
 
 /// The right to append the first `chunks` of a write to `segment`.

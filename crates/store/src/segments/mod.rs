@@ -9,6 +9,7 @@
 
 mod allocator;
 mod budget;
+mod reservation;
 mod scan;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,12 +22,12 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use chunkcast_disk::{Access, Disk, File};
 use chunkcast_wire::Chunk;
-use chunkcast_wire::plant::{Flaw, planted};
 
 pub(crate) use self::allocator::FileState;
-use self::allocator::{Allocator, Grant};
+use self::allocator::{Allocator, Grant, OpenSegment};
 pub(crate) use self::budget::Budget;
 use self::budget::Taken;
+pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, scan};
 use crate::buffer::Buffers;
 use crate::record::{Extent, LARGE_BYTES, Layout, SegmentId, directory_of, shared_directory};
@@ -36,8 +37,6 @@ const MAX_FILES_OPEN_FOR_READING: usize = 64;
 /// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
 /// are written together instead, and give up being freed without compaction.
 const MAX_SMALL_STREAMS: usize = 8;
-/// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
-const WRITES_PER_LATE_SYNC: u64 = 64;
 
 pub(crate) fn file_name(file: u32) -> String {
     format!("segment-{file:010}")
@@ -92,7 +91,7 @@ pub(crate) struct Segments {
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
-    allocator: Mutex<Allocator>,
+    allocator: Arc<Mutex<Allocator>>,
     readers: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
     index_bytes: AtomicU64,
     /// The largest chunk that found no room since [`Segments::take_surplus_file`] last looked.
@@ -113,7 +112,7 @@ impl Segments {
             |file| Ok((file, disk.open_read_only(&file_name(file), Access::Direct)?.size()?));
         let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
         Ok(Segments {
-            allocator: Mutex::new(Allocator::new(sizes, unused_file)),
+            allocator: Arc::new(Mutex::new(Allocator::new(sizes, unused_file))),
             disk,
             config,
             meter,
@@ -166,7 +165,8 @@ impl Segments {
             let stream = Vec::from_iter(members.iter().map(|&member| chunks[member]));
             let mut done = 0;
             while done < stream.len() {
-                let Some(grant) = self.grant(directory, &stream[done..], writer)? else {
+                let left = Vec::from_iter(stream[done..].iter().map(|(chunk, _)| chunk));
+                let Some(grant) = self.grant(directory, &left, writer, 0)? else {
                     self.refused_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
                     self.wanted_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
                     break;
@@ -181,13 +181,14 @@ impl Segments {
         Appended { places, error: written.err() }
     }
 
+    /// Finds room for the first of `chunks` at least, if so many segments' worth is spare.
     fn grant(
         &self,
         directory: &str,
-        chunks: &[&(Chunk, Bytes)],
+        chunks: &[&Chunk],
         writer: Writer,
+        min_spare_segments: u64,
     ) -> io::Result<Option<Grant>> {
-        let chunks = Vec::from_iter(chunks.iter().map(|(chunk, _)| chunk));
         let file_system_free_bytes = self.disk.free_bytes()?;
         let mut allocator = lock(&self.allocator);
         let budget = self.budget_of(&allocator, file_system_free_bytes);
@@ -197,8 +198,10 @@ impl Segments {
                 (budget.for_compaction(), budget.for_compaction().available_bytes())
             }
         };
-        let Ok(allowance) = u64::try_from(allowance) else { return Ok(None) };
-        Ok(allocator.grant(directory, writer, &chunks, &budget, allowance))
+        if allowance < (min_spare_segments * budget.segment_bytes) as i64 {
+            return Ok(None);
+        }
+        Ok(allocator.grant(directory, writer, chunks, &budget, allowance as u64))
     }
 
     fn write(
@@ -212,13 +215,16 @@ impl Segments {
                 lock(&self.allocator).put_back(grant.segment);
                 Ok(extents.into_iter().map(|extent| (extent, pin.clone())).collect())
             }
-            Err(error) => {
-                // The first error is the one to report. The size only corrects the accounts.
-                let size = grant.segment.file.as_ref().and_then(|file| file.size().ok());
-                lock(&self.allocator).abandon(grant.segment, size);
-                Err(error)
-            }
+            Err(error) => Err(self.abandon(grant.segment, error)),
         }
+    }
+
+    /// Closes a segment after `error`, which it passes on.
+    fn abandon(&self, segment: OpenSegment, error: io::Error) -> io::Error {
+        // The first error is the one to report. The size only corrects the accounts.
+        let size = segment.file.as_ref().and_then(|file| file.size().ok());
+        lock(&self.allocator).abandon(segment, size);
+        error
     }
 
     fn write_granted(
@@ -226,6 +232,16 @@ impl Segments {
         grant: &mut Grant,
         chunks: &[&(Chunk, Bytes)],
     ) -> io::Result<Vec<Extent>> {
+        self.prepare(grant)?;
+        let segment = &mut grant.segment;
+        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
+        self.write_layout(segment, &layout)?;
+        segment.sync_up_to(layout.end)?;
+        Ok(layout.extents)
+    }
+
+    /// Opens the granted segment's file, and makes it large enough.
+    fn prepare(&self, grant: &mut Grant) -> io::Result<()> {
         let segment = &mut grant.segment;
         let file = match &segment.file {
             Some(file) => file,
@@ -236,18 +252,13 @@ impl Segments {
         if grant.is_new_file {
             self.disk.sync_names()?;
         }
-        if let Some(size) = grant.grow_to {
-            file.allocate(size)?;
-        }
-        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
-        file.write_at(segment.end, &layout.parts())?;
-        self.meter.add(layout.end - segment.end);
-        segment.end = layout.end;
-        segment.writes += 1;
-        if !planted(Flaw::ClaimBeforeFsync) || segment.writes.is_multiple_of(WRITES_PER_LATE_SYNC) {
-            file.sync()?;
-        }
-        Ok(layout.extents)
+        grant.grow_to.map_or(Ok(()), |size| file.allocate(size))
+    }
+
+    fn write_layout(&self, segment: &OpenSegment, layout: &Layout<'_>) -> io::Result<()> {
+        segment.prepared_file().write_at(layout.start, &layout.parts())?;
+        self.meter.add(layout.end - layout.start);
+        Ok(())
     }
 
     fn reader(&self, number: u32) -> io::Result<Arc<dyn File>> {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use chunkcast_wire::{Chunk, Record, Run};
 
-use super::{Outcome, Store};
+use super::{Outcome, Store, Write};
 use crate::index::{Slot, Update};
 use crate::journal::{AppendError, Entry};
 use crate::record::{Extent, SegmentId};
@@ -34,20 +34,38 @@ pub(crate) enum Change {
     Recycle(SegmentId),
 }
 
-/// What is left of a `Keep` after [`Store::stage`].
+/// What is left of a [`Write`] after [`Store::stage`].
 pub(crate) enum Staged {
     Finished(Outcome),
     Written(Change),
 }
 
 impl Store {
-    /// Checks chunks, and writes those that have no good copy yet with one sync for each directory.
-    pub(crate) fn stage(&self, keeps: &[(Chunk, Bytes)]) -> Vec<Staged> {
-        if keeps.is_empty() {
-            return Vec::new();
+    /// Does all of each write that comes before the journal, and gives the results in order.
+    pub(crate) fn stage(&self, writes: Vec<Write>) -> Vec<Staged> {
+        if writes.iter().any(|write| matches!(write, Write::Keep { .. })) {
+            self.confirm_history();
+            self.wait_for_checkpoints();
         }
-        self.confirm_history();
-        self.wait_for_checkpoints();
+        let mut whole_chunks = Vec::new();
+        let staged_alone = Vec::from_iter(writes.into_iter().map(|write| match write {
+            Write::Ahead { chunk, prefix, partial } => {
+                Some(Staged::Finished(self.write_ahead(&chunk, &prefix, &partial)))
+            }
+            Write::Keep { chunk, bytes, partial } => {
+                let staged = partial.and_then(|it| self.finish_partial(&chunk, &bytes, &it));
+                if staged.is_none() {
+                    whole_chunks.push((chunk, bytes));
+                }
+                staged
+            }
+        }));
+        let mut staged_together = self.stage_whole_chunks(&whole_chunks).into_iter();
+        staged_alone.into_iter().filter_map(|it| it.or_else(|| staged_together.next())).collect()
+    }
+
+    /// Checks chunks, and writes those that have no good copy yet with one sync for each directory.
+    fn stage_whole_chunks(&self, keeps: &[(Chunk, Bytes)]) -> Vec<Staged> {
         let settled: Vec<_> =
             keeps.iter().map(|(chunk, bytes)| self.settle(chunk, bytes)).collect();
         let new: Vec<_> =

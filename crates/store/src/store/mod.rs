@@ -5,6 +5,7 @@ mod compaction;
 mod maintenance;
 mod open;
 mod salvage;
+mod write_ahead;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -16,6 +17,7 @@ use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
+pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
 use crate::label::{self, MAP_FILE, SCRUB_CURSOR_FILE};
@@ -45,13 +47,21 @@ pub struct Store {
     stuck: Mutex<Stuck>,
     checkpointing: Mutex<()>,
     standing: Mutex<SavedStanding>,
+    /// Its address tells this store's partial records from those of the server's other disks.
+    owner_token: Arc<()>,
 }
 
 /// Jobs by what they wait for.
 pub(crate) enum Task {
-    Keep(Chunk, Bytes),
+    Write(Write),
     Change(Change),
     Errand(Errand),
+}
+
+/// A job that writes to a segment.
+pub(crate) enum Write {
+    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord> },
+    Ahead { chunk: Chunk, prefix: Bytes, partial: PartialRecord },
 }
 
 /// A job that shares nothing with others.
@@ -70,7 +80,12 @@ pub(crate) enum Errand {
 impl From<Job> for Task {
     fn from(job: Job) -> Task {
         match job {
-            Job::Keep { chunk, bytes } => Task::Keep(chunk, bytes),
+            Job::Keep { chunk, bytes, partial } => {
+                Task::Write(Write::Keep { chunk, bytes, partial })
+            }
+            Job::WriteAhead { chunk, prefix, partial } => {
+                Task::Write(Write::Ahead { chunk, prefix, partial })
+            }
             Job::Note(record) => Task::Change(Change::Note(record)),
             Job::Free(chunk) => Task::Change(Change::Free(chunk)),
             Job::SaveIdentity(identity) => Task::Change(Change::Identity(identity)),
@@ -98,18 +113,18 @@ impl Store {
     /// Carries out `jobs` with one sync for their bytes and one for the journal, and gives the
     /// outcomes in the same order. Reads see the changes of the same call.
     pub fn run(&self, jobs: Vec<Job>) -> Vec<Result<Done, Failure>> {
-        let mut keeps = (Vec::new(), Vec::new());
+        let mut writes = (Vec::new(), Vec::new());
         let mut changes = (Vec::new(), Vec::new());
         let mut errands = Vec::new();
         for (place, job) in jobs.into_iter().enumerate() {
             match job.into() {
-                Task::Keep(chunk, bytes) => keeps.extend([(place, (chunk, bytes))]),
+                Task::Write(write) => writes.extend([(place, write)]),
                 Task::Change(change) => changes.extend([(place, change)]),
                 Task::Errand(errand) => errands.push((place, errand)),
             }
         }
         let mut outcomes: Vec<(usize, Outcome)> = Vec::new();
-        for (place, staged) in keeps.0.into_iter().zip(self.stage(&keeps.1)) {
+        for (place, staged) in writes.0.into_iter().zip(self.stage(writes.1)) {
             match staged {
                 Staged::Finished(outcome) => outcomes.push((place, outcome)),
                 Staged::Written(change) => changes.extend([(place, change)]),

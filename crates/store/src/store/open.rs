@@ -113,6 +113,7 @@ impl Store {
             compactor: Mutex::default(),
             stuck: Mutex::default(),
             checkpointing: Mutex::default(),
+            owner_token: Arc::default(),
         };
         Ok(Loaded { store, tail, checkpointed })
     }

@@ -11,7 +11,7 @@ fn jobs_keep_their_contract() {
     let (frame, rival) = (Frame::new(1, 5000), Frame::new(1, 6000));
     let lookup = || one(&store, Job::Lookup(frame.chunk.id.clone()));
 
-    let wrong = Job::Keep { chunk: frame.chunk.clone(), bytes: rival.bytes.slice(1000..) };
+    let wrong = Job::keep(frame.chunk.clone(), rival.bytes.slice(1000..));
     let outcomes = store.run(vec![wrong, frame.note(1), frame.free()]);
     assert_eq!(outcomes, [Err(Failure::WrongBytes), Err(Failure::Missing), Ok(Done::Saved)]);
 

@@ -4,6 +4,7 @@ mod jobs;
 mod space;
 mod threads;
 mod upgrade;
+mod write_ahead;
 
 use bytes::Bytes;
 use chunkcast_disk::sim::SimDisk;
@@ -62,7 +63,7 @@ impl Frame {
     }
 
     fn keep(&self) -> Job {
-        Job::Keep { chunk: self.chunk.clone(), bytes: self.bytes.clone() }
+        Job::keep(self.chunk.clone(), self.bytes.clone())
     }
 
     fn note(&self, generation: u32) -> Job {

@@ -12,7 +12,7 @@ pub const MIN_CHUNK_BYTES: usize = 1 << 20;
 
 /// Names the bytes of one transfer. Two transfers of one chunk may bring different bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ArrivalId(u64);
+pub struct ArrivalId(pub u64);
 
 /// An arrival is a series of ever longer prefixes. It ends with a [`Keep`](super::Keep) that has its
 /// ID, or else with `Abandoned`.

@@ -1,0 +1,146 @@
+//! Giving the disk the front of a large chunk while the rest of it arrives.
+//!
+//! This shortens a write's wait only if the disk would otherwise be idle, and every part costs a
+//! wake-up and a system call. So prefixes are passed over while the disk has a queue, and a loaded
+//! server writes whole chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_store::PartialRecord;
+use chunkcast_transfer::{Arrival, ArrivalId};
+use chunkcast_wire::{Chunk, Time};
+
+use super::jobs::{Jobs, Purpose};
+
+/// Each partial record has a segment to itself.
+const MAX_PARTIAL_RECORDS: usize = 4;
+/// The disk has a queue when it has been given this much that it has not yet written.
+const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
+/// The first part is small, so that the disk starts early. Each later one is at least as large as
+/// all before it, up to this size, so that there are few.
+const FULL_PART_BYTES: usize = 1 << 20;
+/// A transfer whose prefix has not grown for this long gives its segment back.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct WriteAhead {
+    arrivals: BTreeMap<ArrivalId, Progress>,
+    /// Transfers that have stalled are not begun again, which could write a slow chunk many times.
+    /// The receiver's bound on transfers bounds these.
+    stalled: BTreeSet<ArrivalId>,
+}
+
+struct Progress {
+    partial: PartialRecord,
+    grew_at: Time,
+    has_open_job: bool,
+}
+
+impl WriteAhead {
+    pub fn on_arrival(&mut self, now: Time, id: ArrivalId, arrival: Arrival, jobs: &mut Jobs) {
+        match arrival {
+            Arrival::Prefix { chunk, bytes } => self.on_prefix(now, id, chunk, bytes, jobs),
+            Arrival::Abandoned => drop(self.take(id)),
+        }
+    }
+
+    fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
+        let disk_keeps_up = jobs.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
+        if disk_keeps_up && self.arrivals.len() < MAX_PARTIAL_RECORDS && !self.stalled.contains(&id)
+        {
+            self.arrivals.entry(id).or_insert_with(|| Progress {
+                partial: PartialRecord::default(),
+                grew_at: now,
+                has_open_job: false,
+            });
+        }
+        let Some(progress) = self.arrivals.get_mut(&id) else { return };
+        progress.grew_at = now;
+        let submitted = progress.partial.submitted_bytes();
+        let is_long_enough = bytes.len() >= submitted + submitted.min(FULL_PART_BYTES);
+        if disk_keeps_up && is_long_enough && !progress.has_open_job {
+            progress.has_open_job = true;
+            jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead(id));
+        }
+    }
+
+    /// A failure needs no handling here, because the chunk's `Keep` meets it too.
+    pub fn on_job_done(&mut self, id: ArrivalId) {
+        if let Some(progress) = self.arrivals.get_mut(&id) {
+            progress.has_open_job = false;
+        }
+    }
+
+    /// Ends an arrival. Dropping the result gives its space back.
+    pub fn take(&mut self, id: ArrivalId) -> Option<PartialRecord> {
+        self.stalled.remove(&id);
+        self.arrivals.remove(&id).map(|progress| progress.partial)
+    }
+
+    pub fn on_tick(&mut self, now: Time) {
+        let stalled = self.arrivals.extract_if(.., |_, it| now - it.grew_at >= STALL_TIMEOUT);
+        self.stalled.extend(stalled.map(|(id, _)| id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_store::Job;
+
+    use super::*;
+    use crate::core::tests::chunk;
+
+    const KIB: usize = 1 << 10;
+
+    #[derive(Default)]
+    struct Rig {
+        write_ahead: WriteAhead,
+        jobs: Jobs,
+        now: Time,
+    }
+
+    impl Rig {
+        /// Returns the size of the part that the prefix leads to, and finishes its job.
+        fn prefix(&mut self, id: u64, len: usize) -> Option<usize> {
+            let prefix = Arrival::Prefix { chunk: chunk(1), bytes: vec![0; len].into() };
+            self.write_ahead.on_arrival(self.now, ArrivalId(id), prefix, &mut self.jobs);
+            let (tag, _, job) = self.jobs.drain_new().next()?;
+            self.jobs.finish(tag);
+            self.write_ahead.on_job_done(ArrivalId(id));
+            Some(job.new_bytes())
+        }
+    }
+
+    #[test]
+    fn parts_start_small_and_grow() {
+        let mut rig = Rig::default();
+        let parts = (1..16).filter_map(|step| rig.prefix(1, step * 256 * KIB));
+        assert_eq!(Vec::from_iter(parts), [256, 256, 512, 1024, 1024].map(|it| it * KIB));
+    }
+
+    #[test]
+    fn nothing_is_written_ahead_while_the_disk_has_a_queue() {
+        let mut rig = Rig::default();
+        rig.jobs.submit(Job::keep(chunk(2), vec![0; MAX_UNWRITTEN_BYTES].into()), Purpose::Map);
+        let (tag, ..) = rig.jobs.drain_new().next().unwrap();
+        assert_eq!(rig.prefix(1, 256 * KIB), None);
+        rig.jobs.finish(tag);
+        assert_eq!(rig.prefix(1, 512 * KIB), Some(512 * KIB));
+    }
+
+    #[test]
+    fn abandoned_and_stalled_transfers_make_room_for_others() {
+        let (mut rig, full) = (Rig::default(), MAX_PARTIAL_RECORDS as u64);
+        assert_eq!((0..=full).filter_map(|id| rig.prefix(id, 256 * KIB)).count() as u64, full);
+        rig.write_ahead.on_arrival(rig.now, ArrivalId(0), Arrival::Abandoned, &mut rig.jobs);
+        assert!(rig.prefix(full, 512 * KIB).is_some());
+
+        rig.now += STALL_TIMEOUT;
+        rig.write_ahead.on_tick(rig.now);
+        assert_eq!(rig.prefix(1, 512 * KIB), None, "a stalled transfer is not begun again");
+        assert!(rig.prefix(full + 1, 256 * KIB).is_some());
+        assert_eq!(rig.write_ahead.take(ArrivalId(1)), None);
+    }
+}

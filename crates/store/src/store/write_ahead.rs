@@ -1,0 +1,174 @@
+//! Hashing and writing a large chunk while it arrives.
+//!
+//! Each [`Job::WriteAhead`] hashes and writes what its prefix adds, and the final [`Job::Keep`] does
+//! the rest. Writing ahead promises nothing. Whenever it is declined or goes wrong, `Keep` stores
+//! the whole chunk in the ordinary way.
+//!
+//! The record's last block is written only after the digest has matched, and only then is the
+//! record synced and journaled. An unverified record is therefore never whole on the disk.
+//!
+//! The jobs of one chunk may run on different threads. Each takes the lock for writing before it
+//! gives up the lock for hashing. So one job hashes while the one before it waits for the disk, the
+//! parts are written in order, and every byte is written by the job that hashed it.
+
+use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use bytes::Bytes;
+use chunkcast_disk::BLOCK_BYTES;
+use chunkcast_wire::{Chunk, DigestHasher, MAX_CHUNK_BYTES};
+
+use super::{Change, Outcome, Staged, Store};
+use crate::record::LARGE_BYTES;
+use crate::segments::Reservation;
+use crate::{Done, Failure, Job, lock};
+
+/// What has been hashed and written of one arriving chunk. Clones share that state.
+///
+/// When the last clone is dropped, the space of an unfinished record goes back to its segment. No
+/// job is needed for that, so no way in which a transfer can end leaks space.
+#[derive(Clone, Default)]
+pub struct PartialRecord {
+    shared: Arc<Shared>,
+    submitted_bytes: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The first store to run one of the jobs. Other stores must not even take the locks, which a
+    /// thread may hold for ever if that store's disk hangs.
+    owner: OnceLock<Arc<()>>,
+    hashing: Mutex<Hashing>,
+    writing: Mutex<Option<Reservation>>,
+}
+
+#[derive(Default)]
+enum Hashing {
+    #[default]
+    NotStarted,
+    Started(Box<DigestHasher>),
+    /// Writing ahead was declined, or `Keep` has begun.
+    Ended,
+}
+
+impl PartialRecord {
+    /// The job for the next prefix. All jobs of one `PartialRecord` are about the same chunk.
+    pub fn write_ahead(&mut self, chunk: Chunk, prefix: Bytes) -> Job {
+        let partial = self.clone();
+        self.submitted_bytes = prefix.len();
+        Job::WriteAhead { chunk, prefix, partial }
+    }
+
+    /// How much of the chunk earlier jobs were given.
+    pub fn submitted_bytes(&self) -> usize {
+        self.submitted_bytes
+    }
+}
+
+impl PartialEq for PartialRecord {
+    fn eq(&self, other: &PartialRecord) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared) && self.submitted_bytes == other.submitted_bytes
+    }
+}
+
+impl Eq for PartialRecord {}
+
+impl fmt::Debug for PartialRecord {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "PartialRecord({} bytes)", self.submitted_bytes)
+    }
+}
+
+impl Store {
+    fn own<'a>(&self, partial: &'a PartialRecord) -> Option<&'a Shared> {
+        let owner = partial.shared.owner.get_or_init(|| self.owner_token.clone());
+        Arc::ptr_eq(owner, &self.owner_token).then_some(&partial.shared)
+    }
+
+    /// A lack of space is no failure here. If it lasts, `Keep` reports it.
+    pub(crate) fn write_ahead(
+        &self,
+        chunk: &Chunk,
+        prefix: &[u8],
+        partial: &PartialRecord,
+    ) -> Outcome {
+        match self.write_prefix(chunk, prefix, partial) {
+            Ok(()) | Err(Failure::Full) => Ok(Done::Saved),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    fn write_prefix(
+        &self,
+        chunk: &Chunk,
+        prefix: &[u8],
+        partial: &PartialRecord,
+    ) -> Result<(), Failure> {
+        let Some(shared) = self.own(partial) else { return Ok(()) };
+        let mut hashing = lock(&shared.hashing);
+        if let Hashing::NotStarted = *hashing {
+            *hashing = Hashing::Ended;
+            let Some(reservation) = self.reserve(chunk)? else { return Ok(()) };
+            *lock(&shared.writing) = Some(reservation);
+            *hashing = Hashing::Started(Box::default());
+        }
+        let Hashing::Started(hasher) = &mut *hashing else { return Ok(()) };
+        let end = prefix.len().min(chunk.size as usize - 1) / BLOCK_BYTES * BLOCK_BYTES;
+        // A job with a longer prefix may have overtaken this one.
+        let Some(part) = prefix.get(hasher.hashed_bytes()..end).filter(|part| !part.is_empty())
+        else {
+            return Ok(());
+        };
+        hasher.update(part);
+
+        let mut writing = lock(&shared.writing);
+        drop(hashing);
+        let Some(reservation) = writing.take() else { return Ok(()) };
+        self.check_writable()?;
+        let written = self.segments.write_part(reservation, part);
+        *writing = Some(written.map_err(|error| self.fail_unless_full(error))?);
+        Ok(())
+    }
+
+    fn reserve(&self, chunk: &Chunk) -> Result<Option<Reservation>, Failure> {
+        self.check_writable()?;
+        let is_large = (LARGE_BYTES..=MAX_CHUNK_BYTES).contains(&(chunk.size as usize));
+        if !is_large || !self.history_confirmed.load(Relaxed) || self.slot(chunk)?.is_some() {
+            return Ok(None);
+        }
+        self.segments.reserve(chunk).map_err(|error| self.fail_unless_full(error))
+    }
+
+    /// Verifies the chunk, and completes and syncs its record. Returns `None` if there is no such
+    /// record to complete, and the chunk must be stored from its start.
+    pub(super) fn finish_partial(
+        &self,
+        chunk: &Chunk,
+        bytes: &[u8],
+        partial: &PartialRecord,
+    ) -> Option<Staged> {
+        let shared = self.own(partial)?;
+        let hashing = std::mem::replace(&mut *lock(&shared.hashing), Hashing::Ended);
+        let Hashing::Started(mut hasher) = hashing else { return None };
+        let rest = bytes.get(hasher.hashed_bytes()..).unwrap_or_default();
+        hasher.update(rest);
+        let is_verified = bytes.len() == chunk.size as usize && hasher.finish() == chunk.digest;
+
+        let reservation = lock(&shared.writing).take()?;
+        assert_eq!(reservation.chunk(), chunk, "a partial record is of one chunk");
+        // The ordinary way also deals with wrong bytes, and with a copy that has appeared meanwhile.
+        if !is_verified || self.slot(chunk) != Ok(None) || self.check_writable().is_err() {
+            return None;
+        }
+        Some(match self.segments.complete(reservation, rest) {
+            Ok((extent, pin)) => {
+                if extent.start == 0 {
+                    self.request_maintenance();
+                }
+                Staged::Written(Change::Stored { chunk: chunk.clone(), extent, _pin: pin })
+            }
+            Err(error) => Staged::Finished(Err(self.fail_unless_full(error))),
+        })
+    }
+}
