@@ -69,7 +69,7 @@ The verdicts come from the diffs, except where a run is named.
 
 | Change | Verdict |
 |---|---|
-| `freed_space_comes_back_and_the_journal_stays_short` frees three quarters of the chunks, not half, against the same limit (d7f0364) | **Weaker, and not restored:** the store fails the old test. With every other chunk freed, its files grow from 25.2 to 25.7 MB. Writing as much again takes them to 1.25 times their first size, where the old limit allowed 1.17. A segment just under half dead is compacted only when space is short, and free files are kept. To restore it, lower that threshold, measure `shift.toml` again, and assert 1.17. |
+| `freed_space_comes_back_and_the_journal_stays_short` frees three quarters of the chunks, not half, against the same limit (d7f0364) | **Weaker, and restored later.** The store failed the old test. With every other chunk freed, its files grew from 25.2 to 25.7 MB, and writing as much again took them to 1.25 times their first size, where the old limit allowed 1.17. A segment just under half dead was compacted only when space was short, and the files that compaction emptied were kept. A store without `disk_gb` now compacts until at most a fifth is dead, and keeps only the free files that a retirement left. The test frees every other chunk again, against the original limit, and asserts the 1.17 too. |
 | Learners no longer count as seats (a16a660) | Needed, but too wide: an absent learner still counted as an absent voter. **Narrowed**; `an_absent_learner_and_one_absent_voter_of_four_leave_a_majority`. |
 | *holder-serves* excuses a holder that a retry replaced (fbecfb4) | Needed, but a put of other bytes counted as a retry. **Narrowed**; `only_a_retry_of_the_same_bytes_may_have_replaced_a_holder`. Seeds 2,000 to 3,499 pass with both narrower excuses. |
 | *synced-when-acked* allows an acknowledgement that a put at the same time overtook (d48364a, c2be9a3) | Needed, as no answer can be kept from being overtaken, but a put of other bytes counted too. **Narrowed**; `a_race_with_other_bytes_does_not_excuse_an_unsynced_holder`. It is still a little wide: the replacement may be one that a later fault caused. |

@@ -316,7 +316,8 @@ impl Segments {
     }
 
     /// Takes a free file out of use, if its space is better given back to the file system.
-    pub fn take_surplus_file(&self) -> io::Result<Option<u32>> {
+    /// Free files of `reusable_bytes` are expected to be written again soon.
+    pub fn take_surplus_file(&self, reusable_bytes: u64) -> io::Result<Option<u32>> {
         let budget = self.budget()?;
         let mut allocator = lock(&self.allocator);
         // A chunk that is larger than every free file needs their space in one piece.
@@ -326,10 +327,12 @@ impl Segments {
         if makes_room {
             self.refused_bytes.fetch_max(refused, Relaxed);
         }
-        // Space that was set aside for the store is its own to keep. Otherwise it keeps as much as
-        // it has in use, which covers a steady state and leaves nothing once all is retired.
-        let is_hoarding = self.config.capacity_bytes.is_none()
-            && allocator.free_bytes > allocator.total_bytes - allocator.free_bytes;
+        // Space that was set aside for the store is its own to keep. Otherwise it keeps what it
+        // expects to write again, and a segment for compaction. That is never more than it has in
+        // use, so nothing is left once all is retired.
+        let used_bytes = allocator.total_bytes - allocator.free_bytes;
+        let kept_bytes = reusable_bytes.saturating_add(budget.segment_bytes).min(used_bytes);
+        let is_hoarding = self.config.capacity_bytes.is_none() && allocator.free_bytes > kept_bytes;
         let is_surplus = budget.growth_bytes < 0 || makes_room || is_hoarding;
         Ok(if is_surplus { allocator.take_oldest_free() } else { None })
     }

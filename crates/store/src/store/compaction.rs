@@ -21,6 +21,9 @@ const STEP_BYTES: u64 = 4 << 20;
 /// A half-dead segment is compacted at any time, as that writes no more than it frees. It must also
 /// free this much, or a quarter of a segment if that is less.
 const MIN_GAIN_BYTES: u64 = 1 << 20;
+/// A store with no capacity of its own shares the file system with others. While more than this
+/// fraction of what its segments hold is dead, it compacts those that are deader than that.
+const MAX_DEAD_SHARE: u64 = 5;
 /// Space is short when less than this fraction of the capacity is spare. Every segment that would
 /// give back the second fraction of its file is then compacted.
 const SHORT_OF_SPACE: u64 = 8;
@@ -30,6 +33,9 @@ const MIN_GAIN_WHEN_SHORT: u64 = 16;
 pub(super) struct Compactor {
     /// The segment that is being emptied, and how far that has come.
     victim: Option<(SegmentId, u64)>,
+    /// What the free files took just after the last retirement, or after the store was opened. The
+    /// next run is likely to need as much, so files beyond this are given back to the file system.
+    pub reusable_bytes: Option<u64>,
 }
 
 /// Segments that could not be emptied, each with the count of copies that it had left. Such a copy
@@ -53,9 +59,14 @@ impl Candidate {
         Candidate { occupancy, size, gain }
     }
 
-    fn is_half_dead(&self, budget: &Budget) -> bool {
-        let dead = self.occupancy.end.saturating_sub(self.occupancy.live_bytes);
-        dead >= self.occupancy.live_bytes.max(MIN_GAIN_BYTES.min(budget.segment_bytes / 4))
+    fn dead_bytes(&self) -> u64 {
+        self.occupancy.end.saturating_sub(self.occupancy.live_bytes)
+    }
+
+    /// Whether at least this fraction of what it holds is dead, and that is worth a compaction.
+    fn is_dead_by(&self, fraction: u64, budget: &Budget) -> bool {
+        let least = MIN_GAIN_BYTES.min(budget.segment_bytes / 4);
+        self.dead_bytes() >= least && self.dead_bytes() * fraction >= self.occupancy.end
     }
 
     fn pays_when_short(&self) -> bool {
@@ -144,8 +155,15 @@ impl Store {
             (is_idle && !occupancy.is_dead && !is_stuck(&stuck, &occupancy))
                 .then(|| Candidate::new(occupancy, size, state))
         });
+        let candidates = Vec::from_iter(candidates);
+        let dead_bytes: u64 = candidates.iter().map(Candidate::dead_bytes).sum();
+        let held_bytes: u64 = candidates.iter().map(|it| it.occupancy.end).sum();
+        let is_wasteful =
+            self.config.capacity_bytes.is_none() && dead_bytes * MAX_DEAD_SHARE > held_bytes;
+        let fraction = if is_wasteful { MAX_DEAD_SHARE } else { 2 };
         let best = candidates
-            .filter(|it| it.is_half_dead(&budget) || is_short && it.pays_when_short())
+            .into_iter()
+            .filter(|it| it.is_dead_by(fraction, &budget) || is_short && it.pays_when_short())
             .max_by(|a, b| a.dead_share().total_cmp(&b.dead_share()));
         Ok(best.map(|it| it.occupancy.segment).filter(|it| self.segments.close(it.file)))
     }

@@ -56,10 +56,10 @@ impl Store {
             return &[|store, _| store.checkpoint_if_due()];
         }
         &[
-            |store, _| store.recycle_dead_segments(),
+            Store::recycle_dead_segments,
             |store, _| store.sweep_retired_run(),
             |store, _| store.checkpoint_if_due(),
-            |store, _| store.delete_surplus_file(),
+            Store::delete_surplus_file,
             Store::compact,
         ]
     }
@@ -80,9 +80,10 @@ impl Store {
 
     /// Ends the segments that hold nothing, or nothing but a retired run, with one journal entry
     /// each. Only when that is durable may their files be overwritten.
-    fn recycle_dead_segments(&self) -> Progress {
+    fn recycle_dead_segments(&self, compactor: &mut Compactor) -> Progress {
         let occupancies = self.index.occupancies();
         let (mut dead, mut unknown) = (Vec::new(), Vec::new());
+        let mut follows_retirement = false;
         for (file, (_, state)) in self.segments.survey() {
             let looks_dead = occupancies.get(&file).is_none_or(|it| it.is_dead);
             if matches!(state, FileState::Free | FileState::Busy) || !looks_dead {
@@ -91,7 +92,10 @@ impl Store {
             // In this order, because a copy is in the index before its pin goes.
             if self.segments.close(file) {
                 match self.index.occupancy(file) {
-                    Some(occupancy) if occupancy.is_dead => dead.push(occupancy.segment),
+                    Some(occupancy) if occupancy.is_dead => {
+                        follows_retirement |= occupancy.copies > 0;
+                        dead.push(occupancy.segment);
+                    }
                     Some(_) => {}
                     None => unknown.push(file),
                 }
@@ -104,6 +108,10 @@ impl Store {
         let (with_holes, reusable): (Vec<_>, Vec<_>) =
             dead.into_iter().partition(|segment| segment.is_of_first_format());
         reusable.into_iter().for_each(|segment| self.segments.add_free(segment.next()));
+        if follows_retirement || compactor.reusable_bytes.is_none() {
+            let budget = self.segments.budget().map_err(|error| self.fail(error))?;
+            compactor.reusable_bytes = Some(budget.free_file_bytes);
+        }
         unknown.extend(with_holes.into_iter().map(|segment| segment.file));
         unknown.into_iter().try_for_each(|file| self.delete_file(file))?;
         Ok(progress)
@@ -118,8 +126,9 @@ impl Store {
         Ok(true)
     }
 
-    fn delete_surplus_file(&self) -> Progress {
-        let surplus = self.segments.take_surplus_file().map_err(|error| self.fail(error))?;
+    fn delete_surplus_file(&self, compactor: &mut Compactor) -> Progress {
+        let surplus = self.segments.take_surplus_file(compactor.reusable_bytes.unwrap_or(u64::MAX));
+        let surplus = surplus.map_err(|error| self.fail(error))?;
         surplus.map_or(Ok(false), |file| self.delete_file(file).map(|()| true))
     }
 

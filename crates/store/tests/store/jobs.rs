@@ -66,11 +66,13 @@ fn freed_space_comes_back_and_the_journal_stays_short() {
     let frames = Vec::from_iter((0..1200).map(|n| Frame::new(n, 20_000)));
     frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
     let full = audit(&disk).unwrap().bytes_on_disk;
-    let survivors = Vec::from_iter(frames.iter().step_by(4));
-    store.run(frames.chunks(4).flat_map(|four| &four[1..]).map(Frame::free).collect());
+    store.run(frames.iter().step_by(2).map(Frame::free).collect());
     assert!(audit(&disk).unwrap().bytes_on_disk < full * 2 / 3);
-    survivors.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
-    store.run(frames.iter().map(Frame::free).collect());
+    frames.iter().skip(1).step_by(2).for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    let more = Vec::from_iter((1200..1800).map(|n| Frame::new(n, 20_000)));
+    more.iter().for_each(|frame| drop(one(&store, frame.keep())));
+    assert!(audit(&disk).unwrap().bytes_on_disk < full * 7 / 6);
+    store.run(frames.iter().chain(&more).map(Frame::free).collect());
     open(&disk);
     assert_eq!(disk.list().unwrap(), ["journal-000000000001", "label"]);
 }

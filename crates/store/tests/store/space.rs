@@ -183,3 +183,21 @@ fn a_store_that_refuses_frames_reports_no_free_space() {
         assert!(!space(&store).is_full(), "{size}");
     }
 }
+
+#[test]
+fn a_store_with_no_capacity_keeps_a_retired_runs_files_for_the_next_run() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let write = |run: u32| {
+        store.run((0..100).map(|n| Frame::named(&format!("{run}/{n}"), 30_000).keep()).collect());
+    };
+    let segments =
+        || Vec::from_iter(disk.list().unwrap().into_iter().filter(|it| it.starts_with("seg")));
+    (0..3).for_each(write);
+    let files = segments();
+    for run in 0..5 {
+        one(&store, retire(&run.to_string())).unwrap();
+        write(run + 3);
+        assert_eq!(segments(), files);
+    }
+}
