@@ -614,12 +614,16 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   takes 1.5. The tests with one slow receiver keep their figures. See `a_few_quicker_ports_do_not_take_over_twice_the_mean_load` and
   `noisy_estimates_of_capacity_do_not_unbalance_the_servers`.
 
-## Open: a voter's memory was still rising at the end of the half-hour run
+## A voter's memory went on rising after its log had stopped growing
 
 - **Showed:** in the [same run](../docs/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
-- **Cause, in part:** the log that a voter keeps (`retain_bytes`, 64 MiB) is in memory too, and was still filling, by about 4 MiB a minute. The voter that ran longest
-  grew by about 3 MiB a minute in its last four minutes, around and after its first trim. That is too short to tell a leak from caches that were still filling.
-- **Not settled.** It needs a run in which one voter keeps its seat for several times as long as its log takes to fill.
+- **Cause:** there were two, and neither is a leak. The 64 MiB of log that a voter keeps is in memory too, and took 16 minutes to fill. And its entries lay in one ring buffer,
+  with 112 bytes for each, which is more than a quiet cluster's commands have. That buffer doubled as it grew and never shrank, and a ring touches all of its capacity as it turns.
+  So memory went on rising after the first trim, and a lagging peer, for which up to 1 GiB is kept, could have left it hundreds of MiB higher for good.
+- **Fix:** entries take 56 bytes and lie in pages, which are freed with them. `memory_stays_within_the_size_that_is_counted_also_after_a_long_log` is the test.
+- **Nothing else grows.** We counted each process's live allocations under `workloads/churn.toml`, with the retained log cut to 8 MiB. After 8 s the voters had 36 to 43 MiB, and
+  after 2.6 million chunks in runs of 0.25 s they had 43 to 49, with over 500,000 records not yet retired. The filters of the tables follow those records,
+  at under 2 bytes each, up to their caches' bounds. `scripts/memory-drift` prints a run's resident memory over time.
 
 ## Open: a backlog still outlasts its faults at 20% loss, in one case of 6,000
 

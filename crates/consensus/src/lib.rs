@@ -10,6 +10,7 @@ mod ballot;
 mod folder;
 mod log;
 mod message;
+mod paged_queue;
 mod proof;
 mod reads;
 mod replica;

@@ -1,15 +1,15 @@
 //! The log in memory, which is all that raft-rs ever reads.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use chunkcast_wire::codec;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
 
 use crate::Seats;
+use crate::paged_queue::PagedQueue;
 
-/// What an entry costs beside its command, so that empty ones count against the bounds too.
+/// What an entry costs in memory beside its command: its place in the queue, the command's count of
+/// references, and the allocator's rounding. The bounds on the log are thus bounds on memory too.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// Names an entry. The order is Raft's "at least as up to date".
@@ -23,8 +23,9 @@ pub(crate) struct LogId {
 pub(crate) struct Entry {
     pub term: u64,
     pub command: Bytes,
-    /// The seats from here on. Whole sets, not changes, so that a report can quote one.
-    pub seats: Option<Seats>,
+    /// The seats from here on. Whole sets, not changes, so that a report can quote one. Few
+    /// entries have any, so they are boxed.
+    pub seats: Option<Box<Seats>>,
 }
 
 impl Entry {
@@ -51,7 +52,7 @@ pub(crate) struct Log {
     base: LogId,
     base_bytes: u64,
     /// Each with the running total of bytes up to its end.
-    entries: VecDeque<(Entry, u64)>,
+    entries: PagedQueue<(Entry, u64)>,
 }
 
 impl Log {
@@ -85,24 +86,24 @@ impl Log {
     }
 
     pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.entries.range(self.count_through(index)..).map(|(entry, _)| entry)
+        self.entries.iter_from(self.count_through(index)).map(|(entry, _)| entry)
     }
 
     /// Replaces all that follows `index`.
     pub fn splice(&mut self, index: u64, entries: impl IntoIterator<Item = Entry>) {
         self.entries.truncate(self.count_through(index));
         let mut total = self.bytes_through(index);
-        self.entries.extend(entries.into_iter().map(|entry| {
+        for entry in entries {
             total += entry.command.len() as u64 + ENTRY_OVERHEAD_BYTES;
-            (entry, total)
-        }));
+            self.entries.push_back((entry, total));
+        }
     }
 
     /// Forgets the entries up to `index`.
     pub fn trim(&mut self, index: u64) {
         if let Some(base) = self.id(index) {
             self.base_bytes = self.bytes_through(index);
-            self.entries.drain(..self.count_through(index));
+            self.entries.remove_first(self.count_through(index));
             self.base = base;
         }
     }
@@ -127,7 +128,8 @@ impl Log {
     }
 
     fn bytes_through(&self, index: u64) -> u64 {
-        self.count_through(index).checked_sub(1).map_or(self.base_bytes, |at| self.entries[at].1)
+        let last = self.count_through(index).checked_sub(1).and_then(|at| self.entries.get(at));
+        last.map_or(self.base_bytes, |(_, total)| *total)
     }
 }
 
@@ -197,5 +199,18 @@ mod tests {
         assert_eq!((log.bytes_after(0), log.bytes_between(12, 13)), (2000, 1000));
         assert!(log.holds(LogId { term: 1, index: 12 }) && log.id(11).is_none());
         assert_eq!(log.reach_back(14, u64::MAX), 12);
+    }
+
+    /// A lagging peer can make the log many times as long as usual, for a while.
+    #[test]
+    fn memory_stays_within_the_size_that_is_counted_also_after_a_long_log() {
+        let entry = Entry { term: 1, command: Bytes::new(), seats: None };
+        let mut log = Log::default();
+        log.splice(0, vec![entry; 270_000]);
+        for trimmed in [0, 260_000] {
+            log.trim(trimmed);
+            // The other half of the overhead is for the allocations of a command.
+            assert!(log.entries.memory_bytes() as u64 <= log.bytes_after(0) / 2);
+        }
     }
 }

@@ -154,7 +154,7 @@ impl PeerMessage {
                 let terms = entries.iter().map(|entry| entry.term);
                 (1..MAX_NUMBER).contains(&after.index)
                     && [1, after.term].into_iter().chain(terms).chain([self.term]).is_sorted()
-                    && entries.iter().filter_map(|entry| entry.seats.as_ref()).all(Seats::is_sane)
+                    && entries.iter().filter_map(|entry| entry.seats.as_deref()).all(Seats::is_sane)
             }
             Body::AppendRefused { hint, .. } => hint.index < MAX_NUMBER,
             Body::Survey { promise, .. } => *promise < MAX_NUMBER,

@@ -73,7 +73,7 @@ impl Replica {
         while self.raft.raft_log.applied < self.commit_index() && !self.stopped {
             self.raft.raft_log.applied += 1;
             let entry = self.log().get(self.raft.raft_log.applied);
-            if let Some(seats) = entry.and_then(|entry| entry.seats.clone()) {
+            if let Some(seats) = entry.and_then(|entry| entry.seats.as_deref().cloned()) {
                 self.adopt_seats(seats);
                 self.send_raft_messages(echo);
             }

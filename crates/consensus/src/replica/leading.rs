@@ -117,6 +117,7 @@ impl Replica {
             return Err(Refused::Invalid("a command is at most 1 MiB; split it"));
         }
         // raft-rs fills in the term and the index.
+        let seats = seats.map(Box::new);
         if busy || !self.raft.append_entry(&mut [Entry { term: 0, command, seats }.to_raft(0)]) {
             return Err(Refused::Busy);
         }

@@ -197,10 +197,11 @@ impl Replica {
         let index = self.taken.index + 1;
         let entry = self.log().get(index).filter(|_| index <= self.commit_index())?.clone();
         (self.taken.index, self.taken.term) = (index, entry.term);
-        if let Some(seats) = &entry.seats {
+        let seats = entry.seats.map(|seats| *seats);
+        if let Some(seats) = &seats {
             self.taken.seats = seats.clone();
         }
-        Some(Committed { index, term: entry.term, command: entry.command, seats: entry.seats })
+        Some(Committed { index, term: entry.term, command: entry.command, seats })
     }
 
     pub fn next_output(&mut self) -> Option<Output> {

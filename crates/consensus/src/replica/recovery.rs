@@ -42,7 +42,7 @@ impl Replica {
             led: self.leader_in_touch().is_some(),
             whole: !self.is_recovering(),
             seats: self.seats.clone(),
-            pending: uncommitted.filter_map(|entry| entry.seats.clone()).collect(),
+            pending: uncommitted.filter_map(|entry| entry.seats.as_deref().cloned()).collect(),
         }
     }
 
