@@ -267,3 +267,27 @@ fn no_frame_is_lost_while_a_tenth_of_the_servers_have_room() {
     let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
     assert_eq!((report.first_violations, report.frames_lost), (vec![], 0));
 }
+
+/// Every disk is full for a while, and the load tries again whenever it is told `busy`.
+#[test]
+fn a_full_cluster_refuses_early_but_a_moment_of_fullness_costs_no_frame() {
+    let full_for = |seconds: f64, seed: u64| {
+        let text = format!(
+            r#"seed = {seed}
+            duration_s = 8
+            cluster.servers = 8
+            writers = {{ count = 2, chunks_per_s = 40, sizes = [[100000, 1]] }}
+            fault = [{{ at_s = 2, for_s = {seconds}, kind = "disk_full", target = "all" }}]"#
+        );
+        let report = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap().0;
+        assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
+        report
+    };
+    for seed in 1..=3 {
+        let moment = full_for(1.2, seed);
+        assert_eq!((moment.frames_lost, moment.refused_busy), (0, 0), "{moment}");
+        // The writes' timeouts lie beyond the end of the load, so these refusals are early.
+        let long = full_for(4.0, seed);
+        assert!(long.refused_busy >= 40, "{long}");
+    }
+}

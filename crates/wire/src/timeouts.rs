@@ -187,6 +187,10 @@ pub const BATCH_DELAY_MAX: Duration = ms(50);
 pub const WRITE_DURATION: TimeoutBounds =
     TimeoutBounds { min: ms(10), initial: ms(100), max: ms(5000) };
 
+/// How long a write waits in a cluster that is wholly full before it is refused as busy. It is a
+/// frame's whole 2 s, so a retirement that could still save the frame is always waited for.
+pub const FULL_CLUSTER: Duration = ms(2000);
+
 /// How long a writer waits for a server's answer before it asks again.
 pub const TRANSFER_RETRY: TimeoutBounds =
     TimeoutBounds { min: ms(1), initial: ms(10), max: ms(250) };

@@ -1,6 +1,7 @@
 //! Servers with little space: filling it, seeing that it is full, and getting it back.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crate::lab::{Lab, eventually, frame};
 
@@ -9,9 +10,12 @@ const SIZE: u32 = 2_000_000;
 #[test]
 fn a_full_cluster_says_so_reads_retires_and_takes_writes_again() {
     let lab = Lab::up("--servers 3 --disk-gb 0.3");
-    let put = |n| lab.feed(&format!("put old/{n} - --timeout 3"), &frame(n, SIZE));
+    let began = Instant::now();
+    // The refusal must come long before this timeout.
+    let put = |n| lab.feed(&format!("put old/{n} - --timeout 300"), &frame(n, SIZE));
     let refused = (0..200).map(put).find(|ran| ran.code != 0).expect("the space is limited");
     refused.fails(6, "disks are full");
+    assert!(began.elapsed() < Duration::from_secs(300));
 
     lab.await_status("it is full", |it| it["health"] == "full" && it["space"]["full"] == true);
     assert!(lab.run("status").ok().text().contains("so writes are refused"));

@@ -2,6 +2,7 @@
 
 mod call;
 mod fallback;
+mod fullness;
 mod put;
 mod question;
 mod read;
@@ -21,6 +22,7 @@ use rand::rngs::SmallRng;
 
 pub use self::call::*;
 use self::fallback::{FallbackLookup, Looked};
+use self::fullness::Fullness;
 use self::put::Put;
 use self::question::Errand;
 use self::read::Read;
@@ -43,6 +45,7 @@ pub struct ClientCore {
     sender: Sender,
     fetcher: Fetcher,
     fallback: FallbackLookup,
+    fullness: Fullness,
     /// The calls to which the voter owes a reply.
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
@@ -80,6 +83,8 @@ struct Turn {
     started_at: Time,
     deadline: Time,
     majority_lost: bool,
+    /// The cluster has been wholly full for as long as a write should wait for room.
+    stayed_full: bool,
 }
 
 /// What a task may use when it is advanced.
@@ -130,6 +135,7 @@ impl ClientCore {
             sender: Sender::new(config.sender),
             fetcher: Fetcher::new(seed),
             fallback: FallbackLookup::new(seed),
+            fullness: Fullness::default(),
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: BTreeMap::new(),
@@ -216,6 +222,7 @@ impl ClientCore {
             started_at: open.started_at,
             deadline: open.deadline,
             majority_lost,
+            stayed_full: self.fullness.has_outlasted(open.started_at, now),
         };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
         let means = &mut Means {
@@ -306,7 +313,9 @@ impl Core for ClientCore {
                 return self.on_reply(number, reply);
             }
             Heard::FromVoter(Message::FullServers(full)) => {
-                return self.sender.set_full_servers(now, &full);
+                self.sender.set_full_servers(now, &full);
+                self.fullness.full_servers = full;
+                return;
             }
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
@@ -355,11 +364,13 @@ impl Core for ClientCore {
         self.had_leader = has_leader;
         if now >= self.review_at || standing != self.reviewed {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
+            self.fullness.review(now, self.attachment.map(), self.attachment.status().full);
             // Thousands of writes may be queued, just when there is no time to advance them all.
             let in_touch = !self.attachment.majority_lost(now);
             let waits = |open: &Open| {
                 in_touch
                     && now < open.deadline
+                    && !self.fullness.has_outlasted(open.started_at, now)
                     && matches!(&open.task, Task::Put(put) if put.is_sending())
             };
             let stirred = self.calls.iter().filter(|(_, open)| !waits(open));

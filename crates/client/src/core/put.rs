@@ -67,7 +67,7 @@ impl Put {
         }
     }
 
-    /// Whether only the sender's news, the deadline or a lost majority can move it on.
+    /// Whether only the sender's news, the deadline, a lost majority or a full cluster can move it on.
     pub fn is_sending(&self) -> bool {
         matches!(self.state, State::Sending)
     }
@@ -203,6 +203,7 @@ impl Put {
         let is_shed = matches!(self.state, State::Shed);
         let error = match self.refusal {
             _ if turn.majority_lost => Error::NoMajority,
+            Some(Refusal::NoSpace) if turn.stayed_full => Error::NoSpace,
             _ if now < turn.deadline && !is_shed => return Ending::NotBefore(wake_at),
             Some(Refusal::NoSpace) => Error::NoSpace,
             _ if !means.attachment.has_seen_majority() => Error::NoMajority,
@@ -310,7 +311,14 @@ mod tests {
         let mut put = sending();
         put.on_verdict(Time::ZERO, ServerId(0), Verdict::Placed(placement(1, [0, 1, 2])));
         let (now, deadline) = (Time::ZERO, Time::NEVER);
-        let turn = Turn { now, token: 1, started_at: now, deadline, majority_lost: false };
+        let turn = Turn {
+            now,
+            token: 1,
+            started_at: now,
+            deadline,
+            majority_lost: false,
+            stayed_full: false,
+        };
         assert!(matches!(put.advance(&turn, means), Ending::NotBefore(_)));
         let ending = put.advance(&Turn { majority_lost: true, ..turn }, means);
         assert!(matches!(ending, Ending::Now(Err(Error::NoMajority))));
