@@ -381,6 +381,27 @@ mod tests {
     }
 
     #[test]
+    fn one_readers_fetches_of_a_hot_chunk_spread_over_its_holders() {
+        for at_once in [1, 2, 16] {
+            let (mut fetcher, net) = (started(), &mut NetOut::default());
+            let record = fetcher.fetches.remove(&7).unwrap().record;
+            fetcher.stalled.clear();
+            let (mut served, mut open) = (BTreeMap::<StreamId, u32>::new(), VecDeque::new());
+            for token in 0..600 {
+                fetcher.start(token, record.clone(), None);
+                open.push_back(asked(&mut fetcher, ms(token), net).unwrap());
+                if open.len() == at_once {
+                    let (stream, number) = open.pop_front().unwrap();
+                    *served.entry(stream).or_default() += 1;
+                    let bytes = Reply::Bytes("frame".into());
+                    fetcher.on_stream(ms(token), stream, reply(number, bytes));
+                }
+            }
+            assert!(served.values().all(|&reads| reads < 250), "{at_once}: {served:?}");
+        }
+    }
+
+    #[test]
     fn a_silent_holder_is_hedged_once_and_may_still_win() {
         let (mut fetcher, net) = (started(), &mut NetOut::default());
         let (first, number) = asked(&mut fetcher, ms(0), net).unwrap();

@@ -27,6 +27,8 @@ pub struct Vitals {
     pub held_bytes: u64,
     pub copies_in_progress: u64,
     pub damage_found: u64,
+    /// Chunk bytes handed to readers and to rebuilding servers, since the server started.
+    pub served_bytes: u64,
     pub ingest: Ingest,
 }
 

@@ -44,6 +44,31 @@ fn metric(addr: &str, series: &str) -> Option<f64> {
     text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
 }
 
+/// Readers do not know of each other, so this needs no agreement between them.
+#[test]
+fn reads_of_a_hot_chunk_spread_over_its_three_holders() {
+    const SIZE: u32 = 300_000;
+    const READERS: usize = 4;
+    const READS_EACH: usize = 75;
+    let lab = Lab::up("--servers 6");
+    let holders = lab.put("hot/0", &frame(0, SIZE));
+    std::thread::scope(|scope| {
+        for _ in 0..READERS {
+            scope
+                .spawn(|| (0..READS_EACH).for_each(|_| lab.assert_holds("hot/0", &frame(0, SIZE))));
+        }
+    });
+    let servers = lab.servers();
+    let served = |holder: &String| {
+        let server = servers.iter().find(|it| it["name"] == *holder).unwrap();
+        metric(server["metrics"].as_str().unwrap(), "chunkcast_served_bytes_total").unwrap()
+    };
+    let least = (READERS * READS_EACH) as f64 * f64::from(SIZE);
+    eventually("every read was counted", || holders.iter().map(served).sum::<f64>() >= least);
+    let bytes = Vec::from_iter(holders.iter().map(served));
+    assert!(bytes.iter().all(|&it| it <= bytes.iter().sum::<f64>() / 2.0), "{bytes:?}");
+}
+
 #[test]
 fn metrics_and_health_follow_a_write_and_the_loss_of_the_majority() {
     let lab = Lab::up("--servers 6");

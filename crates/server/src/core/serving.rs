@@ -157,7 +157,10 @@ impl ServerCore {
         }
         let committed = self.copies.known_committed(&chunk) || planted(Flaw::ServeBeforeCommit);
         let reply = match result {
-            Ok(Done::Read { bytes, noted }) if noted || committed => Reply::Bytes(bytes),
+            Ok(Done::Read { bytes, noted }) if noted || committed => {
+                self.tally.served_bytes += bytes.len() as u64;
+                Reply::Bytes(bytes)
+            }
             other => {
                 self.reads.release(now, stream, chunk.size as usize);
                 match other {

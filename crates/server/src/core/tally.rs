@@ -10,6 +10,7 @@ use super::{MAX_COPIES_IN_PROGRESS, ServerCore};
 #[derive(Default)]
 pub struct Tally {
     ingest: Ingest,
+    pub served_bytes: u64,
     voter: VoterState,
     /// When each undecided chunk was complete, and whether it has been stored since.
     open: BTreeMap<Ticket, (Time, bool)>,
@@ -75,6 +76,7 @@ impl ServerCore {
             held_bytes: self.receiver.held_bytes() as u64,
             copies_in_progress: self.copies.len() as u64,
             damage_found: self.copies.damage_found,
+            served_bytes: self.tally.served_bytes,
             ingest: self.tally.ingest,
         }
     }

@@ -169,6 +169,7 @@ fn add_state(sheet: &mut Sheet, vitals: &Vitals) {
     sheet.gauge("held_bytes", "Memory in chunks on their way in", vitals.held_bytes);
     sheet.gauge("copies_in_progress", "Waiting for disk or log", vitals.copies_in_progress);
     sheet.counter("damaged_copies", "Copies that failed their check", vitals.damage_found);
+    sheet.counter("served_bytes", "Chunk bytes read by clients and servers", vitals.served_bytes);
 }
 
 fn add_ingest(sheet: &mut Sheet, Vitals { ingest, .. }: &Vitals) {
