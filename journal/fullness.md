@@ -30,3 +30,20 @@ waits and the extra bytes show. Groups are not redrawn around full servers.
 
 **A wrong guess.** We expected the list to save frames. For one writer that was running already it changed nothing, since that writer had learnt the
 same from refusals. What it saves is the finding out, and the probes.
+
+## When a write gives up
+
+A write to a wholly full cluster used to wait for its whole timeout, 10 s by default, although the client had the voters' list and knew at once.
+
+| Option | Weakness |
+|---|---|
+| Refuse at once | A cluster that retires just in time is often full for a moment. Every such moment would fail frames that it could have stored. |
+| Refuse at once when the cluster has been full for some time | A new client does not know for how long. And a series that starts just before a retirement loses its first frames. |
+| **Each write waits through 2 s of unbroken fullness** | A user waits 2 s for an answer that was known at the start. |
+
+The last was chosen, on paper. A frame that has waited for 2 s is lost already, so the rule cannot cost one.
+
+## The time left
+
+It was worked out from the free space. A voter sets its reserve aside just after its server's first measurement, so an empty, idle server looked
+19 s from full. It now follows the space that chunks use, which neither a voter nor a neighbour on the file system changes.

@@ -16,5 +16,8 @@ take a snapshot beside it. Writes stop when the voters that answer and have 128 
 seats moved for want of space, the cluster took 260,000 more chunks, then said `busy` with 133 MiB free on the fullest voter, and `retire` worked.
 Now that seats move, the same case takes 1.5 million chunks without a refusal.
 
-**What is left.** One or two voters that are short, with nowhere to move to, still fill their disks while the other three carry on. The voter also ignores `disk_gb`: its
-space is taken from the chunks' share, but a table that more than doubles on a full server exceeds the setting.
+**What is left.** One or two voters that are short, with nowhere to move to, still fill their disks while the other three carry on.
+
+**`disk_gb`.** At first the voter ignored it: its space was taken from the chunks' share, but a table that more than doubled on a full server exceeded the setting.
+Now the store tells the voter what the chunks have left of it, and a voter within 64 MiB of that is short of space. Stopping such a voter at the limit itself
+would make the setting exact, but would turn a number in a file into a lost vote, so one that is in a minority and has nowhere to move to goes on.

@@ -1,7 +1,7 @@
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use chunkcast_wire::{ClusterId, ServerId};
 
@@ -46,6 +46,7 @@ impl StoreConfig {
 pub struct VoterSpace {
     used_bytes: Arc<AtomicU64>,
     reserve_bytes: Arc<AtomicU64>,
+    quota_bytes: Arc<Mutex<Option<u64>>>,
 }
 
 impl VoterSpace {
@@ -62,6 +63,16 @@ impl VoterSpace {
 
     pub fn reserve_bytes(&self) -> u64 {
         self.reserve_bytes.load(Relaxed)
+    }
+
+    /// The most that the voter's folder may take without exceeding [`StoreConfig::capacity_bytes`],
+    /// as of the store's last measurement. `None` if only the file system limits it.
+    pub fn quota_bytes(&self) -> Option<u64> {
+        *crate::lock(&self.quota_bytes)
+    }
+
+    pub(crate) fn set_quota(&self, bytes: Option<u64>) {
+        *crate::lock(&self.quota_bytes) = bytes;
     }
 }
 

@@ -25,6 +25,8 @@ const BASE_RESERVE_BYTES: u64 = 192 << 20;
 /// A voter with less than this free is short of space. It is enough for the writes that are under
 /// way, and for the checkpoint that then clears a retired run.
 const MIN_FREE_BYTES: u64 = 128 << 20;
+/// The same for what is left of a quota. Nothing fails when that is passed, so less margin will do.
+const MIN_QUOTA_LEFT_BYTES: u64 = 64 << 20;
 /// It stays short until it has this much more, so that writes do not start and stop all the time.
 const HYSTERESIS_BYTES: u64 = 32 << 20;
 /// Voters report on every tick. The leader counts on neither a report nor a voter after this long.
@@ -57,6 +59,8 @@ pub(crate) struct Headroom {
     measure_at: Time,
     is_short: bool,
     table_bytes: u64,
+    /// See [`VoterInput::Quota`](crate::VoterInput::Quota).
+    pub quota_bytes: Option<u64>,
     /// When each other voter last told this one, as its leader, that it is short of space.
     reports: BTreeMap<ServerId, Time>,
     /// The leader's verdict, whether that is this voter or another.
@@ -73,15 +77,22 @@ impl Headroom {
 
     pub fn on_measured(&mut self, now: Time, usage: DiskUsage, out: &mut Out) {
         self.measure_at = now + MEASURE_EVERY;
-        let needed = MIN_FREE_BYTES + if self.is_short { HYSTERESIS_BYTES } else { 0 };
-        let is_short = usage.free_bytes < needed;
+        let extra = if self.is_short { HYSTERESIS_BYTES } else { 0 };
+        let used_bytes = usage.log_bytes + usage.table_bytes;
+        let is_short = usage.free_bytes < MIN_FREE_BYTES + extra
+            || self.quota_bytes.is_some_and(|it| it < used_bytes + MIN_QUOTA_LEFT_BYTES + extra);
         if is_short && !self.is_short {
-            tracing::warn!(usage.free_bytes, "the voter's disk is nearly full; retire a run");
+            tracing::warn!(
+                usage.free_bytes,
+                self.quota_bytes,
+                used_bytes,
+                "the voter's disk is nearly full; retire a run"
+            );
         }
         self.is_short = is_short;
         self.table_bytes = usage.table_bytes;
         out.effects.push(VoterEffect::Space {
-            used_bytes: usage.log_bytes + usage.table_bytes,
+            used_bytes,
             // The table can double, or a snapshot can put a second one beside it.
             reserve_bytes: BASE_RESERVE_BYTES + usage.table_bytes,
         });

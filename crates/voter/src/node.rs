@@ -564,6 +564,7 @@ impl Core for VoterCore {
                 Err(error) => self.fail(error, out),
             },
             VoterInput::Calendar(reading) => self.calendar = Some((now, reading)),
+            VoterInput::Quota(bytes) => self.headroom.quota_bytes = bytes,
             VoterInput::HandOver => drop(self.replica.hand_over(now)),
         }
     }

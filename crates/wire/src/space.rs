@@ -10,7 +10,7 @@ pub struct Space {
     pub capacity_bytes: u64,
     /// What new chunks could take, with the space that is still being reclaimed. 0 is full.
     pub free_bytes: u64,
-    /// How fast the free space has been shrinking lately. It is negative if it has been growing.
+    /// How fast chunks have been taking space lately. It is negative if they have been freeing it.
     pub filling_bytes_per_s: i64,
 }
 

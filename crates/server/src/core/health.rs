@@ -51,7 +51,9 @@ impl DiskHealth {
         let elapsed = now - std::mem::replace(&mut self.measured_at, now);
         if let Some(last) = self.space.filter(|_| !elapsed.is_zero()) {
             self.measured_for = FILL_RATE_WINDOW.min(self.measured_for + elapsed).max(elapsed);
-            let taken = last.free_bytes as f64 - space.free_bytes as f64;
+            // The capacity changes too, as when a voter sets its reserve aside, but that is no trend.
+            let used = |it: Space| it.capacity_bytes as f64 - it.free_bytes as f64;
+            let taken = used(space) - used(last);
             let expected = last.filling_bytes_per_s as f64 * elapsed.as_secs_f64();
             let correction = (taken - expected) / self.measured_for.as_secs_f64();
             space.filling_bytes_per_s = (last.filling_bytes_per_s as f64 + correction) as i64;
@@ -124,6 +126,16 @@ mod tests {
         (0..=5).for_each(|second| measure(&mut health, second, (100 - second) * 1_000_000));
         assert_eq!(health.space().unwrap().time_left(), Some(Duration::from_secs(95)));
         measure(&mut health, 6, 200_000_000);
+        assert_eq!(health.space().unwrap().time_left(), None);
+    }
+
+    #[test]
+    fn an_idle_disk_is_not_filling_when_a_voter_takes_its_reserve() {
+        let mut health = DiskHealth::default();
+        for (second, bytes) in [(0, 1000 << 20), (1, 808 << 20), (2, 808 << 20)] {
+            let space = Space { capacity_bytes: bytes, free_bytes: bytes, ..Space::default() };
+            health.on_measured(Time::ZERO + Duration::from_secs(second), space);
+        }
         assert_eq!(health.space().unwrap().time_left(), None);
     }
 }

@@ -186,6 +186,7 @@ impl SeatHost<'_> {
             })?);
         }
         let (events, space) = (self.events.clone(), self.space.clone());
+        let inputs = handle.clone();
         let read_calendar = {
             let handle = handle.clone();
             move || handle.send(VoterInput::Calendar(UNIX_EPOCH.elapsed().unwrap_or_default()))
@@ -203,6 +204,7 @@ impl SeatHost<'_> {
                 VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {
                     space.set(used_bytes, reserve_bytes);
+                    inputs.send(VoterInput::Quota(space.quota_bytes()));
                     // This comes about once a second, which suits for noticing that the clock was set.
                     read_calendar();
                 }

@@ -31,6 +31,9 @@ pub(crate) struct Budget {
     /// The size to which a file grows.
     pub segment_bytes: u64,
     pub max_open_segments: usize,
+    /// What the other files leave of the store's capacity for a voter beside it, if there is a
+    /// capacity. Free files count as room, since they are deleted when the voter needs it.
+    pub voter_quota_bytes: Option<u64>,
     /// By how much compaction may make files grow even when they should shrink.
     overdraft_bytes: u64,
 }
@@ -48,10 +51,13 @@ impl Budget {
         let voter = &config.voter_space;
         let reserve = config.reserve_bytes + voter.reserve_bytes();
         let mut growth_bytes = signed(file_system_free_bytes) - signed(reserve);
+        let mut voter_quota_bytes = None;
         if let Some(capacity) = config.capacity_bytes {
             let journal = JOURNAL_BYTES.min(capacity / JOURNAL_SHARE);
             let others = journal + taken.index_bytes + voter.used_bytes() + voter.reserve_bytes();
             growth_bytes = growth_bytes.min(signed(capacity) - signed(others + taken.file_bytes));
+            let in_use = journal + taken.index_bytes + taken.file_bytes - taken.free_file_bytes;
+            voter_quota_bytes = Some(capacity.saturating_sub(in_use));
         }
         let capacity_bytes = taken.file_bytes.saturating_add_signed(growth_bytes);
         let smallest = USUAL_MIN_SEGMENT_BYTES.min(capacity_bytes / SEGMENTS_IN_A_TINY_STORE);
@@ -69,6 +75,7 @@ impl Budget {
             free_file_bytes: taken.free_file_bytes,
             segment_bytes,
             max_open_segments: max_open as usize,
+            voter_quota_bytes,
         }
     }
 

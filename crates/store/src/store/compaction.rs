@@ -110,7 +110,10 @@ impl Store {
         }
         // Less than a segment may be in pieces that no frame fits, so it counts as nothing.
         let free_bytes = (free.max(0) as u64).saturating_sub(budget.segment_bytes);
-        Ok(Space { capacity_bytes: budget.capacity_bytes, free_bytes, ..Space::default() })
+        // Neither that segment nor the one for compaction is for chunks, so an empty store is all free.
+        let capacity_bytes = budget.capacity_bytes.saturating_sub(2 * budget.segment_bytes);
+        self.config.voter_space.set_quota(budget.voter_quota_bytes);
+        Ok(Space { capacity_bytes, free_bytes, ..Space::default() })
     }
 
     pub(super) fn compact(&self, compactor: &mut Compactor) -> Progress {

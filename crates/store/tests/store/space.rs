@@ -96,6 +96,19 @@ fn the_voters_space_comes_before_chunks() {
 }
 
 #[test]
+fn an_empty_store_is_all_free_and_a_full_one_leaves_the_voter_only_its_reserve() {
+    let config = small_config(CAPACITY);
+    let (store, _) = Store::open(SimDisk::new(0).shared(), config.clone()).unwrap();
+    config.voter_space.set(0, CAPACITY / 4);
+    let empty = space(&store);
+    assert_eq!(empty.free_bytes, empty.capacity_bytes);
+    fill(&store, 30_000, |n| format!("old/{n}"));
+    space(&store);
+    let quota = config.voter_space.quota_bytes().unwrap();
+    assert!((CAPACITY / 5..CAPACITY / 3).contains(&quota), "{quota}");
+}
+
+#[test]
 fn mixed_segments_are_compacted_even_after_the_voter_has_taken_the_last_room() {
     let config = small_config(CAPACITY);
     let (store, _) = Store::open(SimDisk::new(0).shared(), config.clone()).unwrap();

@@ -281,6 +281,11 @@ impl Cluster {
         voter.wake = self.now;
     }
 
+    pub fn set_quota(&mut self, server: u16, bytes: u64) {
+        let voter = self.voters.get_mut(&server).unwrap();
+        voter.core.on_input(self.now, VoterInput::Quota(Some(bytes)), &mut voter.out);
+    }
+
     pub fn run(&mut self, span: Duration) {
         (0..span.as_millis()).for_each(|_| self.step());
     }
