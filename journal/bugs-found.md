@@ -703,3 +703,11 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** when a suspect that the log has kept is silent, late or refusing, the writer ends the round's transfers and names its suspects afresh;
   `a_retry_replaces_a_suspect_that_died_between_its_claim_and_its_verdict`. Renewing the suspicion within the old transfers would have been wrong: a late verdict on the old
   claim would confirm a holder that the new claims were about to replace.
+
+## A cluster that was full for 1.2 s took no write for 3.1 s
+
+- **Showed:** in the first run of `a_full_cluster_refuses_early_but_a_moment_of_fullness_costs_no_frame`, which lost 46 of 320 frames.
+- **Cause:** the news that there was room again travelled slowly. A voter looked at its disk twice a second, and only stopped saying that it was short of space, which the leader
+  noticed a second later. Writers had been refused all that time by servers that were not on the voters' list, so they had backed off to their longest pause between probes.
+- **Fix:** a voter that is short looks ten times a second and says when it has room, and a follower passes a server's room on at once. While the voters are full, a writer
+  counts every server as listed, so it tries them all as soon as that ends.

@@ -35,6 +35,8 @@ pub(crate) enum Council {
     Alive(Vec<ServerId>),
     /// To the leader, on each tick for as long as it is true.
     ShortOfSpace,
+    /// To the leader, once, when that ends. If it is lost, the last report runs out.
+    HasRoom,
     AskStatus(u64),
 
     /// From the leader, on each tick and when `overloaded` changes.
@@ -78,6 +80,7 @@ impl Council {
             Council::Raft(message) if !message.is_append() => Lane::Control,
             Council::Alive { .. }
             | Council::ShortOfSpace
+            | Council::HasRoom
             | Council::Beacon { .. }
             | Council::PageStored { .. } => Lane::Control,
             _ => Lane::Bulk,

@@ -20,6 +20,8 @@ use crate::{Out, VoterEffect};
 
 /// A voter writes about 40 MB a second at the log's top speed.
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
+/// Writes may be waiting for a voter that is short of space, so it looks more often.
+const MEASURE_EVERY_WHILE_SHORT: Duration = Duration::from_millis(100);
 /// Room for the log that is kept, a checkpoint and a step of compaction.
 const BASE_RESERVE_BYTES: u64 = 192 << 20;
 /// A voter with less than this free is short of space. It is enough for the writes that are under
@@ -76,7 +78,6 @@ impl Headroom {
     }
 
     pub fn on_measured(&mut self, now: Time, usage: DiskUsage, out: &mut Out) {
-        self.measure_at = now + MEASURE_EVERY;
         let extra = if self.is_short { HYSTERESIS_BYTES } else { 0 };
         let used_bytes = usage.log_bytes + usage.table_bytes;
         let is_short = usage.free_bytes < MIN_FREE_BYTES + extra
@@ -90,6 +91,7 @@ impl Headroom {
             );
         }
         self.is_short = is_short;
+        self.measure_at = now + if is_short { MEASURE_EVERY_WHILE_SHORT } else { MEASURE_EVERY };
         self.table_bytes = usage.table_bytes;
         out.effects.push(VoterEffect::Space {
             used_bytes,
@@ -110,6 +112,10 @@ impl Headroom {
     pub fn on_report(&mut self, now: Time, from: ServerId) {
         self.reports.retain(|_, at| now - *at < REPORT_LASTS);
         self.reports.insert(from, now);
+    }
+
+    pub fn on_room_reported(&mut self, from: ServerId) {
+        self.reports.remove(&from);
     }
 
     /// The voters that are short of space, in order. Only the leader hears of the others.

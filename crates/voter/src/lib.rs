@@ -66,7 +66,7 @@ pub enum VoterInput {
 pub enum VoterEffect {
     /// To be run, and its result handed back as [`VoterInput::Worked`].
     Work(Work),
-    /// Comes about twice a second. Chunks on the same disk should leave `reserve_bytes` free, on top
+    /// Comes at least about twice a second. Chunks on the same disk should leave `reserve_bytes` free, on top
     /// of the `used_bytes` that the voter's folder takes now.
     Space { used_bytes: u64, reserve_bytes: u64 },
     /// The seat was removed, and its folder can go. The core does nothing more.

@@ -209,7 +209,14 @@ impl VoterCore {
                 }
             }
             Done::Page(page) => self.outbound.on_page(page),
-            Done::Measured(usage) => self.headroom.on_measured(now, usage, out),
+            Done::Measured(usage) => {
+                let was_short = self.headroom.is_short();
+                self.headroom.on_measured(now, usage, out);
+                let has_room_again = was_short && !self.headroom.is_short();
+                if let Some(leader) = self.other_leader().filter(|_| has_room_again) {
+                    self.say(now, leader, &Council::HasRoom, &mut out.net);
+                }
+            }
             Done::Scrubbed(scrubbed) => self.scrubber.on_scrubbed(now, scrubbed),
             Done::Survey(findings) => {
                 if let Some(office) = &mut self.office {

@@ -313,9 +313,7 @@ impl Core for ClientCore {
                 return self.on_reply(number, reply);
             }
             Heard::FromVoter(Message::FullServers(full)) => {
-                self.sender.set_full_servers(now, &full);
-                self.fullness.full_servers = full;
-                return;
+                return self.fullness.set_full_servers(full);
             }
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
@@ -362,9 +360,13 @@ impl Core for ClientCore {
             self.sender.on_majority_back();
         }
         self.had_leader = has_leader;
+        self.fullness.set_voters_are_full(self.attachment.status().full);
+        if let Some(full) = self.fullness.take_news(self.attachment.map()) {
+            self.sender.set_full_servers(now, &full);
+        }
         if now >= self.review_at || standing != self.reviewed {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
-            self.fullness.review(now, self.attachment.map(), self.attachment.status().full);
+            self.fullness.review(now, self.attachment.map());
             // Thousands of writes may be queued, just when there is no time to advance them all.
             let in_touch = !self.attachment.majority_lost(now);
             let waits = |open: &Open| {

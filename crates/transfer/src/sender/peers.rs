@@ -193,7 +193,8 @@ impl Peer {
             self.begin_rest(now);
         } else if self.health == Health::Refusing(Refusal::NoSpace) {
             self.health = Health::Good;
-            self.rests_until = now;
+            // It may hear of the room a moment later than we do, and refuse once more.
+            (self.rests_until, self.rests) = (now, 0);
         }
     }
 

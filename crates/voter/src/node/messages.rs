@@ -135,7 +135,14 @@ impl VoterCore {
                     self.intake.push(&Command::Unexplained { server, copies });
                 }
             }
-            (Message::Space(space), Role::Server(server)) => self.spaces.on_report(server, space),
+            (Message::Space(space), Role::Server(server)) => {
+                let was_full = self.spaces.get(server).is_some_and(|it| it.is_full());
+                self.spaces.on_report(server, space);
+                // Writes may be waiting for this. The leader still gathers such news until its tick.
+                if was_full && !space.is_full() && self.office.is_none() {
+                    self.share_spaces(now, net);
+                }
+            }
             (Message::Reported { complete }, Role::Server(server)) => {
                 self.on_reported(server, complete, net)
             }
@@ -265,6 +272,7 @@ impl VoterCore {
                 self.outbound.on_stored(now, from, transfer, next)
             }
             Council::ShortOfSpace if seated => self.headroom.on_report(now, from),
+            Council::HasRoom => self.headroom.on_room_reported(from),
             Council::Beacon { committed, overloaded, full } if leads => {
                 self.headroom.log_is_full = full;
                 self.gauge.on_beacon(committed, overloaded);
