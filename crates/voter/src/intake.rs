@@ -1,14 +1,17 @@
 //! Commands on their way into the log.
 //!
-//! No timer delays a batch. A follower forwards what one turn gathered; the leader proposes at once
-//! unless several entries are already on their way. So entries are as large as the log is busy.
+//! No timer delays a decision. A follower forwards what one turn gathered; the leader proposes at
+//! once unless several entries are already on their way, or the batch can decide nothing (see
+//! [`Deferral`]). So entries are as large as the log is busy.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use chunkcast_placement::Command;
-use chunkcast_wire::Claims;
 use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{Claims, Time};
+
+use crate::deferral::Deferral;
 
 /// Beyond this, commands are dropped. The servers' windows keep the queue well below it.
 const MAX_QUEUED_BYTES: usize = 48 << 20;
@@ -27,6 +30,7 @@ pub(crate) struct Intake {
     batches: VecDeque<Vec<u8>>,
     bytes: usize,
     losses: u32,
+    deferral: Deferral,
 }
 
 impl Intake {
@@ -48,6 +52,7 @@ impl Intake {
         if !self.batches.is_empty() {
             self.batches.clear();
             self.bytes = 0;
+            self.deferral.start_next_batch();
             self.report_loss();
         }
     }
@@ -86,15 +91,23 @@ impl Intake {
     }
 
     /// The next batch, if it should be proposed with so many entries not yet committed.
-    pub fn due(&self, in_flight: u64) -> Option<&[u8]> {
+    pub fn due(&mut self, now: Time, in_flight: u64) -> Option<&[u8]> {
         let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
         let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
-        self.batches.front().filter(|_| full || in_flight < window).map(Vec::as_slice)
+        let batch = self.batches.front().filter(|_| full || in_flight < window)?;
+        let is_ripe = self.deferral.propose_at(now, batch) <= now;
+        (is_ripe || self.batches.len() > 1).then_some(batch)
+    }
+
+    /// When a deferred batch becomes due.
+    pub fn wake_at(&self, now: Time) -> Time {
+        self.deferral.deadline().filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
     pub fn pop(&mut self) -> Option<Bytes> {
         let batch = self.batches.pop_front()?;
         self.bytes -= batch.len();
+        self.deferral.start_next_batch();
         Some(batch.into())
     }
 }
@@ -120,10 +133,10 @@ mod tests {
     fn a_small_batch_waits_only_for_a_busy_log() {
         let mut intake = Intake::default();
         intake.push_claims(claims(1));
-        assert!(intake.due(0).is_some());
-        assert!(intake.due(MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
+        assert!(intake.due(Time::ZERO, 0).is_some());
+        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
         intake.push_claims(claims(1000));
-        assert!(intake.due(MAX_SMALL_ENTRIES_IN_FLIGHT).is_some());
+        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_some());
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! single records, which the table mostly answers from memory.
 
 mod council;
+mod deferral;
 mod folder;
 mod gauge;
 mod guests;

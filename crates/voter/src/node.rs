@@ -258,6 +258,7 @@ impl VoterCore {
         }
         // A commit may just have made room for the next batch.
         unfinished |= self.pass_on_commands(now, &mut out.net);
+        wake = wake.min(self.intake.wake_at(now));
 
         if !self.inbound.is_installing() {
             wake = wake.min(self.heal(now, out)?);
@@ -439,7 +440,7 @@ impl VoterCore {
             let since_1970 = self.calendar.map(|(read_at, reading)| reading + (now - read_at));
             let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
             while let Some(batch) =
-                self.intake.due(self.replica.last_index() - self.replica.commit_index())
+                self.intake.due(now, self.replica.last_index() - self.replica.commit_index())
                 && self.replica.propose(dated_entry(batch, time)).is_ok()
             {
                 self.intake.pop();
