@@ -711,3 +711,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   noticed a second later. Writers had been refused all that time by servers that were not on the voters' list, so they had backed off to their longest pause between probes.
 - **Fix:** a voter that is short looks ten times a second and says when it has room, and a follower passes a server's room on at once. While the voters are full, a writer
   counts every server as listed, so it tries them all as soon as that ends.
+
+## The allocator took huge pages away from chunk buffers
+
+- **Showed:** in a profile, where pinning the pages of direct writes took 2.5% of all CPU, although a buffer of 4 MiB should be two pages.
+- **Cause:** mimalloc's `no_thp`, which commit 6303947 chose to keep idle servers small, turns huge pages off for the whole process. `madvise` still succeeded.
+- **Fix:** `main` allows them again where they are asked for; `the_program_may_have_huge_pages_wherever_its_parent_may`.

@@ -137,6 +137,7 @@ enum Command {
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    chunkcast_sys::allow_advised_huge_pages();
     let arguments = Arguments::parse();
     let is_node =
         matches!(arguments.command, Command::Server(_) | Command::Relay(_) | Command::Lab(_));

@@ -102,3 +102,21 @@ pub fn prefetch(bytes: &[u8]) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = bytes;
 }
+
+/// Lets this process have transparent huge pages where it asks for them with `madvise`.
+///
+/// Our allocator is built to do without huge pages, and to that end it turns them off for the whole
+/// process as it starts. That would also take them from the buffers of large chunks.
+pub fn allow_advised_huge_pages() {
+    /// `PR_THP_DISABLE_EXCEPT_ADVISED`, which Linux has had since 6.18.
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    let set = |disable: libc::c_ulong, flags: libc::c_ulong| {
+        let unused: libc::c_ulong = 0;
+        // SAFETY: takes no pointers.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, disable, flags, unused, unused) == 0 }
+    };
+    if !set(1, EXCEPT_ADVISED) {
+        // An older kernel follows the machine's policy. If that is `always`, the heap grows a little.
+        set(0, 0);
+    }
+}

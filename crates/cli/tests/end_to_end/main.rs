@@ -7,6 +7,7 @@ mod by_hand;
 mod faults;
 mod first_day;
 mod honest_answers;
+mod huge_pages;
 mod lab;
 mod operators;
 mod real_machines;
