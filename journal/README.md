@@ -34,6 +34,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Batching claims without a timer](claim-batching.md)
 - [Offering the log more than it can commit](log-overload.md)
 - [Slow is not dead](slow-is-not-dead.md)
+- [A window of questions for each server](questions-per-server.md)
 - [Reads without a leader](reads-without-a-leader.md)
 - [A share for each key](client-shares.md)
 - [Keeping 288 million records](placement-table.md)

@@ -669,13 +669,19 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   Server 8 was neither confirmed nor waited for any more, so it became a suspect.
 - **Fix:** such a holder is asked to verify its copy; `a_holder_that_answered_a_first_attempt_is_asked_to_verify_when_it_becomes_a_retry`.
 
-## Open: `no-majority` while three of five voters were only slow
+## `no-majority` while three of five voters were only slow
 
 - **Showed:** seed 6453 at commit 4a24882, as *no-majority-has-cause*, for nine puts of one writer. Three voters' links ran at 2 Mb/s, behind 4 MiB of buffer, for 2.5 s.
 - **Cause:** the proof of a majority that the voters gave grew steadily older, to 1.6 s. The writer's own passed 1.7 s about 12 ms before the fault ended.
-  The probes seem to wait in the slow ports' queues, which writers kept filling: each of those ports received about 1,200 offers in that time.
-- **Not mended.** No write was lost. Such a delay cannot be told from a partition within the promised 2 s, so the queue itself must be kept short:
-  writers would have to stop sending to groups that contain a port whose answers are that late.
+  The probes did have priority over data, but so have offers, and writers repeated theirs at three times the rate of those links.
+- **Fix:** [a window of questions for each server](questions-per-server.md), and a silent server gets no new transfers until it has caught up with them;
+  `repeated_offers_do_not_bury_the_proofs_of_a_slow_majority`, `offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority`.
+
+## Open: `no-majority` when dozens of writers share voters' links of 2 Mb/s
+
+- **Showed:** the scenario of the entry above with more writers: in one run of eight with 16, and in 12 of 16 with 32 or 64.
+- **Cause:** each writer bounds what it sends to a server, but the sum of 32 such bounds takes over a second at 2 Mb/s.
+- **Not mended yet.** [The journal](questions-per-server.md#what-remains) has what was tried.
 
 ## Open: with large chunks, goodput falls above capacity, and some frames wait for most of the run
 

@@ -208,6 +208,10 @@ pub const BUSY_SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(20));
 /// A writer with fewer than three usable servers repeats an unanswered probe after this long.
 pub const BLOCKED_PROBE_REPEAT: Duration = ms(50);
 
+/// The longest pause between polls of a server that has a whole window of questions to answer. If
+/// they were lost, this is how late the writer learns that the server is back.
+pub const FULL_WINDOW_POLL_MAX: Duration = ms(100);
+
 /// With no progress for this long a write starts afresh, whatever its members say. A disk gets six
 /// times as long, as more copies would only lengthen a queue that all servers may share.
 pub const WRITE_STALL: Duration = ms(5000);

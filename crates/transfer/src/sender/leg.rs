@@ -30,9 +30,11 @@ const LONGEST_PORT_QUEUE: Duration = Duration::from_millis(100);
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Occasion {
+    /// We have waited long enough for news, and have none to give.
+    Repeat,
     /// We have run out of things to send, so a lost tail would not show otherwise.
     Marker,
-    /// Duties have changed, or we have waited long enough for news.
+    /// Duties have changed, or an offer that has news is also overdue.
     Poll,
 }
 
@@ -108,7 +110,8 @@ impl Leg {
         shared.peers.on_chosen(keepers);
         leg.leave_out_slow(now, shared);
         let asked = leg.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
-        leg.offer(now, asked.collect(), payload, shared, net);
+        let offer = leg.next_offer(now, asked.collect(), payload, shared);
+        shared.outlet.control(now, to, Control::Offer(offer), net);
         leg
     }
 
@@ -151,8 +154,13 @@ impl Leg {
     pub fn ask_the_silent(&mut self, now: Time, gap: Duration, shared: &Shared) {
         let gap = gap.max(self.least_gap(shared));
         if now - self.offered_at >= gap && self.members.iter().any(|member| member.silent) {
-            self.owed = Some(Occasion::Poll);
+            self.owed = Some(self.overdue_occasion());
         }
+    }
+
+    fn overdue_occasion(&self) -> Occasion {
+        let has_news = self.owed.is_some_and(|it| it > Occasion::Repeat) || self.spares_dismissed;
+        if has_news { Occasion::Poll } else { Occasion::Repeat }
     }
 
     fn paced(&self) -> impl Iterator<Item = &Member> {
@@ -331,7 +339,7 @@ impl Leg {
         if self.owed.is_none() && self.only_awaits_news() {
             return self.poll_overdue_members(now, payload, shared);
         }
-        let due = (self.offer_due_at(payload, shared) <= now).then_some(Occasion::Poll);
+        let due = (self.offer_due_at(payload, shared) <= now).then(|| self.overdue_occasion());
         if due.is_some() {
             self.was_overdue = true;
             if self.members.iter().any(|member| !member.silent && member.question.is_some()) {
@@ -339,7 +347,7 @@ impl Leg {
             }
         }
         if let Some(occasion) = self.owed.take().max(due) {
-            let poll = occasion == Occasion::Poll;
+            let poll = occasion != Occasion::Marker;
             self.polls += u32::from(poll);
             let blocks = |member: &Member| member.is_paced() && member.limit <= self.sent;
             let asked = self.members.iter().map(|member| {
@@ -347,7 +355,11 @@ impl Leg {
                 member.question.is_some()
                     || (poll && (member.is_awaited() || (unfinished && blocks(member))))
             });
-            self.offer(now, asked.collect(), payload, shared, net);
+            let offer = self.next_offer(now, asked.collect(), payload, shared);
+            match occasion {
+                Occasion::Repeat => shared.repeat_offer(now, self.to, offer, net),
+                _ => shared.outlet.control(now, self.to, Control::Offer(offer), net),
+            }
         }
         let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
         let gives_up = gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER);
@@ -462,14 +474,13 @@ impl Leg {
         members.map(ask).collect()
     }
 
-    fn offer(
+    fn next_offer(
         &mut self,
         now: Time,
         asked: Vec<bool>,
         payload: &Payload,
-        shared: &mut Shared,
-        net: &mut NetOut,
-    ) {
+        shared: &Shared,
+    ) -> Offer {
         self.serial += 1;
         self.offered_at = now;
         self.spares_dismissed = false;
@@ -479,7 +490,7 @@ impl Leg {
             }
             Duty { server: member.server, keep: member.keep, answer }
         });
-        let offer = Offer {
+        Offer {
             transfer: self.id,
             serial: self.serial,
             chunks: payload.chunks.clone(),
@@ -492,7 +503,6 @@ impl Leg {
             round_trip_us: shared.timing.round_trip().as_micros() as u32,
             oldest_open: shared.ids_back_to_oldest(self.id),
             suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
-        };
-        shared.outlet.control(now, self.to, Control::Offer(offer), net);
+        }
     }
 }

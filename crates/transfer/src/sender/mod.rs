@@ -9,6 +9,7 @@ mod member;
 mod outlet;
 mod payload;
 mod peers;
+mod questions;
 mod repairs;
 mod route;
 mod shared;
@@ -340,7 +341,8 @@ impl Sender {
         if let Some(stamp) = report.arrived {
             self.shared.egress.on_arrived(now, stamp);
         }
-        if let Some(took) = self.shared.peers.on_report(now, report) {
+        if let Some(took) = self.shared.peers.on_report(now, report, self.shared.timing.patience())
+        {
             self.shared.timing.on_answer(now, took);
         }
     }

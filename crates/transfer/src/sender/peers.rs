@@ -9,6 +9,7 @@ use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stam
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use super::questions::QuestionWindow;
 use crate::from_kb_s;
 
 /// An older report is no ground to prefer or to avoid a server.
@@ -67,6 +68,7 @@ pub struct Peer {
     /// When it last ended a silence. Answers to older questions measure that, not the network.
     back_at: Option<Time>,
     pub round_trip: Duration,
+    pub questions: QuestionWindow,
     /// Wire bytes a second.
     pub share: f64,
     pub capacity: f64,
@@ -95,6 +97,7 @@ impl Peer {
             heard_at: None,
             back_at: None,
             round_trip: Duration::ZERO,
+            questions: QuestionWindow::default(),
             share: f64::INFINITY,
             capacity: f64::INFINITY,
             load: 0.0,
@@ -316,7 +319,12 @@ impl Peers {
     }
 
     /// Returns the round trip that the report measures, if it does.
-    pub fn on_report(&mut self, now: Time, report: &Report) -> Option<Duration> {
+    pub fn on_report(
+        &mut self,
+        now: Time,
+        report: &Report,
+        patience: Duration,
+    ) -> Option<Duration> {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
         self.load += (load - self.load) / 64.0;
@@ -328,8 +336,15 @@ impl Peers {
 
         let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());
         let took = echo.map(Duration::from_micros);
+        if let Some(took) = took {
+            // A stamp is in whole microseconds.
+            peer.questions.on_answer(Time((now.0 + 1000).saturating_sub(took.as_nanos() as u64)));
+        }
         let took = took.filter(|&took| peer.back_at.is_none_or(|at| took <= now - at));
-        if peer.health == Health::Silent {
+        if peer.health == Health::Silent && peer.questions.longest_wait(now) > patience {
+            // It is working through a queue. New transfers would only find it silent again.
+            return None;
+        } else if peer.health == Health::Silent {
             (peer.back_at, peer.rests_until) = (Some(now), now);
         } else if let Some(took) = took {
             peer.round_trip =

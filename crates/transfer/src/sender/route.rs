@@ -84,6 +84,17 @@ impl Router {
         Router { groups: groups.collect(), servers: map.members.keys().copied().collect() }
     }
 
+    /// The servers whose ports get what is sent to a group's address, be they usable or not.
+    pub fn listeners(&self, to: Addr) -> &[ServerId] {
+        let Some(group) = self.groups.iter().find(|it| it.lanes.contains(&to)) else { return &[] };
+        let (first, second) = group.members.split_at(REPLICAS.min(group.members.len()));
+        match group.lanes.iter().position(|&lane| lane == to) {
+            Some(1) => first,
+            Some(2) => second,
+            _ => &group.members,
+        }
+    }
+
     /// The idlest usable group of those that `id` ranks first.
     pub fn group(&self, id: &ChunkId, may_narrow: bool, outlook: &mut Outlook) -> Option<Route> {
         let hash = hash_of(id);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Control, DATA_OVERHEAD_BYTES, NetOut, Poll, REPLICAS, ServerId, Stamp, Suspicion, Time,
-    TransferId,
+    Addr, Control, DATA_OVERHEAD_BYTES, NetOut, Offer, Poll, REPLICAS, ServerId, Stamp, Suspicion,
+    Time, TransferId, codec,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -202,7 +202,42 @@ impl Shared {
         transfers: Vec<TransferId>,
         net: &mut NetOut,
     ) {
-        let poll = Poll { stamp: Stamp::of(now), transfers };
-        self.outlet.control(now, self.peers[server].addr, Control::Poll(poll), net);
+        let peer = &mut self.peers[server];
+        if peer.questions.may_poll(now) || planted(Flaw::NoWriteWindow) {
+            let poll = Control::Poll(Poll { stamp: Stamp::of(now), transfers });
+            peer.questions.on_asked(now, wire_bytes(&poll));
+            self.outlet.control(now, peer.addr, poll, net);
+        }
     }
+
+    /// Sends an offer that only asks again for answers, within each server's window of questions.
+    /// If it would reach a server whose window is full, it goes by unicast to the others that it asks.
+    pub fn repeat_offer(&mut self, now: Time, to: Addr, offer: Offer, net: &mut NetOut) {
+        let asked = offer.duties.iter().filter(|duty| duty.answer).map(|duty| duty.server);
+        let asked: Vec<ServerId> = asked.collect();
+        let is_full = |peers: &Peers, server: ServerId| {
+            peers[server].questions.is_full() && !planted(Flaw::NoWriteWindow)
+        };
+        let mut reached = asked.iter().chain(self.router.listeners(to));
+        let goes_to_all = !reached.any(|&server| is_full(&self.peers, server));
+        let offer = Control::Offer(offer);
+        let bytes = wire_bytes(&offer);
+        for server in asked {
+            if is_full(&self.peers, server) {
+                self.probe(now, server, net);
+                continue;
+            }
+            self.peers[server].questions.on_asked(now, bytes);
+            if !goes_to_all {
+                self.outlet.control(now, self.peers[server].addr, offer.clone(), net);
+            }
+        }
+        if goes_to_all {
+            self.outlet.control(now, to, offer, net);
+        }
+    }
+}
+
+fn wire_bytes(control: &Control) -> usize {
+    codec::encode(control).len() + DATA_OVERHEAD_BYTES
 }
