@@ -69,7 +69,8 @@ pub struct Percentiles {
 }
 
 /// A frame is one ID. It is acknowledged when any write of that ID is, and it waits from when the
-/// first was due, across refusals; one that is never acknowledged waits until the run ends.
+/// first was due, across refusals; one that is never acknowledged waits until it is refused as
+/// retired, or else until the run ends.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     pub fabric: String,

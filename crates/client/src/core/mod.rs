@@ -6,6 +6,7 @@ mod fullness;
 mod put;
 mod question;
 mod read;
+mod retired_runs;
 mod roll_call;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +16,7 @@ use chunkcast_links::{Attachment, Fetcher, Heard};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    ServerId, Source, StreamEvent, StreamId, Time, timeouts,
+    ServerId, Source, StreamEvent, StreamId, Time, Verdict, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -26,6 +27,7 @@ use self::fullness::Fullness;
 use self::put::Put;
 use self::question::Errand;
 use self::read::Read;
+use self::retired_runs::RetiredRuns;
 use crate::Error;
 
 /// How often all calls are looked at, for deadlines and for what the attachment says.
@@ -46,6 +48,7 @@ pub struct ClientCore {
     fetcher: Fetcher,
     fallback: FallbackLookup,
     fullness: Fullness,
+    retired_runs: RetiredRuns,
     /// The calls to which the voter owes a reply.
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
@@ -136,6 +139,7 @@ impl ClientCore {
             fetcher: Fetcher::new(seed),
             fallback: FallbackLookup::new(seed),
             fullness: Fullness::default(),
+            retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: BTreeMap::new(),
@@ -194,6 +198,18 @@ impl ClientCore {
         }
     }
 
+    /// The log has said that `id` is retired, so no other write to its run can succeed either.
+    fn end_writes_to_run_of(&mut self, id: &ChunkId) {
+        let Some(run) = self.retired_runs.learn(id) else { return };
+        let from_first = self.by_id.range((run.first_id(), 0)..);
+        let in_run = from_first.take_while(|(id, _)| id.as_str().starts_with(run.prefix()));
+        for token in in_run.map(|&(_, token)| token).collect::<Vec<_>>() {
+            if let Some(Task::Put(put)) = self.stir(token) {
+                put.on_retired();
+            }
+        }
+    }
+
     fn take_news(&mut self, now: Time) {
         while let Some(event) = self.sender.next_event() {
             let (SenderEvent::Decided { token, .. }
@@ -201,6 +217,11 @@ impl ClientCore {
             | SenderEvent::Shed { token }) = event;
             let Some(Task::Put(put)) = self.stir(token) else { continue };
             match event {
+                SenderEvent::Decided { verdict: Verdict::Retired, .. } => {
+                    put.on_retired();
+                    let id = put.chunk.id.clone();
+                    self.end_writes_to_run_of(&id);
+                }
                 SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
                 SenderEvent::Shed { .. } => put.on_shed(),
@@ -283,7 +304,13 @@ impl Core for ClientCore {
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
         };
         let task = match call {
-            Call::Put { chunk, bytes } => Task::Put(Put::new(chunk, bytes)),
+            Call::Put { chunk, bytes } => {
+                let mut put = Put::new(chunk, bytes);
+                if self.retired_runs.covers(&put.chunk.id) {
+                    put.on_retired();
+                }
+                Task::Put(put)
+            }
             Call::Get(id) => Task::Read(Read::new(now, id, true)),
             Call::Locate(id) => Task::Read(Read::new(now, id, false)),
             Call::AskVoter(request) => Task::Errand(Errand::new(None, request)),

@@ -80,13 +80,20 @@ impl Put {
         self.state = State::Shed;
     }
 
+    /// A write that has its placement already came before the retirement, and goes on.
+    pub fn on_retired(&mut self) {
+        if matches!(self.state, State::New | State::Sending) {
+            self.state = State::Retired;
+        }
+    }
+
     pub fn on_verdict(&mut self, now: Time, by: ServerId, verdict: Verdict) {
         let placement = match verdict {
             Verdict::Placed(it) | Verdict::Found(it) | Verdict::Short(it) => it,
-            Verdict::Conflict | Verdict::Retired => {
+            Verdict::Retired => return self.on_retired(),
+            Verdict::Conflict => {
                 if self.is_sending() {
-                    self.state =
-                        if verdict == Verdict::Retired { State::Retired } else { State::Conflict };
+                    self.state = State::Conflict;
                 }
                 return;
             }

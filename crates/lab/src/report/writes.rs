@@ -62,7 +62,9 @@ impl Writes {
         let mut changes = Vec::new();
         for of_id in puts.chunk_by(|a, b| a.id == b.id) {
             let ack = of_id.iter().filter(acked).min_by_key(|op| op.return_ns);
-            let (winner, end) = ack.map_or((of_id[0], run_end), |ack| (ack, ack.return_ns));
+            let retired = of_id.iter().filter(|op| op.outcome == Outcome::Retired);
+            let given_up = retired.map(|op| op.return_ns).min().unwrap_or(run_end);
+            let (winner, end) = ack.map_or((of_id[0], given_up), |ack| (ack, ack.return_ns));
             writes.frames.push(Frame {
                 host: winner.host,
                 size: size(winner),
