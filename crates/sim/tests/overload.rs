@@ -66,3 +66,40 @@ fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
         }
     });
 }
+
+/// `failure-at-peak.toml` with one writer far busier than the others, at 90% of the disks' 200 chunks a
+/// second. While two servers are out, that is all that the others can take.
+#[test]
+fn faults_at_nine_tenths_of_the_disks_peak_lose_no_frame() {
+    let workload = include_str!("../../../workloads/failure-at-peak.toml");
+    let run_seed = |seed: u64| {
+        let at_peak = ["disk.write_mb_s=100", "writers.chunks_per_s=180", "writers.skew=1"];
+        let mut settings = Vec::from(at_peak.map(String::from));
+        settings.push(format!("seed={seed}"));
+        let workload = Workload::parse(workload, &settings).unwrap();
+        let report = run(&workload, Transport::Multicast).unwrap().0;
+        assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    };
+    std::thread::scope(|scope| {
+        for seed in 1..=2 {
+            scope.spawn(move || run_seed(seed));
+        }
+    });
+}
+
+/// Six disks that take 50 MB/s in three copies are offered 70, and runs are retired on time.
+const FALLING_BEHIND: &str = r#"
+duration_s = 45
+warmup_s = 10
+drain_s = 1
+cluster.servers = 6
+disk.write_mb_s = 25
+runs = { length_s = 3, keep = 1 }
+writers = { count = 2, chunks_per_s = 70, sizes = [[1000000, 1]], rate_limit_mbit = 2000 }"#;
+
+#[test]
+fn late_frames_of_a_retired_run_do_not_take_the_disks_from_the_next_run() {
+    let workload = Workload::parse(FALLING_BEHIND, &[]).unwrap();
+    let report = run(&workload, Transport::Multicast).unwrap().0;
+    assert!(report.violations == 0 && report.goodput_mb_s > 40.0, "{report}");
+}

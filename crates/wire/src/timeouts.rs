@@ -179,6 +179,11 @@ pub const IDLE_LOOKUP_STREAM: Duration = ms(10_000);
 /// lets the window grow, and short enough that the backlog stays out of the servers' sockets.
 pub const WRITE_WINDOW_DELAY: Duration = ms(50);
 
+/// A writer has as many large writes on their way to the disks as were stored in this time, so the
+/// queues of saturated disks are a little longer than this. That is a few chunks even on a disk of
+/// 100 MB/s, which keeps every disk busy, and it leaves time to replace a disk that slows down.
+pub const DISK_WINDOW_DELAY: Duration = ms(150);
+
 /// The longest that a small chunk waits for others to share its transfer.
 pub const BATCH_DELAY_MAX: Duration = ms(50);
 

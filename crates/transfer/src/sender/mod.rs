@@ -443,6 +443,9 @@ impl Sender {
         let sending = self.sending.iter().map(|number| &self.writes[number]);
         let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
         let Some(write) = self.writes.get_mut(&number) else { return Ok(()) };
+        if !self.shared.window.disks_have_room(now, write.payload.bytes.len(), self.queue.len()) {
+            return Err(Time::NEVER);
+        }
         if !write.open(now, &engaged, &mut self.shared, net) {
             self.tell_queue_why();
             self.stuck_until = now + STUCK_RETRY;

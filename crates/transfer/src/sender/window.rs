@@ -16,12 +16,22 @@
 //!
 //! The few extra transfers make the rule fair. A saturated cluster gives each writer a rate in
 //! proportion to them, as in FAST TCP (Wei and others, IEEE/ACM Transactions on Networking, 2006).
+//!
+//! Large writes fill the disks' queues long before they fill that window. A write in a disk's queue
+//! cannot go elsewhere if the disk slows down, and a server whose queue is full refuses writes in no
+//! particular order. So the *disk window* applies the same rule to the large writes that are not yet
+//! on three disks. A write leaves it without waiting for the log, so the disks stay busy during an
+//! election.
+//!
+//! Equal rates would make the busiest writer bear the whole of any shortfall, and lose frames that
+//! the others had time to spare for. So the disk window's extra writes grow with the writer's own
+//! queue. Each writer's rate is then about in proportion to its queue, and all wait equally long.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::{WRITE_DURATION, WRITE_WINDOW_DELAY};
+use chunkcast_wire::timeouts::{DISK_WINDOW_DELAY, WRITE_DURATION, WRITE_WINDOW_DELAY};
 use chunkcast_wire::{Time, TimeoutEstimator};
 
 /// The transfers that may be open whatever has been decided lately.
@@ -30,6 +40,14 @@ const MIN_WINDOW: usize = 8;
 /// and its control traffic is a small part of its cost. It also pays to keep filling the disks while
 /// the log elects a leader.
 const FULL_WEIGHT_UP_TO_BYTES: usize = 256 << 10;
+/// The large writes that may be on their way to the disks whatever has been stored lately.
+const MIN_DISK_WINDOW: usize = 4;
+/// The disk window has one more place for each so many writes that wait in the writer's queue. These
+/// at most double it, or a long queue would move to the disks after all.
+const QUEUED_PER_EXTRA_WRITE: usize = 4;
+/// Disks finish chunks in bunches, and writes are opened just after each. A count over a single delay
+/// would follow those peaks, and not the rate.
+const DELAYS_AVERAGED: usize = 4;
 /// Weights are whole multiples of one over this, so that sums of them are exact.
 const WEIGHT_UNITS: usize = 32;
 /// Decisions that are closer together than this are remembered as one entry.
@@ -39,15 +57,47 @@ const GRAIN: Duration = Duration::from_millis(1);
 pub struct Slot {
     weight: usize,
     is_shared: bool,
+    /// Whether it is a large write that three disks have yet to store.
+    is_unstored: bool,
     opened_at: Time,
+}
+
+/// A sum over the recent past.
+struct RecentSum {
+    span: Duration,
+    /// The span and the grain bound its length.
+    entries: VecDeque<(Time, usize)>,
+    sum: usize,
+}
+
+impl RecentSum {
+    fn new(span: Duration) -> RecentSum {
+        RecentSum { span, entries: VecDeque::new(), sum: 0 }
+    }
+
+    fn add(&mut self, now: Time, amount: usize) {
+        self.sum = self.at(now) + amount;
+        match self.entries.back_mut() {
+            Some((at, sum)) if now - *at < GRAIN => *sum += amount,
+            _ => self.entries.push_back((now, amount)),
+        }
+    }
+
+    fn at(&mut self, now: Time) -> usize {
+        while let Some((_, amount)) = self.entries.pop_front_if(|(at, _)| now - *at > self.span) {
+            self.sum -= amount;
+        }
+        self.sum
+    }
 }
 
 pub struct WriteWindow {
     open_weight: usize,
     open_shared: usize,
-    /// The weight that was decided lately, and when. The delay and the grain bound its length.
-    decided: VecDeque<(Time, usize)>,
-    decided_weight: usize,
+    decided_weight: RecentSum,
+    /// The large writes that are open and not yet on three disks, and those that got there lately.
+    unstored: usize,
+    stored: RecentSum,
     last_decided_at: Time,
     duration: TimeoutEstimator,
 }
@@ -57,17 +107,24 @@ impl WriteWindow {
         WriteWindow {
             open_weight: 0,
             open_shared: 0,
-            decided: VecDeque::new(),
-            decided_weight: 0,
+            decided_weight: RecentSum::new(WRITE_WINDOW_DELAY),
+            unstored: 0,
+            stored: RecentSum::new(DISK_WINDOW_DELAY * DELAYS_AVERAGED as u32),
             last_decided_at: Time::ZERO,
             duration: TimeoutEstimator::new(WRITE_DURATION),
         }
     }
 
     pub fn has_room(&mut self, now: Time) -> bool {
-        self.forget_old_decisions(now);
-        let limit = MIN_WINDOW * WEIGHT_UNITS + self.decided_weight;
+        let limit = MIN_WINDOW * WEIGHT_UNITS + self.decided_weight.at(now);
         self.open_weight < limit || planted(Flaw::NoWriteWindow)
+    }
+
+    /// Whether the disks should be given a write of this size, which is the first of `queued`.
+    pub fn disks_have_room(&mut self, now: Time, bytes: usize, queued: usize) -> bool {
+        let stored = self.stored.at(now) / DELAYS_AVERAGED;
+        let limit = MIN_DISK_WINDOW + stored + (queued / QUEUED_PER_EXTRA_WRITE).min(stored);
+        bytes <= FULL_WEIGHT_UP_TO_BYTES || self.unstored < limit || planted(Flaw::NoWriteWindow)
     }
 
     /// The open writes that are batches of small chunks.
@@ -88,32 +145,32 @@ impl WriteWindow {
         let weight = (WEIGHT_UNITS * FULL_WEIGHT_UP_TO_BYTES / bytes.max(1)).clamp(1, WEIGHT_UNITS);
         self.open_weight += weight;
         self.open_shared += usize::from(is_shared);
-        Slot { weight, is_shared, opened_at: now }
+        let is_unstored = bytes > FULL_WEIGHT_UP_TO_BYTES;
+        self.unstored += usize::from(is_unstored);
+        Slot { weight, is_shared, is_unstored, opened_at: now }
+    }
+
+    /// Three keepers have the write on their disks, and it waits only for the log.
+    pub fn on_stored(&mut self, now: Time, slot: &mut Slot) {
+        if std::mem::take(&mut slot.is_unstored) {
+            self.unstored -= 1;
+            self.stored.add(now, 1);
+        }
     }
 
     /// The write was given up, or goes back to the queue.
     pub fn close(&mut self, slot: Slot) {
         self.open_weight -= slot.weight;
         self.open_shared -= usize::from(slot.is_shared);
+        self.unstored -= usize::from(slot.is_unstored);
     }
 
-    pub fn on_decided(&mut self, now: Time, slot: Slot) {
-        self.forget_old_decisions(now);
-        match self.decided.back_mut() {
-            Some((at, weight)) if now - *at < GRAIN => *weight += slot.weight,
-            _ => self.decided.push_back((now, slot.weight)),
-        }
-        self.decided_weight += slot.weight;
+    pub fn on_decided(&mut self, now: Time, mut slot: Slot) {
+        self.on_stored(now, &mut slot);
+        self.decided_weight.add(now, slot.weight);
         self.last_decided_at = now;
         self.duration.on_sample(now - slot.opened_at);
         self.close(slot);
-    }
-
-    fn forget_old_decisions(&mut self, now: Time) {
-        let is_old = |(at, _): &mut (Time, usize)| now - *at > WRITE_WINDOW_DELAY;
-        while let Some((_, weight)) = self.decided.pop_front_if(is_old) {
-            self.decided_weight -= weight;
-        }
     }
 }
 
@@ -154,6 +211,27 @@ mod tests {
     fn a_writer_that_comes_late_gets_an_equal_part() {
         let [(first, _), (late, _)] = saturate(&[0, 1000], 2, 5000)[..] else { panic!("two") };
         assert!(first.abs_diff(late) <= first / 5, "{first} and {late}");
+    }
+
+    #[test]
+    fn large_writes_wait_for_the_disks_and_not_for_the_log() {
+        const LARGE: usize = 4_000_000;
+        let mut window = WriteWindow::new();
+        let fill = |window: &mut WriteWindow, now: Time, queued: usize| -> Vec<Slot> {
+            let open = || {
+                let has_room = window.has_room(now) && window.disks_have_room(now, LARGE, queued);
+                has_room.then(|| window.open(now, LARGE, false))
+            };
+            std::iter::from_fn(open).collect()
+        };
+        let mut first = fill(&mut window, Time::ZERO, 1);
+        assert_eq!(first.len(), MIN_DISK_WINDOW);
+        assert!(window.disks_have_room(Time::ZERO, 1000, 1), "small writes are not held back");
+
+        first.iter_mut().for_each(|slot| window.on_stored(Time::ZERO, slot));
+        assert_eq!(fill(&mut window, Time::ZERO, 1).len(), MIN_DISK_WINDOW + 1);
+        assert_eq!(fill(&mut window, Time::ZERO, QUEUED_PER_EXTRA_WRITE).len(), 1);
+        assert_eq!(fill(&mut window, Time::ZERO, 10_000).len(), 0);
     }
 
     #[test]

@@ -229,6 +229,10 @@ impl Write {
         if member.cut_off {
             self.on_refusal(Refusal::NoMajority, shared);
         }
+        let stored = self.members().filter(|member| member.step >= Step::Stored).count();
+        if let Some(slot) = self.slot.as_mut().filter(|_| stored >= REPLICAS) {
+            shared.window.on_stored(now, slot);
+        }
     }
 
     fn settle_if_decided(&mut self, now: Time, leg: usize, shared: &mut Shared) {
