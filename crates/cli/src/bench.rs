@@ -83,6 +83,10 @@ pub struct Bench {
     /// Leave the cluster's folder, with its logs and data
     #[arg(long)]
     keep: bool,
+    /// End the load as soon as a frame is lost, and check what was written until then. The
+    /// simulator always runs to the end
+    #[arg(long)]
+    stop_at_loss: bool,
     #[command(flatten)]
     search: SearchArguments,
     /// Give each voter this many records first, at about 50 bytes each. They have no chunks behind
@@ -104,7 +108,7 @@ impl Bench {
             let dir = (!matches!(self.fabric, Fabric::Sim)).then_some(&*dir);
             return self.search.run(&workload, &self.arguments_for_probes(), dir, json);
         }
-        let Bench { fabric, transport, history, keep, dir, records, .. } = self;
+        let Bench { fabric, transport, history, keep, dir, records, stop_at_loss, .. } = self;
         if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
             bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
         }
@@ -121,6 +125,7 @@ impl Bench {
             keep,
             history: history.clone(),
             records,
+            stop_at_loss,
         };
         let outcome = match fabric {
             Fabric::Relay => run(&workload, &settings(FabricKind::Relay))?,
@@ -186,6 +191,7 @@ impl Demo {
             keep: false,
             history: None,
             records: 0,
+            stop_at_loss: false,
         };
         let outcome = run(&Workload::parse(include_str!("demo.toml"), &[])?, &settings)?;
         conclude(&outcome, json, &story(&outcome))

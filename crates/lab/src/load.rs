@@ -15,7 +15,7 @@ use chunkcast_wire::ChunkId;
 use self::operator::{Operator, Order};
 use self::reader::{Read, Reader};
 use self::writer::{Write, Writer};
-use crate::{Host, Nanos, Payload, SECOND, Workload};
+use crate::{Host, Nanos, Payload, SECOND, Workload, nanos};
 
 pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -45,6 +45,9 @@ pub struct Load {
     host: Host,
     role: Role,
     drain_end: Nanos,
+    /// How long a frame may wait before it is lost.
+    buffer: Nanos,
+    has_lost_frame: bool,
     tokens: u64,
     open: BTreeMap<u64, (Task, Nanos)>,
     answered: Vec<Answered>,
@@ -91,8 +94,32 @@ impl Load {
             Host::Conductor if workload.runs.keep > 0 => Role::Operator(Operator::new(workload)),
             Host::Server(_) | Host::Conductor => Role::Idle,
         };
-        let drain_end = workload.drain_end_ns();
-        Load { host, role, drain_end, tokens: 0, open: BTreeMap::new(), answered: Vec::new() }
+        Load {
+            host,
+            role,
+            drain_end: workload.drain_end_ns(),
+            buffer: nanos(workload.buffer_s),
+            has_lost_frame: false,
+            tokens: 0,
+            open: BTreeMap::new(),
+            answered: Vec::new(),
+        }
+    }
+
+    /// Whether the report is sure to count a lost frame of this host's.
+    pub fn has_lost_frame(&self) -> bool {
+        self.has_lost_frame
+    }
+
+    /// Ends the load early. The calls that were due before `now` are still made and waited for.
+    pub fn stop_at(&mut self, now: Nanos) {
+        let load_end = match &mut self.role {
+            Role::Writer(writer) => &mut writer.load_end,
+            Role::Reader(reader) => &mut reader.load_end,
+            Role::Operator(operator) => &mut operator.load_end,
+            Role::Idle => return,
+        };
+        *load_end = now.min(*load_end);
     }
 
     /// A call that is due. It counts as made at `now`.
@@ -120,7 +147,10 @@ impl Load {
     pub fn answer(&mut self, now: Nanos, token: u64, outcome: Outcome) {
         let Some((task, invoked)) = self.open.remove(&token) else { return };
         match (&mut self.role, &task) {
-            (Role::Writer(writer), Task::Write(write)) => writer.answered(now, write, &outcome),
+            (Role::Writer(writer), Task::Write(write)) => {
+                self.has_lost_frame |= now > write.due + self.buffer && !writer.has_twins();
+                writer.answered(now, write, &outcome)
+            }
             (Role::Reader(reader), Task::Read(read)) => reader.answered(read, &outcome),
             (Role::Operator(operator), Task::Order(order)) => {
                 operator.answered(now, order, &outcome)

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_check::{Audit, History};
+use chunkcast_check::{Audit, Call, History};
 use chunkcast_client::Client;
 use chunkcast_lab::{FaultKind, Report, Step, Workload};
 use serde::Serialize;
@@ -36,6 +36,8 @@ pub struct Settings {
     pub history: Option<PathBuf>,
     /// How many records the log holds before the load.
     pub records: u64,
+    /// Ends the load at the first lost frame. What was written until then is checked as usual.
+    pub stop_at_loss: bool,
 }
 
 /// What a run is doing.
@@ -117,7 +119,7 @@ pub fn run(
     })?;
     cluster.up()?;
     let admin = cluster.connect()?;
-    let clients = Clients::start(&cluster, workload, settings.transport)?;
+    let clients = Clients::start(&cluster, workload, settings)?;
 
     journal.phase("Running the load");
     let clock = clients.go(&cluster)?;
@@ -132,7 +134,14 @@ pub fn run(
     history.header = workload.history_header();
     let efforts = clients.collect(&cluster, &mut history)?;
     journal.survive(settle(&cluster, &admin, &history))?;
-    let measured = meter.finish(&admin, &efforts, settings, &mut history);
+    let mut measured = meter.finish(&admin, &efforts, settings, &mut history);
+    let mut workload = workload.clone();
+    if clients::stopped_at_loss(&cluster) {
+        let writes = history.ops.iter().filter(|op| matches!(op.call, Call::Put(_)));
+        let last_due = writes.map(|op| op.due_ns).max().unwrap_or(0);
+        workload.duration_s = Duration::from_nanos(last_due).as_secs_f64();
+        measured.notes.push("The load was ended early, because a frame was lost.".into());
+    }
     examine(&cluster, &admin, clock, &mut history, &mut journal)?;
 
     journal.phase("Checking the history");
@@ -141,7 +150,10 @@ pub fn run(
     let panics =
         slots.filter_map(|it| Some(format!("{} panicked:{}", it.name(), it.first_panic()?)));
     panics.for_each(|panic| journal.incident(panic));
-    Ok(Outcome { report: Report::new(workload, &history, &measured), incidents: journal.incidents })
+    Ok(Outcome {
+        report: Report::new(&workload, &history, &measured),
+        incidents: journal.incidents,
+    })
 }
 
 /// Waits until every server is back and has made good what the faults did to it.

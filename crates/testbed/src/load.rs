@@ -5,6 +5,7 @@
 
 mod buffers;
 
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -31,6 +32,7 @@ const WORKERS_MAX: usize = 4;
 /// each write was due.
 const ROUNDS_FROM_PER_S: f64 = 4000.0;
 const ROUND: Duration = Duration::from_micros(500);
+const LOOK_FOR_LOSS_EVERY: lab::Nanos = 200 * lab::MILLISECOND;
 const ATTACH_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Event {
@@ -53,6 +55,7 @@ pub struct Runner {
     drain_end: lab::Nanos,
     workers: usize,
     works_in_rounds: bool,
+    loss_file: Option<PathBuf>,
     life: Option<Life>,
     buffers: Buffers,
     events: (Sender<Event>, Receiver<Event>),
@@ -84,6 +87,7 @@ impl Runner {
             works_in_rounds: writes
                 && workload.writers.chunks_per_s
                     >= ROUNDS_FROM_PER_S * f64::from(workload.writers.count),
+            loss_file: None,
             life: None,
             buffers: Buffers::default(),
             events: mpsc::channel(),
@@ -118,10 +122,31 @@ impl Runner {
         Ok(())
     }
 
+    /// Ends the load of all the hosts that share `file`, once any of them has lost a frame.
+    pub(crate) fn stop_at_loss(&mut self, file: PathBuf) {
+        self.loss_file = Some(file);
+    }
+
+    fn look_for_loss(&mut self, now: lab::Nanos) -> Result<()> {
+        let Some(file) = &self.loss_file else { return Ok(()) };
+        if self.load.has_lost_frame() {
+            std::fs::File::create(file)?;
+        }
+        if file.exists() {
+            self.load.stop_at(now);
+        }
+        Ok(())
+    }
+
     /// Makes each call when it is due, until the load has drained. [`Load::finish`] gives the record.
     pub fn run(mut self, clock: Clock) -> Result<(Load, SenderCounters)> {
         std::thread::sleep(clock.until(0));
+        let mut look_at = 0;
         while !self.load.is_done(clock.now()) {
+            if clock.now() >= look_at {
+                self.look_for_loss(clock.now())?;
+                look_at = clock.now() + LOOK_FOR_LOSS_EVERY;
+            }
             let wake = match &self.life {
                 Some(life) => {
                     while let Some(request) = self.load.next(clock.now()) {
@@ -142,7 +167,7 @@ impl Runner {
                 std::thread::sleep(ROUND);
                 Duration::ZERO
             } else {
-                clock.until(wake)
+                clock.until(wake.min(look_at))
             };
             let mut next = self.events.1.recv_timeout(wait).ok();
             while let Some(event) = next {

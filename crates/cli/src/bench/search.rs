@@ -60,6 +60,7 @@ struct Figures {
     incidents: Vec<String>,
     frames_lost: u64,
     goodput_mb_s: f64,
+    acked_per_s: f64,
     ack_ms: Option<Waits>,
     longest_stall_ms: f64,
 }
@@ -114,7 +115,10 @@ impl SearchArguments {
         {
             let probe = Probe::of(workload, rate, self.bench(arguments, rate)?);
             output::note(probe.describe());
-            search.record(rate, probe.held);
+            match probe.held {
+                true => search.on_held(rate),
+                false => search.on_failed(rate, probe.figures.acked_per_s),
+            }
             probes.push(probe);
         }
         let best = probes.iter().rfind(|probe| probe.held);
@@ -138,6 +142,8 @@ impl SearchArguments {
         let mut command = Command::new(&binary);
         command.arg("bench").args(arguments).arg("--json");
         command.arg(format!("--set=writers.chunks_per_s={rate}"));
+        // Older binaries do not know the option.
+        command.args(self.binary.is_none().then_some("--stop-at-loss"));
         command.stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
         let status = run_to_end(&mut command).with_context(|| binary.display().to_string())?;
         let [mut report, mut words] = [String::new(), String::new()];

@@ -27,7 +27,7 @@ pub(super) struct Order {
 #[derive(Debug)]
 pub(super) struct Operator {
     plan: Plan,
-    load_end: Nanos,
+    pub load_end: Nanos,
     series: Vec<Series>,
 }
 

@@ -42,7 +42,7 @@ struct Frontier {
 pub(super) struct Reader {
     plan: Plan,
     readers: Readers,
-    load_end: Nanos,
+    pub load_end: Nanos,
     rng: SmallRng,
     phase: f64,
     reads: u64,

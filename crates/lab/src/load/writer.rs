@@ -32,7 +32,7 @@ pub(super) struct Writer {
     me: u16,
     /// The writer whose frames this one races.
     neighbour: u16,
-    load_end: Nanos,
+    pub load_end: Nanos,
     /// The latest time seen, which is when a closed loop's next frame is due.
     now: Nanos,
     next_frame: u64,
@@ -119,6 +119,11 @@ impl Writer {
         std::iter::from_fn(|| self.plan.is_open_loop().then(|| self.take_new(now))?).collect()
     }
 
+    /// Whether some frames are written twice. One late write of such a frame does not lose it.
+    pub fn has_twins(&self) -> bool {
+        self.plan.writers.retry_share + self.plan.writers.conflict_share > 0.0
+    }
+
     fn has_room(&self) -> bool {
         self.held < self.max_held && (self.held_bytes < MAX_HELD_BYTES || !self.plan.is_open_loop())
     }
@@ -171,7 +176,7 @@ impl Writer {
     fn find_race(&mut self, from: u64) {
         /// Twins rarer than one in so many frames are taken to have ended.
         const MAX_SEARCH: u64 = 1 << 24;
-        let has_twins = self.plan.writers.retry_share + self.plan.writers.conflict_share > 0.0;
+        let has_twins = self.has_twins();
         self.next_race = (from..from + MAX_SEARCH).take_while(|_| has_twins).find_map(|frame| {
             let twin = self.plan.twin(self.neighbour, frame)?;
             twin.races.then_some((frame, twin.payload))

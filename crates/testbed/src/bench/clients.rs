@@ -16,6 +16,7 @@ use chunkcast_net::keys;
 use chunkcast_wire::Role;
 use serde::{Deserialize, Serialize};
 
+use super::Settings;
 use crate::child::Child;
 use crate::load::Runner;
 use crate::process::Process;
@@ -32,6 +33,7 @@ const HISTORY: &str = "history";
 struct Orders {
     workload: Workload,
     transport: TransportKind,
+    stop_at_loss: bool,
 }
 
 /// What a host spent on its load, before it turned to writing its history.
@@ -52,10 +54,19 @@ fn start_path(cluster: &Cluster) -> PathBuf {
     cluster.dir.join("start.json")
 }
 
+fn loss_path(cluster: &Cluster) -> PathBuf {
+    cluster.dir.join("frame-lost")
+}
+
+/// Whether the clients ended their load early, because one of them lost a frame.
+pub fn stopped_at_loss(cluster: &Cluster) -> bool {
+    loss_path(cluster).exists()
+}
+
 /// The main function of one of these processes.
 pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     cluster.enter(cluster.plan.place(host))?;
-    let Orders { workload, transport } = json_file::load(&orders_path(cluster))?;
+    let Orders { workload, transport, stop_at_loss } = json_file::load(&orders_path(cluster))?;
     let role = match host {
         Host::Writer(_) => Role::Writer,
         Host::Conductor => Role::Admin,
@@ -63,7 +74,10 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     };
     let key = Some(keys::path(&cluster.file.keys, role));
     let options = Options { key, transport: transport.into(), ..Options::default() };
-    let runner = Runner::attach(&cluster.file, &workload, host, options)?;
+    let mut runner = Runner::attach(&cluster.file, &workload, host, options)?;
+    if stop_at_loss {
+        runner.stop_at_loss(loss_path(cluster));
+    }
     runner.accept_faults()?;
     let dir = cluster.slot(host).dir;
     File::create(dir.join(READY))?;
@@ -98,12 +112,10 @@ pub struct Clients {
 
 impl Clients {
     /// Returns when all are attached to the cluster.
-    pub fn start(
-        cluster: &Cluster,
-        workload: &Workload,
-        transport: TransportKind,
-    ) -> Result<Clients> {
-        json_file::save(&orders_path(cluster), &Orders { workload: workload.clone(), transport })?;
+    pub fn start(cluster: &Cluster, workload: &Workload, settings: &Settings) -> Result<Clients> {
+        let &Settings { transport, stop_at_loss, .. } = settings;
+        let orders = Orders { workload: workload.clone(), transport, stop_at_loss };
+        json_file::save(&orders_path(cluster), &orders)?;
         let clients = Clients { slots: workload.hosts().map(|it| cluster.slot(it)).collect() };
         for (host, slot) in workload.hosts().zip(&clients.slots) {
             cluster.launch(slot, &Child::Client { name: host })?;
