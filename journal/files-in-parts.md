@@ -36,6 +36,22 @@ Two writers with `If-None-Match: *` and the same bytes both won, since the same 
 Our first idea, a separate chunk as the lock, fails if its taker dies before writing the object. Instead a conditional write is always stored with a manifest that holds a
 random token. Rivals then differ, and the log picks one in the same step that creates the object.
 
+## S3's checksums
+
+They were checked and then forgotten, which nine of ceph/s3-tests noticed. The options were weighed on paper.
+
+| Where they are kept | Weakness |
+|---|---|
+| In the manifest | Every object with a checksum would need parts, and manifests would lose their fixed size |
+| Nowhere: compute them all on request | Five hashes for each read, and a composite checksum needs the upload's part sizes |
+| In a chunk beside every object | boto3 sends a CRC-32 by default, so every small object would cost two records |
+| **Beside the object, except a CRC-32 of one chunk, which is computed** | A read that asks for a checksum, as boto3's do, costs one more lookup |
+
+That chunk is named by the object's ID and digest, and is true of those bytes whoever wrote them, so it needs no atomic write with the object.
+An upload's algorithm travels in the upload's name, which keeps the gateway free of state.
+
+Writing this showed a gap: a composite checksum was compared with what the client said of its parts, not with their bytes. Both are now computed from the bytes.
+
 ## What was measured
 
 Once each, with a release build on a busy machine of 32 cores. There were three servers on unicast, with at least two of their folders in memory.

@@ -1,6 +1,7 @@
 """The S3 gateway, as boto3, rclone and Zarr use it."""
 
 import base64
+import hashlib
 import hmac
 import http.client
 import io
@@ -153,9 +154,9 @@ def test_objects_of_any_size_go_in_whole_or_in_parts(s3, client, run):
     assert (listed["Key"], listed["Size"]) == ("movie", len(data))
 
 
-def upload_parts(s3, at, *parts):
+def upload_parts(s3, at, *parts, **options):
     """Everything but the completion, whose arguments it returns."""
-    at = {**at, "UploadId": s3.create_multipart_upload(**at)["UploadId"]}
+    at = {**at, "UploadId": s3.create_multipart_upload(**at, **options)["UploadId"]}
     named = [
         {"PartNumber": number, "ETag": s3.upload_part(**at, PartNumber=number, Body=part)["ETag"]}
         for number, part in enumerate(parts, 1)
@@ -178,6 +179,41 @@ def test_a_completion_is_checked_and_can_be_repeated_at_any_gateway(s3, cluster,
     with gateway(cluster) as other:
         assert connect(other).complete_multipart_upload(**upload)["ETag"] == first
     assert s3.get_object(**at)["Body"].read() == b"onetwo"
+
+
+def sha256_of(data):
+    return base64.b64encode(hashlib.sha256(data).digest()).decode()
+
+
+def test_a_checksum_is_handed_back(s3, run):
+    usual, chosen = ({"Bucket": run, "Key": key} for key in ("usual", "chosen"))
+    s3.put_object(**usual, Body=b"frame")
+    s3.put_object(**chosen, Body=b"frame", ChecksumAlgorithm="SHA256")
+    crc32 = base64.b64encode(zlib.crc32(b"frame").to_bytes(4, "big")).decode()
+    for read in (s3.head_object, s3.get_object):
+        assert read(**usual, ChecksumMode="ENABLED")["ChecksumCRC32"] == crc32
+        assert read(**chosen, ChecksumMode="ENABLED")["ChecksumSHA256"] == sha256_of(b"frame")
+        assert "ChecksumSHA256" not in read(**chosen, ChecksumMode="ENABLED", Range="bytes=1-2")
+    assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 2
+
+
+def test_an_uploads_parts_are_remembered_with_checksums_of_their_real_bytes(s3, run):
+    at, parts = {"Bucket": run, "Key": "0"}, [b"one", b"", b"three"]
+    upload = upload_parts(s3, at, *parts, ChecksumAlgorithm="SHA256")
+    first = upload["MultipartUpload"]["Parts"][0]
+    first["ChecksumSHA256"] = sha256_of(b"other")
+    assert refusal(s3.complete_multipart_upload, **upload) == (400, "InvalidPart")
+    first["ChecksumSHA256"] = sha256_of(b"one")
+    composite = sha256_of(b"".join(hashlib.sha256(part).digest() for part in parts)) + "-3"
+    assert s3.complete_multipart_upload(**upload)["ChecksumSHA256"] == composite
+
+    told = s3.get_object_attributes(**at, ObjectAttributes=["Checksum", "ObjectParts"])
+    assert told["Checksum"]["ChecksumSHA256"] == composite
+    assert [part["Size"] for part in told["ObjectParts"]["Parts"]] == [3, 0, 5]
+    for number, part in enumerate(parts, 1):
+        got = s3.get_object(**at, PartNumber=number)
+        assert (got["Body"].read(), got["ChecksumSHA256"]) == (part, sha256_of(part))
+    assert refusal(s3.get_object, **at, PartNumber=4) == (400, "InvalidPart")
 
 
 def test_an_aborted_or_unknown_upload_is_never_completed(s3, run):

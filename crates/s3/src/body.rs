@@ -5,20 +5,14 @@ use std::time::Duration;
 use chunkcast_client::Bytes;
 use futures_util::StreamExt;
 use http::HeaderMap;
-use s3s::checksum::ChecksumHasher;
 use s3s::crypto::{Checksum, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
 use tokio::time::timeout;
 
+use crate::checksum::{Algorithm, Hasher};
+
 const WAIT_FOR_SENDER: Duration = Duration::from_secs(60);
-const CHECKSUM_HEADERS: [&str; 5] = [
-    "x-amz-checksum-crc32",
-    "x-amz-checksum-crc32c",
-    "x-amz-checksum-crc64nvme",
-    "x-amz-checksum-sha1",
-    "x-amz-checksum-sha256",
-];
 
 /// A body that ends well only if it has the stated length and every stated checksum.
 pub struct Body {
@@ -94,23 +88,17 @@ impl Body {
 }
 
 /// The `x-amz-checksum` values of some bytes.
-pub struct Checksums(ChecksumHasher);
+pub struct Checksums(Hasher);
 
 impl Checksums {
     /// Computes those that the headers state, or say will follow the body.
     pub fn asked_for(headers: &HeaderMap) -> Checksums {
         let announced = headers.get("x-amz-trailer").and_then(|it| it.to_str().ok()).unwrap_or("");
-        let [crc32, crc32c, crc64nvme, sha1, sha256] = CHECKSUM_HEADERS.map(|name| {
+        Checksums(Hasher::new(|algorithm| {
+            let name = algorithm.header();
             headers.contains_key(name)
                 || announced.split(',').any(|it| it.trim().eq_ignore_ascii_case(name))
-        });
-        Checksums(ChecksumHasher {
-            crc32: crc32.then(Checksum::new),
-            crc32c: crc32c.then(Checksum::new),
-            crc64nvme: crc64nvme.then(Checksum::new),
-            sha1: sha1.then(Checksum::new),
-            sha256: sha256.then(Checksum::new),
-        })
+        }))
     }
 
     pub fn update(&mut self, bytes: &[u8]) {
@@ -119,36 +107,18 @@ impl Checksums {
 
     /// A checksum that is stated but was not announced cannot be checked, and so is refused too.
     pub fn verify(self, stated: &HeaderMap) -> S3Result<HeaderMap> {
-        let sums = self.0.finalize();
-        let computed = [
-            sums.checksum_crc32,
-            sums.checksum_crc32c,
-            sums.checksum_crc64nvme,
-            sums.checksum_sha1,
-            sums.checksum_sha256,
-        ];
+        let sums = self.0.finish();
         let mut verified = HeaderMap::new();
-        for (name, computed) in CHECKSUM_HEADERS.into_iter().zip(computed) {
+        for algorithm in Algorithm::ALL {
+            let (name, computed) = (algorithm.header(), sums.iter().find(|it| it.0 == algorithm));
             match (stated.get(name), computed) {
                 (None, None) => {}
-                (Some(stated), Some(computed)) if *stated == computed => {
+                (Some(stated), Some((_, computed))) if stated == computed => {
                     verified.insert(name, stated.clone());
                 }
                 _ => return Err(s3_error!(BadDigest, "{name} does not match the bytes")),
             }
         }
         Ok(verified)
-    }
-
-    /// Takes out the checksums that S3 calls composite, such as `AAAAAA==-3`, as pairs of a header's
-    /// name and value. Each is a checksum of the parts' checksums, and ends with their number.
-    pub fn take_composite(headers: &mut HeaderMap) -> Vec<(&'static str, String)> {
-        let is_composite = headers.get("x-amz-checksum-type").is_some_and(|it| it == "COMPOSITE");
-        let take = |name| {
-            let value = headers.get(name)?.to_str().ok()?.to_owned();
-            (is_composite || value.contains('-')).then(|| headers.remove(name))?;
-            Some((name, value))
-        };
-        CHECKSUM_HEADERS.into_iter().filter_map(take).collect()
     }
 }

@@ -37,12 +37,19 @@ fn with_closing_slash(request: &Request<Body>) -> Option<Request<Body>> {
 pub fn finish(mut response: HttpResponse) -> HttpResponse {
     let id = format!("{:016X}", rand::random::<u64>());
     if let Some(mut error) = error_document(&response) {
-        if says(&response, "<Message>Policy condition ") {
+        let breaks_policy = ["<Message>Policy condition ", "<Message>Bucket in form field "];
+        if breaks_policy.iter().any(|words| says(&response, words)) {
             error = error.replace("InvalidPolicyDocument", "AccessDenied");
             *response.status_mut() = StatusCode::FORBIDDEN;
         }
         let error = error.replace("</Error>", &format!("<RequestId>{id}</RequestId></Error>"));
         *response.body_mut() = Body::from(error);
+    }
+    // This one answer has an ETag without quotes. An object's own bytes are a stream, and never match.
+    let document = response.body().bytes().and_then(|bytes| String::from_utf8(bytes.into()).ok());
+    if let Some(document) = document.filter(|it| it.contains("?><GetObjectAttributes")) {
+        let bare = document.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>");
+        *response.body_mut() = Body::from(bare);
     }
     let id = HeaderValue::try_from(id).expect("it is all ASCII");
     response.headers_mut().insert("x-amz-request-id", id);

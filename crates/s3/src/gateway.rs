@@ -10,12 +10,14 @@ use http::{HeaderMap, HeaderValue};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::errors::{id_of, refuse_if, to_s3};
 use crate::listing::{list, url_encode};
 use crate::memory::Pool;
 use crate::metrics::Counters;
-use crate::uploads::{self, MAX_PARTS, Upload};
+use crate::reads::{Selection, list_parts};
+use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
 
 const MAX_KEYS: i32 = 1000;
 const MAX_BUCKETS: i32 = 10_000;
@@ -99,15 +101,6 @@ fn check_conditions(file: &FileInfo, conditions: Conditions) -> S3Result<()> {
     Ok(())
 }
 
-/// The bytes that are asked for, and the `Content-Range` to say so if they are a range.
-fn select(range: Option<Range>, size: u64) -> S3Result<(std::ops::Range<u64>, Option<String>)> {
-    // The last bytes of an empty object have no position to name, so it is sent whole.
-    Ok(match range.map(|range| range.check(size)).transpose()?.filter(|it| !it.is_empty()) {
-        Some(it) => (it.clone(), Some(format!("bytes {}-{}/{size}", it.start, it.end - 1))),
-        None => (0..size, None),
-    })
-}
-
 impl Gateway {
     async fn locate(&self, bucket: &str, key: &str) -> S3Result<FileInfo> {
         self.files.locate(id_of(bucket, key)?).await.map_err(to_s3)
@@ -163,7 +156,7 @@ impl S3 for Gateway {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         refuse_unsupported(&request.headers)?;
         let input = request.input;
-        refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
+        refuse_if(input.version_id.is_some(), "versions")?;
         let file = self.locate(&input.bucket, &input.key).await?;
         check_conditions(
             &file,
@@ -174,22 +167,27 @@ impl S3 for Gateway {
                 if_unmodified_since: input.if_unmodified_since,
             },
         )?;
-        let (range, content_range) = select(input.range, file.size)?;
-        Ok(S3Response::new(GetObjectOutput {
+        let Selection { range, content_range, parts_count, checksum } =
+            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let download = self.fetch(&file, range.clone()).await?;
+        let headers = checksum.into_headers(download.first_bytes());
+        let output = GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
-            body: Some(self.fetch(&file, range).await?),
+            parts_count,
+            body: Some(download.body),
             accept_ranges: Some("bytes".into()),
             e_tag: tag(file.digest),
             last_modified: date(file.record.committed_at),
             ..Default::default()
-        }))
+        };
+        Ok(S3Response::with_headers(output, headers))
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
         refuse_unsupported(&request.headers)?;
         let input = request.input;
-        refuse_if(input.version_id.is_some() || input.part_number.is_some(), "versions or parts")?;
+        refuse_if(input.version_id.is_some(), "versions")?;
         let file = self.locate(&input.bucket, &input.key).await?;
         check_conditions(
             &file,
@@ -200,12 +198,45 @@ impl S3 for Gateway {
                 if_unmodified_since: input.if_unmodified_since,
             },
         )?;
-        let (range, content_range) = select(input.range, file.size)?;
-        Ok(S3Response::new(HeadObjectOutput {
+        let Selection { range, content_range, parts_count, checksum } =
+            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let checksum = self.resolve(&file, checksum).await?;
+        let output = HeadObjectOutput {
+            parts_count,
             content_length: Some((range.end - range.start) as i64),
             content_range,
             accept_ranges: Some("bytes".into()),
             e_tag: tag(file.digest),
+            last_modified: date(file.record.committed_at),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, checksum.map(|it| it.to_headers()).unwrap_or_default()))
+    }
+
+    async fn get_object_attributes(
+        &self,
+        request: S3Request<GetObjectAttributesInput>,
+    ) -> Answer<GetObjectAttributesOutput> {
+        refuse_unsupported(&request.headers)?;
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let names = input.object_attributes.iter().flat_map(|it| it.as_str().split(','));
+        let names = Vec::from_iter(names.map(str::trim));
+        let wants = |name| names.contains(&name);
+        let file = self.locate(&input.bucket, &input.key).await?;
+        let attributes = Attributes::load(&self.files, &file).await?;
+        let checksum = match wants(ObjectAttributes::CHECKSUM) {
+            true => self.checksum_of(&file, &attributes).await?,
+            false => None,
+        };
+        Ok(S3Response::new(GetObjectAttributesOutput {
+            checksum: checksum.map(|it| it.to_fields()),
+            e_tag: tag(file.digest).filter(|_| wants(ObjectAttributes::ETAG)),
+            object_size: wants(ObjectAttributes::OBJECT_SIZE).then_some(file.size as i64),
+            object_parts: list_parts(&attributes, input.part_number_marker, input.max_parts)
+                .filter(|_| wants(ObjectAttributes::OBJECT_PARTS)),
+            storage_class: wants(ObjectAttributes::STORAGE_CLASS)
+                .then(|| StorageClass::from_static(StorageClass::STANDARD)),
             last_modified: date(file.record.committed_at),
             ..Default::default()
         }))
@@ -392,7 +423,10 @@ impl S3 for Gateway {
     ) -> Answer<CreateMultipartUploadOutput> {
         refuse_unsupported(&request.headers)?;
         let input = request.input;
-        let upload_id = uploads::name_of(&id_of(&input.bucket, &input.key)?, rand::random());
+        let scheme = input.checksum_algorithm.as_ref();
+        let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
+        let id = id_of(&input.bucket, &input.key)?;
+        let upload_id = uploads::name_of(&id, rand::random(), scheme.transpose()?);
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
             key: Some(input.key),
@@ -426,36 +460,37 @@ impl S3 for Gateway {
         &self,
         request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
-        let S3Request { input, mut headers, .. } = request;
+        let S3Request { input, headers, .. } = request;
         refuse_unsupported(&headers)?;
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
         let if_present = if_present(&headers, upload.token())?;
         let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
         let parts = upload.gather(&named).await?;
-        let size: u64 = parts.iter().map(|part| u64::from(part.size)).sum();
+        let size: u64 = parts.iter().map(NamedPart::size).sum();
         if input.mpu_object_size.is_some_and(|stated| stated as u64 != size) {
             return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
         }
-        uploads::verify_composite(&mut headers, &named)?;
 
         // If the object is there already as one chunk, that is read whole.
         let reservation = self.upload_memory.reserve(size.min(MAX_CHUNK_BYTES as u64)).await?;
         let files = self.files.clone();
         let complete = async move {
-            let content = upload.verify(parts, &headers).await?;
+            let (content, attributes) = upload.verify(parts, &headers).await?;
+            attributes.save(&files, &id, content.digest).await?;
             files.commit(id, &content, if_present).await.map_err(to_s3)?;
             drop(reservation);
+            let checksum = attributes.checksum.map(|it| it.to_fields()).unwrap_or_default();
             Ok(CompleteMultipartUploadOutput {
                 bucket: Some(input.bucket),
                 key: Some(input.key),
                 e_tag: tag(content.digest),
-                checksum_crc32: input.checksum_crc32,
-                checksum_crc32c: input.checksum_crc32c,
-                checksum_crc64nvme: input.checksum_crc64nvme,
-                checksum_sha1: input.checksum_sha1,
-                checksum_sha256: input.checksum_sha256,
-                checksum_type: input.checksum_type,
+                checksum_crc32: checksum.checksum_crc32,
+                checksum_crc32c: checksum.checksum_crc32c,
+                checksum_crc64nvme: checksum.checksum_crc64nvme,
+                checksum_sha1: checksum.checksum_sha1,
+                checksum_sha256: checksum.checksum_sha256,
+                checksum_type: checksum.checksum_type,
                 ..Default::default()
             })
         };

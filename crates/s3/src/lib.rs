@@ -3,7 +3,9 @@
 //! `bucket/key` is the file's ID. The gateway keeps no state, not even for uploads under way, so any
 //! number of them can serve one cluster. `docs/s3.md` says what differs from other stores.
 
+mod attributes;
 mod body;
+mod checksum;
 mod connections;
 mod dialect;
 mod errors;
@@ -12,6 +14,7 @@ mod listing;
 mod memory;
 mod metrics;
 mod objects;
+mod reads;
 mod signatures;
 mod uploads;
 

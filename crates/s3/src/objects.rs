@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use chunkcast_client::{ChunkId, Error};
+use chunkcast_client::{Bytes, ChunkId, Error};
 use chunkcast_files::{
     Content, FileInfo, IfPresent, PART_BYTES, READ_MEMORY_BYTES, WRITE_MEMORY_BYTES,
 };
@@ -13,9 +13,22 @@ use http::HeaderMap;
 use s3s::S3Result;
 use s3s::dto::StreamingBlob;
 
+use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::errors::to_s3;
 use crate::gateway::Gateway;
+
+/// A response's body, whose first chunk has been read.
+pub struct Download {
+    first: Bytes,
+    pub body: StreamingBlob,
+}
+
+impl Download {
+    pub fn first_bytes(&self) -> &[u8] {
+        &self.first
+    }
+}
 
 impl Gateway {
     /// Stores the whole body as an object, or nothing. Returns its digest, and the checksums that
@@ -29,6 +42,8 @@ impl Gateway {
         let size = body.size();
         if size > MAX_CHUNK_BYTES as u64 || if_present != IfPresent::Succeed {
             let (content, checksums) = self.store_parts(id.clone(), body).await?;
+            let attributes = Attributes::of_single_upload(&checksums);
+            attributes.save(&self.files, &id, content.digest).await?;
             self.files.commit(id, &content, if_present).await.map_err(to_s3)?;
             return Ok((content.digest, checksums));
         }
@@ -39,6 +54,10 @@ impl Gateway {
         }
         let checksums = body.verify()?;
         let digest = Digest::of(&all);
+        let attributes = Attributes::of_single_upload(&checksums);
+        if !attributes.are_implied() {
+            attributes.save(&self.files, &id, digest).await?;
+        }
         self.files.put(id, all.into()).await.map_err(to_s3)?;
         self.counters.stored_bytes.fetch_add(size, Relaxed);
         Ok((digest, checksums))
@@ -60,7 +79,7 @@ impl Gateway {
 
     /// The first part is read before the response begins, so that most failures get a status. A
     /// later failure breaks the connection, and the client sees that the body is too short.
-    pub async fn fetch(&self, file: &FileInfo, range: Range<u64>) -> S3Result<StreamingBlob> {
+    pub async fn fetch(&self, file: &FileInfo, range: Range<u64>) -> S3Result<Download> {
         // The parts at both ends of a range are fetched whole.
         let in_parts = (range.end - range.start + 2 * PART_BYTES as u64).min(file.size);
         let need =
@@ -72,10 +91,10 @@ impl Gateway {
             Ok::<_, Error>(reader.next().await?.map(|bytes| (bytes, reader)))
         });
         let counters = self.counters.clone();
-        let all = stream::iter(first.map(Ok)).chain(rest).map_ok(move |bytes| {
+        let all = stream::iter(first.clone().map(Ok)).chain(rest).map_ok(move |bytes| {
             counters.served_bytes.fetch_add(bytes.len() as u64, Relaxed);
             reservation.attach_to(bytes)
         });
-        Ok(StreamingBlob::wrap(all))
+        Ok(Download { first: first.unwrap_or_default(), body: StreamingBlob::wrap(all) })
     }
 }

@@ -5,15 +5,16 @@
 //! request to complete an upload names exactly those, so any gateway can complete it, at any time
 //! and any number of times.
 
-use chunkcast_client::{ChunkId, Error};
+use chunkcast_client::{Bytes, ChunkId, Error};
 use chunkcast_files::{Content, Files, Part, internal_id};
 use chunkcast_wire::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use http::{HeaderMap, HeaderValue};
-use s3s::dto::CompletedPart;
+use http::HeaderMap;
+use s3s::dto::{ChecksumType, CompletedPart};
 use s3s::{S3Result, s3_error};
 
-use crate::body::Checksums;
+use crate::attributes::{Attributes, UploadedPart};
+use crate::checksum::{Algorithm, Hasher, ObjectChecksum, TYPE_HEADER};
 use crate::errors::to_s3;
 
 pub const MAX_PARTS: i32 = 10_000;
@@ -23,22 +24,68 @@ pub struct Upload {
     files: Files,
     id: ChunkId,
     name: String,
+    token: u128,
+    scheme: Option<Scheme>,
 }
 
-/// An upload's name is a random number and a hash that ties it to its object.
-pub fn name_of(id: &ChunkId, nonce: u64) -> String {
-    let check = Digest::of(format!("{nonce:016x} {id}").as_bytes()).to_string();
-    format!("{nonce:016x}{}", &check[..16])
+/// How the object's checksum is made.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Scheme {
+    algorithm: Algorithm,
+    is_composite: bool,
+}
+
+/// A part that a request to complete an upload names.
+pub struct NamedPart {
+    number: i32,
+    /// What the request says of its bytes.
+    stated: Vec<(Algorithm, String)>,
+    chunks: Vec<Part>,
+}
+
+impl NamedPart {
+    pub fn size(&self) -> u64 {
+        self.chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
+    }
+}
+
+impl Scheme {
+    /// The one that a request to begin an upload asks for, with Amazon's default for the type.
+    pub fn asked_for(algorithm: &str, kind: Option<&ChecksumType>) -> S3Result<Scheme> {
+        let algorithm = Algorithm::named(algorithm)
+            .ok_or_else(|| s3_error!(InvalidRequest, "the checksum algorithm is unknown"))?;
+        let by_default = algorithm != Algorithm::Crc64nvme;
+        let is_composite = kind.map_or(by_default, |it| it.as_str() == ChecksumType::COMPOSITE);
+        Ok(Scheme { algorithm, is_composite })
+    }
+
+    fn suffix(self) -> String {
+        let kind = if self.is_composite { "composite" } else { "full" };
+        format!("-{}-{kind}", self.algorithm.name())
+    }
+
+    fn from_suffix(suffix: &str) -> Option<Scheme> {
+        let (algorithm, kind) = suffix.strip_prefix('-')?.split_once('-')?;
+        Some(Scheme { algorithm: Algorithm::named(algorithm)?, is_composite: kind == "composite" })
+    }
+}
+
+/// An upload's name is a random number, a hash that ties it to its object, and its scheme.
+pub fn name_of(id: &ChunkId, nonce: u64, scheme: Option<Scheme>) -> String {
+    let suffix = scheme.map(Scheme::suffix).unwrap_or_default();
+    let check = Digest::of(format!("{nonce:016x}{suffix} {id}").as_bytes()).to_string();
+    format!("{nonce:016x}{}{suffix}", &check[..16])
 }
 
 impl Upload {
     /// The upload with this name, if it was begun for this object and has not been aborted.
     pub async fn open(files: &Files, id: ChunkId, name: &str) -> S3Result<Upload> {
-        let nonce = name.get(..16).and_then(|digits| u64::from_str_radix(digits, 16).ok());
-        if nonce.is_none_or(|nonce| name_of(&id, nonce) != name) {
-            return Err(s3_error!(NoSuchUpload));
-        }
-        let upload = Upload { files: files.clone(), id, name: name.into() };
+        let (digits, suffix) = name.split_at_checked(32).unwrap_or_default();
+        let scheme = Scheme::from_suffix(suffix);
+        let token = u128::from_str_radix(digits, 16).ok();
+        let token = token.filter(|token| name_of(&id, (token >> 64) as u64, scheme) == name);
+        let token = token.ok_or_else(|| s3_error!(NoSuchUpload))?;
+        let upload = Upload { files: files.clone(), id, name: name.into(), token, scheme };
         match files.client().locate(upload.chunk_for("aborted")?).await {
             Err(Error::NotFound) => Ok(upload),
             Err(error) => Err(to_s3(error)),
@@ -48,7 +95,7 @@ impl Upload {
 
     /// The same for every attempt to complete this upload, and for no other upload.
     pub fn token(&self) -> u128 {
-        u128::from_str_radix(&self.name, 16).expect("the name was checked")
+        self.token
     }
 
     /// The parts that were uploaded keep their space until their run is retired.
@@ -62,7 +109,7 @@ impl Upload {
     }
 
     /// Where the bytes of the named parts are, in order.
-    pub async fn gather(&self, named: &[CompletedPart]) -> S3Result<Vec<Part>> {
+    pub async fn gather(&self, named: &[CompletedPart]) -> S3Result<Vec<NamedPart>> {
         if named.is_empty() || named.len() > MAX_PARTS as usize {
             return Err(s3_error!(MalformedXML, "name from 1 to {MAX_PARTS} parts"));
         }
@@ -70,30 +117,111 @@ impl Upload {
             return Err(s3_error!(InvalidPartOrder));
         }
         let receipts: Vec<_> = named.iter().map(|part| self.receipt(part)).collect();
-        stream::iter(receipts).buffered(RECEIPTS_IN_FLIGHT).try_concat().await
+        stream::iter(receipts).buffered(RECEIPTS_IN_FLIGHT).try_collect().await
     }
 
-    async fn receipt(&self, named: &CompletedPart) -> S3Result<Vec<Part>> {
+    async fn receipt(&self, named: &CompletedPart) -> S3Result<NamedPart> {
         let invalid = || s3_error!(InvalidPart);
         let (number, e_tag) = named.part_number.zip(named.e_tag.as_ref()).ok_or_else(invalid)?;
         let id = self.chunk_for(&format!("{number} {}", e_tag.value()))?;
-        match self.files.client().get(id).await {
-            Ok(bytes) => Part::decode_list(&bytes).ok_or_else(invalid),
-            Err(Error::NotFound) => Err(invalid()),
-            Err(error) => Err(to_s3(error)),
-        }
+        let chunks = match self.files.client().get(id).await {
+            Ok(bytes) => Part::decode_list(&bytes).ok_or_else(invalid)?,
+            Err(Error::NotFound) => return Err(invalid()),
+            Err(error) => return Err(to_s3(error)),
+        };
+        let values = [
+            &named.checksum_crc32,
+            &named.checksum_crc32c,
+            &named.checksum_crc64nvme,
+            &named.checksum_sha1,
+            &named.checksum_sha256,
+        ];
+        let stated = Algorithm::ALL.into_iter().zip(values);
+        let stated = stated.filter_map(|(algorithm, value)| Some((algorithm, value.clone()?)));
+        Ok(NamedPart { number, stated: stated.collect(), chunks })
     }
 
-    /// Reads the parts back, for the digest of the whole and to check the checksums in `headers`.
-    pub async fn verify(&self, parts: Vec<Part>, headers: &HeaderMap) -> S3Result<Content> {
-        let mut reader = self.files.read_parts(self.id.clone(), &parts, 0..u64::MAX);
-        let (mut hasher, mut checksums) = (blake3::Hasher::new(), Checksums::asked_for(headers));
-        while let Some(bytes) = reader.next().await.map_err(to_s3)? {
-            hasher.update(&bytes);
-            checksums.update(&bytes);
+    /// Reads the parts back, for the digest of the whole and for the checksums. It checks every
+    /// checksum that `headers` or the parts state.
+    pub async fn verify(
+        &self,
+        parts: Vec<NamedPart>,
+        headers: &HeaderMap,
+    ) -> S3Result<(Content, Attributes)> {
+        let stated = self.stated_checksums(headers)?;
+        let scheme = self.scheme.or(stated.last().map(|(scheme, _)| *scheme));
+        let schemes = Vec::from_iter(stated.iter().map(|(scheme, _)| *scheme).chain(scheme));
+        let chunks = Vec::from_iter(parts.iter().flat_map(|part| &part.chunks).copied());
+        let mut reader = self.files.read_parts(self.id.clone(), &chunks, 0..u64::MAX);
+
+        let mut digest = blake3::Hasher::new();
+        let mut whole =
+            Hasher::new(|algorithm| schemes.contains(&Scheme { algorithm, is_composite: false }));
+        let (mut of_parts, mut unread) = (Vec::new(), Bytes::new());
+        for part in &parts {
+            let mut hasher = Hasher::new(|algorithm| {
+                schemes.iter().any(|it| it.algorithm == algorithm)
+                    || value_of(&part.stated, algorithm).is_some()
+            });
+            let mut left = part.size();
+            while left > 0 {
+                if unread.is_empty() {
+                    let next = reader.next().await.map_err(to_s3)?;
+                    unread = next.ok_or_else(|| s3_error!(InvalidPart))?;
+                }
+                let bytes = unread.split_to(left.min(unread.len() as u64) as usize);
+                left -= bytes.len() as u64;
+                digest.update(&bytes);
+                whole.update(&bytes);
+                hasher.update(&bytes);
+            }
+            let sums = hasher.finish();
+            if !part.stated.iter().all(|stated| sums.contains(stated)) {
+                return Err(s3_error!(InvalidPart, "part {} has another checksum", part.number));
+            }
+            of_parts.push(sums);
         }
-        checksums.verify(headers)?;
-        Ok(Content { parts, digest: Digest(hasher.finalize().into()) })
+
+        let whole = whole.finish();
+        let checksum_by = |Scheme { algorithm, is_composite }| {
+            let value = match is_composite {
+                true => composite(algorithm, &of_parts),
+                false => value_of(&whole, algorithm).expect("it was computed").into(),
+            };
+            ObjectChecksum { algorithm, is_composite, value }
+        };
+        for (scheme, stated) in stated {
+            // Some clients leave the number of parts off a composite checksum.
+            let computed = checksum_by(scheme).value;
+            if stated != computed && computed.split('-').next() != Some(stated) {
+                let name = scheme.algorithm.header();
+                return Err(s3_error!(BadDigest, "{name} does not match the parts"));
+            }
+        }
+        let uploaded = parts.iter().zip(&of_parts).map(|(part, sums)| UploadedPart {
+            number: part.number,
+            size: part.size(),
+            checksum: scheme.and_then(|it| value_of(sums, it.algorithm)).map(String::from),
+        });
+        let attributes =
+            Attributes { checksum: scheme.map(checksum_by), parts: uploaded.collect() };
+        Ok((Content { parts: chunks, digest: Digest(digest.finalize().into()) }, attributes))
+    }
+
+    /// The checksums of the whole object that a request to complete the upload states.
+    fn stated_checksums<'a>(&self, headers: &'a HeaderMap) -> S3Result<Vec<(Scheme, &'a str)>> {
+        let mut stated = Vec::new();
+        for algorithm in Algorithm::ALL {
+            let Some(value) = headers.get(algorithm.header()) else { continue };
+            let value = value.to_str().map_err(|_| s3_error!(BadDigest))?;
+            let is_composite = match headers.get(TYPE_HEADER) {
+                Some(kind) => kind == ChecksumType::COMPOSITE,
+                None => self.scheme == Some(Scheme { algorithm, is_composite: true }),
+            };
+            let is_composite = is_composite || value.contains('-');
+            stated.push((Scheme { algorithm, is_composite }, value));
+        }
+        Ok(stated)
     }
 
     async fn record(&self, fact: &str, bytes: Vec<u8>) -> S3Result<()> {
@@ -107,30 +235,15 @@ impl Upload {
     }
 }
 
-/// Checks the composite checksums in `headers` against those of the named parts, each of which was
-/// checked when it was uploaded, and takes them out.
-pub fn verify_composite(headers: &mut HeaderMap, named: &[CompletedPart]) -> S3Result<()> {
-    let wrong = || s3_error!(BadDigest, "the composite checksum does not match the parts");
-    for (name, stated) in Checksums::take_composite(headers) {
-        let (sum, count) = stated.split_once('-').unwrap_or((&stated, ""));
-        if !count.is_empty() && count != named.len().to_string() {
-            return Err(wrong());
-        }
-        let mut expected = HeaderMap::new();
-        expected.insert(name, HeaderValue::from_str(sum).map_err(|_| wrong())?);
-        let mut checksums = Checksums::asked_for(&expected);
-        for part in named {
-            let sum = match name.trim_start_matches("x-amz-checksum-") {
-                "crc32" => &part.checksum_crc32,
-                "crc32c" => &part.checksum_crc32c,
-                "crc64nvme" => &part.checksum_crc64nvme,
-                "sha1" => &part.checksum_sha1,
-                _ => &part.checksum_sha256,
-            };
-            let sum = base64_simd::STANDARD.decode_to_vec(sum.as_ref().ok_or_else(wrong)?);
-            checksums.update(&sum.map_err(|_| wrong())?);
-        }
-        checksums.verify(&expected)?;
-    }
-    Ok(())
+fn value_of(sums: &[(Algorithm, String)], algorithm: Algorithm) -> Option<&str> {
+    sums.iter().find(|(it, _)| *it == algorithm).map(|(_, value)| value.as_str())
+}
+
+/// The checksum of the parts' checksums, followed by their number.
+fn composite(algorithm: Algorithm, of_parts: &[Vec<(Algorithm, String)>]) -> String {
+    let raw = of_parts.iter().flat_map(|sums| {
+        let value = value_of(sums, algorithm).expect("it was computed");
+        base64_simd::STANDARD.decode_to_vec(value).expect("it was encoded here")
+    });
+    format!("{}-{}", algorithm.checksum_of(&Vec::from_iter(raw)), of_parts.len())
 }
