@@ -144,10 +144,11 @@ impl Segments {
         Ok(())
     }
 
+    /// Removes one file at most, since the write's answer waits for this.
     fn trim(&mut self, index: u64) -> io::Result<()> {
-        while self.files.len() > 1 && self.files[0].1 <= index {
+        if self.files.len() > 1 && self.files[0].1 <= index {
             self.disk.remove(&self.files[0].0)?;
-            // One at a time, or a crash could leave a gap, which looks like damage.
+            // Before the next goes, or a crash could leave a gap, which looks like damage.
             self.disk.sync_names()?;
             self.files.pop_front();
         }

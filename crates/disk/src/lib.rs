@@ -5,6 +5,7 @@ mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
 mod real;
+mod reclaim;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
 mod table;
@@ -28,6 +29,8 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Replaces `to` atomically.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// The file must not be read any more, even through a handle that is open. The space of a large
+    /// one may come back a moment later.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 
+use crate::reclaim::Reclaimer;
 use crate::table::LsmTable;
 use crate::{Access, Disk, File, Table};
 
@@ -27,6 +28,7 @@ pub struct RealDisk {
     folder: fs::File,
     tables: Mutex<BTreeMap<String, Weak<LsmTable>>>,
     direct_io: bool,
+    reclaimer: Reclaimer,
 }
 
 impl RealDisk {
@@ -59,7 +61,13 @@ impl RealDisk {
 
     fn unlocked(path: &Path) -> io::Result<RealDisk> {
         let folder = fs::File::open(path)?;
-        Ok(RealDisk { path: path.into(), folder, tables: Mutex::default(), direct_io: true })
+        Ok(RealDisk {
+            path: path.into(),
+            folder,
+            tables: Mutex::default(),
+            direct_io: true,
+            reclaimer: Reclaimer::default(),
+        })
     }
 
     /// Direct writes outlive most staged power cuts, synced or not. Without them, a test of the
@@ -138,7 +146,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        self.reclaimer.remove(&self.path.join(name))
     }
 
     fn sync_names(&self) -> io::Result<()> {

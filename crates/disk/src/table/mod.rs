@@ -44,9 +44,6 @@ const FILES_FOLDER: &str = "tables";
 const FILE_BYTES: u64 = 32 << 20;
 /// Every lookup asks every tier, so commits wait when compaction has fallen this far behind.
 const MAX_TIERS: usize = 64;
-/// Freeing gigabytes at once can hold up every sync on a journalling file system, so files go at
-/// no more than 1.6 GB a second.
-const PAUSE_BETWEEN_REMOVALS: Duration = Duration::from_millis(20);
 /// How often an idle table looks for files that readers have let go of, or retries what failed.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -119,11 +116,7 @@ impl Shared {
     fn run_compactor(&self) {
         loop {
             let round = self.tree.remove_unused_files().and_then(|removed| {
-                Ok(match self.tree.compact()? {
-                    true => Duration::ZERO,
-                    false if removed => PAUSE_BETWEEN_REMOVALS,
-                    false => IDLE_PAUSE,
-                })
+                Ok(if self.tree.compact()? || removed { Duration::ZERO } else { IDLE_PAUSE })
             });
             let mut state = lock(&self.compactor);
             state.failure = round.as_ref().err().map(|error| (error.kind(), error.to_string()));
