@@ -86,10 +86,22 @@ struct Line {
     active_at: Time,
     /// When the unanswered ping left.
     pinged_at: Option<Time>,
+    /// When the holder last completed a handshake or sent a message.
+    heard_at: Option<Time>,
+    has_replied: bool,
     silent: bool,
 }
 
 impl Line {
+    /// A stream that falls silent may be caught in TCP's backoff, so it is replaced. But if the holder
+    /// has accepted a new one and is still silent, it is slow, and yet another would only add to its work.
+    fn stuck_after(&self) -> Duration {
+        match self.heard_at {
+            Some(_) if !self.has_replied => timeouts::HOLDER_SLOW,
+            _ => timeouts::HOLDER_STUCK,
+        }
+    }
+
     fn owed_bytes(&self) -> u64 {
         self.requests.values().map(|&(_, size)| u64::from(size) + 1).sum()
     }
@@ -144,6 +156,13 @@ impl Fetcher {
         self.fetches.get(&token).is_some_and(|fetch| fetch.disowned)
     }
 
+    /// Whether the fetch is waiting for a holder that is evidently running, and so only slow.
+    pub fn awaits_live_holder(&self, now: Time, token: u64) -> bool {
+        let asked = self.fetches.get(&token).into_iter().flat_map(|fetch| &fetch.open);
+        let mut heard = asked.filter_map(|(_, server)| self.lines.get(server)?.heard_at);
+        heard.any(|heard_at| now - heard_at < timeouts::HOLDER_SLOW)
+    }
+
     pub fn next_fetched(&mut self) -> Option<Fetched> {
         self.finished.pop_front()
     }
@@ -155,9 +174,13 @@ impl Fetcher {
         stream: StreamId,
         event: StreamEvent,
     ) -> Option<StreamEvent> {
-        let Some((&server, _)) = self.lines.iter().find(|(_, line)| line.stream == stream) else {
+        let Some((&server, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
+        else {
             return Some(event);
         };
+        if matches!(event, StreamEvent::Up { .. } | StreamEvent::Message(_)) {
+            line.heard_at = Some(now);
+        }
         match event {
             StreamEvent::Message(Message::Reply { number, reply }) => {
                 self.on_reply(now, server, number, reply)
@@ -178,7 +201,7 @@ impl Fetcher {
     fn on_reply(&mut self, now: Time, server: ServerId, number: u64, reply: Reply) {
         let Some(line) = self.lines.get_mut(&server) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
-        line.silent = false;
+        (line.silent, line.has_replied) = (false, true);
         let took = now - std::mem::replace(&mut line.active_at, now);
         let Reply::Bytes(bytes) = reply else {
             if let Some(fetch) = self.fetches.get_mut(&token)
@@ -245,6 +268,8 @@ impl Fetcher {
             requests: BTreeMap::new(),
             active_at: now,
             pinged_at: None,
+            heard_at: None,
+            has_replied: false,
             silent: false,
         });
         if line.requests.is_empty() {
@@ -290,7 +315,7 @@ impl Fetcher {
             let crowd = Duration::from_nanos(crowd as u64);
             let frozen =
                 line.pinged_at.is_some_and(|at| now - at >= self.ping_timeout.timeout() + crowd);
-            if quiet >= timeouts::HOLDER_STUCK + usual * 8 {
+            if quiet >= line.stuck_after() + usual * 8 {
                 // The link may be slower than we think, and must get longer next time.
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
@@ -410,6 +435,17 @@ mod tests {
         assert_eq!(asked(&mut fetcher, ms(70), net), None);
         fetcher.on_stream(ms(75), first, reply(number, Reply::Bytes("frame".into())));
         assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
+    }
+
+    #[test]
+    fn a_holder_that_accepts_a_new_stream_may_take_seconds_to_reply() {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
+        let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
+        fetcher.on_stream(ms(300), slow, up);
+        (300..3000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
+        fetcher.on_stream(ms(3000), slow, reply(number, Reply::Bytes("frame".into())));
+        assert!(fetcher.next_fetched().unwrap().bytes.is_some());
     }
 
     #[test]

@@ -141,6 +141,9 @@ pub const HOLDER_SILENT: Duration = ms(40);
 pub const FETCH_CHECK: Duration = ms(10);
 /// A stream to a holder that stays silent for this much longer is closed.
 pub const HOLDER_STUCK: Duration = ms(1500);
+/// The same for the first reply on a stream that the holder has accepted. It is running, then, and a
+/// read that runs out of time within this long of its last sign of life is `busy`.
+pub const HOLDER_SLOW: Duration = ms(6000);
 /// For this long after its silence, a holder is asked last.
 pub const HOLDER_AVOIDED: Duration = ms(2000);
 /// How long a stream to a holder is kept with nothing to do, which saves the next read a handshake.

@@ -4,6 +4,8 @@
 //! single nodes know: first the table of the voter that it is attached to, and then the servers
 //! themselves. Each of those can say that a chunk is committed, but none that there is no such chunk.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use chunkcast_links::Fetched;
 use chunkcast_wire::{ChunkId, Message, Record, Refusal, Reply, Request, Time, timeouts};
@@ -21,8 +23,9 @@ pub struct Read {
     wants_bytes: bool,
     started_at: Time,
     question: Question,
-    /// The newest record that a single node has told of, and how often it has been fetched.
-    unconfirmed: Option<(Record, u32)>,
+    /// The records that single nodes have told of, by generation, and how often each has been fetched.
+    /// An old one counts too: a holder that was cut off has been replaced, but still has its copy.
+    unconfirmed: BTreeMap<u32, (Record, u32)>,
     fallback: Fallback,
     /// Why the last attempt failed, if it did.
     refusal: Option<Refusal>,
@@ -60,7 +63,7 @@ impl Read {
             id,
             wants_bytes,
             started_at: now,
-            unconfirmed: None,
+            unconfirmed: BTreeMap::new(),
             fallback: Fallback::NotNeeded,
             refusal: None,
             state: State::Locating,
@@ -104,9 +107,14 @@ impl Read {
     }
 
     pub fn on_unconfirmed(&mut self, record: Record) {
-        let known = self.unconfirmed.as_ref().map(|(record, _)| record.placement.generation);
-        if record.chunk.id == self.id && Some(record.placement.generation) > known {
-            self.unconfirmed = Some((record, 0));
+        let generation = record.placement.generation;
+        if record.chunk.id != self.id || self.unconfirmed.contains_key(&generation) {
+            return;
+        }
+        self.unconfirmed.insert(generation, (record, 0));
+        // The holders that are being asked may all be out of reach. They can still answer.
+        if matches!(self.state, State::Fetching { generation: asked } if asked != generation) {
+            self.state = State::Locating;
         }
     }
 
@@ -133,7 +141,8 @@ impl Read {
             state if turn.now >= turn.deadline => {
                 let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
                 let log_is_slow = matches!(state, State::Locating) && has_leader;
-                let busy = self.refusal.map_or(log_is_slow, |it| it == Refusal::Busy);
+                let busy = self.refusal.map_or(log_is_slow, |it| it == Refusal::Busy)
+                    || means.fetcher.awaits_live_holder(turn.now, turn.token);
                 self.give_up(if busy && !turn.majority_lost {
                     Error::Busy
                 } else {
@@ -169,7 +178,7 @@ impl Read {
         if needs_fallback && matches!(self.fallback, Fallback::NotNeeded) {
             self.ask_voters_table(turn, means);
         }
-        if !self.wants_bytes && self.unconfirmed.is_some() {
+        if !self.wants_bytes && !self.unconfirmed.is_empty() {
             return match turn.majority_lost {
                 true => self.give_up(Error::Unavailable),
                 false => Ending::NotBefore(repeat_at),
@@ -180,7 +189,7 @@ impl Read {
             if means.fallback.is_exhausted(search) && now - since >= timeouts::FALLBACK_LOOKUP);
         // A placement is tried as soon as it is known, and once more when the search has ended.
         let fetches_allowed = if searched_all { MAX_UNCONFIRMED_FETCHES } else { 1 };
-        match &mut self.unconfirmed {
+        match self.unconfirmed.values_mut().rev().min_by_key(|(_, fetches)| *fetches) {
             Some((record, fetches)) if *fetches < fetches_allowed => {
                 *fetches += 1;
                 means.fetcher.start(turn.token, record.clone(), None);
@@ -214,8 +223,8 @@ impl Read {
     }
 
     fn give_up(&mut self, error: Error) -> Ending {
-        let record = self.unconfirmed.take().filter(|_| !self.wants_bytes);
-        let located = record.map(|(record, _)| Located { record, confirmed: false });
+        let newest = self.unconfirmed.pop_last().filter(|_| !self.wants_bytes);
+        let located = newest.map(|(_, (record, _))| Located { record, confirmed: false });
         Ending::Now(located.map(Answer::Located).ok_or(error))
     }
 }
@@ -240,9 +249,15 @@ mod tests {
         Record::new(chunk, Placement { generation, holders })
     }
 
-    /// Reads a chunk whose first holders are 1 and 2, which refuse, and 3, which is silent. From its
-    /// second answer on, the voter says `later`. Returns the result, if it comes within a second.
-    fn get_past_a_silent_holder(later: Reply) -> Option<Result<Answer, Error>> {
+    const VOTER: u16 = 0;
+
+    /// Reads a chunk from scripted servers, which all accept streams. `answer` gives each server's
+    /// reply to a request, if any. Returns the result, if it comes within `millis`.
+    fn get(
+        millis: u64,
+        leader_term: Option<u64>,
+        mut answer: impl FnMut(Request, u16) -> Option<Reply>,
+    ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
         let servers =
             [0, 1, 2, 3, 4].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
@@ -255,7 +270,6 @@ mod tests {
         };
         let map = ClusterMap::seed(addr(9), &servers, &[ServerId(0)]);
         let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO);
-        let mut first = Some(Reply::Located(Some(record(1, [1, 2, 3]))));
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
         let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
         core.on_input(
@@ -263,7 +277,7 @@ mod tests {
             Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
             out,
         );
-        for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
+        for now in (0..millis).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             core.poll(now, out);
             for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
                 let event = match op {
@@ -273,17 +287,12 @@ mod tests {
                         StreamEvent::Up { peer: Role::Server(server), key: KeyFingerprint(0) }
                     }
                     StreamOp::Send(Message::Request { number, request }) => {
-                        let reply = match (request, streams[&stream]) {
-                            (Request::Locate(_), _) => first.take().unwrap_or(later.clone()),
-                            (Request::Read(_), 1 | 2) => Reply::Refused(Refusal::Unavailable),
-                            (Request::Read(_), 4) => Reply::Bytes("frame".into()),
-                            _ => continue,
-                        };
+                        let Some(reply) = answer(request, streams[&stream]) else { continue };
                         StreamEvent::Message(Message::Reply { number, reply })
                     }
                     StreamOp::Send(_) => StreamEvent::Message(Message::Pong {
-                        status: LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
-                        majority_age_ms: Some(0),
+                        status: LeaderStatus { leader_term, ..LeaderStatus::default() },
+                        majority_age_ms: leader_term.and(Some(0)),
                     }),
                     _ => continue,
                 };
@@ -291,6 +300,18 @@ mod tests {
             }
         }
         out.effects.pop().map(|finished| finished.result)
+    }
+
+    /// Reads a chunk whose first holders are 1 and 2, which refuse, and 3, which is silent. From its
+    /// second answer on, the voter says `later`. Returns the result, if it comes within a second.
+    fn get_past_a_silent_holder(later: Reply) -> Option<Result<Answer, Error>> {
+        let mut first = Some(Reply::Located(Some(record(1, [1, 2, 3]))));
+        get(1000, Some(1), |request, server| match (request, server) {
+            (Request::Locate(_), _) => Some(first.take().unwrap_or(later.clone())),
+            (Request::Read(_), 1 | 2) => Some(Reply::Refused(Refusal::Unavailable)),
+            (Request::Read(_), 4) => Some(Reply::Bytes("frame".into())),
+            _ => None,
+        })
     }
 
     #[test]
@@ -304,6 +325,27 @@ mod tests {
         assert!(matches!(get_past_a_silent_holder(moved), Some(Ok(Answer::Fetched(_)))));
     }
 
+    /// The reader's side has one voter, whose table is up to date, and one former holder.
+    #[test]
+    fn a_minority_reads_from_a_holder_that_the_majority_has_replaced() {
+        let result = get(5000, None, |request, server| match (request, server) {
+            (Request::Lookup(_), VOTER) => Some(Reply::Unconfirmed(vec![record(2, [2, 3, 4])])),
+            (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(vec![record(1, [1, 3, 4])])),
+            (Request::Read(_), 1) => Some(Reply::Bytes("frame".into())),
+            _ => None,
+        });
+        assert!(matches!(result, Some(Ok(Answer::Fetched(_)))), "{result:?}");
+    }
+
+    #[test]
+    fn a_read_from_holders_that_accept_streams_but_are_slow_is_busy() {
+        let result = get(5100, Some(1), |request, _| match request {
+            Request::Locate(_) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+            _ => None,
+        });
+        assert!(matches!(result, Some(Err(Error::Busy))), "{result:?}");
+    }
+
     #[test]
     fn the_record_of_another_id_is_no_answer() {
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
@@ -311,6 +353,6 @@ mod tests {
         let record = Record::new(chunk, Placement { generation: 1, holders });
         let mut read = Read::new(Time::ZERO, ChunkId::new("run/1").unwrap(), true);
         read.on_unconfirmed(record);
-        assert_eq!(read.unconfirmed, None);
+        assert!(read.unconfirmed.is_empty());
     }
 }
