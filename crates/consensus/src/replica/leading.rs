@@ -249,12 +249,17 @@ impl Replica {
     }
 
     /// Whether this leader's disk is stuck on a write, while a majority of the others have stored
-    /// more. The log goes on committing without it, so nothing else would end its term. But it saves
-    /// no checkpoint, and healing and snapshots wait for those. If all disks are slow, the others
-    /// are not ahead, and the lead stays where it is.
+    /// more or are waiting for a snapshot from it. Heartbeats go on, so nothing else would end its term.
+    /// But it saves no checkpoint, and healing and snapshots wait for those. If all disks are slow, the
+    /// others are not ahead, and the lead stays where it is.
     fn disk_has_stalled(&self) -> bool {
+        let Some(leading) = &self.leading else { return false };
+        let is_ahead = |seat: SeatId| self.matched(seat) > self.raft.raft_log.persisted;
+        let could_go_on = leading.followers.iter().filter(|&(&seat, follower)| {
+            self.seats.votes(seat) && (is_ahead(seat) || follower.snapshot_at == Time::NEVER)
+        });
         self.writes.waited(self.now()) >= self.timing.stalled_disk
-            && self.commit_index() > self.raft.raft_log.persisted
+            && could_go_on.count() >= self.seats.majority()
     }
 
     fn answer_reads(&mut self, confirmed: u64) {
