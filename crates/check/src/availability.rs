@@ -86,14 +86,14 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
     })
 }
 
-/// The copies of a drained server, and even those that an old disk kept, are rebuilt elsewhere. It
+/// The copies of a drained server or a failed disk, and even those that an old disk kept, are rebuilt elsewhere. It
 /// frees them afterwards, but only on the word of a majority.
 fn may_release(blow: &Blow, holder: Host, read: &Timed, faults: &Faults) -> bool {
     let rolled_back = blow.fault.kind == FaultKind::Rollback && blow.aims_at(holder);
     // A draining server frees each copy as soon as it has moved. An old disk must be running again.
     let from = if rolled_back { blow.held().to } else { blow.fault.start_ns };
     let afterwards = Span { from, to: read.outer().to };
-    (rolled_back || blow.fault.drained.contains(&holder))
+    (rolled_back || blow.fault.drained.contains(&holder) || blow.fault.failing.contains(&holder))
         && afterwards.from <= afterwards.to
         && !faults.cutting_off(holder).any(|cut| cut.held().contains(afterwards))
 }

@@ -189,6 +189,9 @@ pub struct Fault {
     /// The targets of a `slow_disk` whose disks finished nothing at all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hung: Vec<Host>,
+    /// The targets of a `kill` or `power_loss` that ran on with failing disks until its end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failing: Vec<Host>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -226,6 +229,10 @@ pub struct Unsynced {
     pub id: String,
     pub generation: u32,
     pub server: u16,
+    /// The placement that the log had at that moment. If the run is retired soon after, no call or
+    /// audit ever shows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed: Option<Placement>,
 }
 
 /// The most that a writer sent in any 100 ms, as the fabric counted it.

@@ -46,6 +46,7 @@ fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
         learners: Vec::new(),
         drained: Vec::new(),
         hung: Vec::new(),
+        failing: Vec::new(),
     }
 }
 
@@ -99,7 +100,13 @@ fn an_acknowledged_chunk_survives_two_destroyed_holders() {
 #[test]
 fn holders_are_three_and_synced() {
     assert_eq!(calm(&[put(A, (0, 1), Acked(at(1, [5, 6, 5])))]), [Rule::ThreeHolders]);
-    let seen = Unsynced { at_ns: 10 * MILLISECOND, id: "run/1".into(), generation: 1, server: 6 };
+    let seen = Unsynced {
+        at_ns: 10 * MILLISECOND,
+        id: "run/1".into(),
+        generation: 1,
+        server: 6,
+        committed: None,
+    };
     let history = History { unsynced: vec![seen], ..history(&[acked()], &[]) };
     assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
 }
@@ -207,6 +214,18 @@ fn a_short_drain_excuses_only_the_drained_holder() {
     };
     assert_eq!(after_drain_of(vec![Server(6)]), []);
     assert_eq!(after_drain_of(Vec::new()), [Rule::HolderServes]);
+}
+
+#[test]
+fn a_short_crash_excuses_a_replaced_holder_only_if_its_disk_failed() {
+    let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
+    let ops = [acked(), get((25_000, 25_100), Unavailable), later];
+    let judge = |failing| {
+        let brief = Fault { end_ns: Some(11 * SECOND), ..fault(FaultKind::Kill, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        rules(&history(&ops, &[Fault { failing, ..brief }, Fault { start_ns: 20 * SECOND, ..cut }]))
+    };
+    assert_eq!((judge(vec![Server(6)]), judge(Vec::new())), (vec![], vec![Rule::HolderServes]));
 }
 
 #[test]
@@ -486,7 +505,13 @@ fn a_late_acknowledgement_may_name_a_holder_only_if_that_can_have_been_replaced(
     let judge = |later: Placement, faults: &[Fault]| {
         let ops =
             [put(A, (0, 31_000), Acked(at(1, [5, 6, 7]))), locate((40_000, 40_001), later, true)];
-        let seen = Unsynced { at_ns: 31 * SECOND, id: "run/1".into(), generation: 1, server: 6 };
+        let seen = Unsynced {
+            at_ns: 31 * SECOND,
+            id: "run/1".into(),
+            generation: 1,
+            server: 6,
+            committed: None,
+        };
         rules(&History { unsynced: vec![seen], ..history(&ops, faults) })
             .contains(&Rule::SyncedWhenAcked)
     };
@@ -500,12 +525,32 @@ fn an_acknowledgement_may_name_a_holder_that_a_put_at_the_same_time_replaced() {
     let judge = |other_ms, other: Placement| {
         let late = put(A, (0, 31_000), Acked(at(1, [5, 6, 7])));
         let ops = [late, put(A, other_ms, Acked(other))];
-        let seen = Unsynced { at_ns: 31 * SECOND, id: "run/1".into(), generation: 1, server: 6 };
+        let seen = Unsynced {
+            at_ns: 31 * SECOND,
+            id: "run/1".into(),
+            generation: 1,
+            server: 6,
+            committed: None,
+        };
         rules(&History { unsynced: vec![seen], ..history(&ops, &[]) })
             .contains(&Rule::SyncedWhenAcked)
     };
     assert!(!judge((1, 30_000), at(2, [5, 8, 7])) && !judge((1, 32_000), at(2, [5, 8, 7])));
     assert!(judge((31_500, 32_000), at(2, [5, 8, 7])) && judge((1, 30_000), at(2, [8, 6, 7])));
+}
+
+#[test]
+fn an_unsynced_holder_needs_both_a_later_record_and_a_reason_for_it() {
+    let is_broken = |earlier: Outcome, committed: Placement| {
+        let ops = [put(A, (0, 1000), earlier), put(A, (30_000, 31_000), Acked(at(1, [5, 6, 7])))];
+        let (at_ns, committed) = (31 * SECOND, Some(committed));
+        let seen = Unsynced { at_ns, id: "run/1".into(), generation: 1, server: 6, committed };
+        rules(&History { unsynced: vec![seen], ..history(&ops, &[]) })
+            .contains(&Rule::SyncedWhenAcked)
+    };
+    assert!(!is_broken(Busy, at(2, [5, 8, 7])));
+    assert!(is_broken(Busy, at(1, [5, 6, 7])) && is_broken(Busy, at(2, [8, 6, 7])));
+    assert!(is_broken(Acked(at(1, [5, 6, 7])), at(2, [5, 8, 7])));
 }
 
 #[test]
@@ -547,7 +592,13 @@ fn only_a_retry_of_the_same_bytes_may_have_replaced_a_holder() {
 fn a_race_with_other_bytes_does_not_excuse_an_unsynced_holder() {
     let replaced_much_later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
     let ops = [acked(), put(B, (1, 12), Conflict), replaced_much_later];
-    let seen = Unsynced { at_ns: 10 * MILLISECOND, id: "run/1".into(), generation: 1, server: 6 };
+    let seen = Unsynced {
+        at_ns: 10 * MILLISECOND,
+        id: "run/1".into(),
+        generation: 1,
+        server: 6,
+        committed: None,
+    };
     let history = History { unsynced: vec![seen], ..history(&ops, &[]) };
     assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
 }

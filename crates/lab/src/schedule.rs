@@ -147,6 +147,7 @@ impl Schedule {
             learners: council.learners.clone(),
             drained: Vec::new(),
             hung: Vec::new(),
+            failing: Vec::new(),
         });
         let step = Step { number, apply: true, kind, targets, for_ns, factor, one_way };
         if lasts {

@@ -50,6 +50,13 @@ pub struct ClientHost {
     pryings: BTreeMap<u64, (ChunkId, Time)>,
 }
 
+impl ClientHost {
+    /// The load's last writes may be open for a second after its end.
+    pub fn has_open_writes(&self) -> bool {
+        !self.puts.is_empty()
+    }
+}
+
 pub fn retire_call(prefix: &str) -> Call {
     let run = Run::new(prefix).expect("a load names only valid runs");
     Call::AskVoter(Request::Retire(SimulatedAdmin.retire(CLUSTER, Retirable::Run(run))))
@@ -262,7 +269,12 @@ impl World {
             if !self.machine(server.0).chunks.iter().any(|disk| disk.has_synced(chunk)) {
                 let (at_ns, id, generation) =
                     (self.elapsed(), chunk.id.to_string(), placement.generation);
-                self.history.unsynced.push(Unsynced { at_ns, id, generation, server: server.0 });
+                let newest =
+                    self.voters().map(|(_, core)| core).max_by_key(|it| it.ledger().index());
+                let committed = newest.and_then(|voter| voter.placement_of(&chunk.id).ok()?);
+                let committed = committed.as_ref().map(lab::placement);
+                let server = server.0;
+                self.history.unsynced.push(Unsynced { at_ns, id, generation, server, committed });
             }
         }
     }

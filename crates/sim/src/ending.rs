@@ -144,6 +144,9 @@ impl World {
         if let Some(number) = (0..self.machines.len()).find(unsettled) {
             return Err(format!("server:{number} has not settled"));
         }
+        if let Some((host, _)) = self.clients.iter().find(|(_, it)| it.has_open_writes()) {
+            return Err(format!("{host} is still writing"));
+        }
         if let Some((server, _)) = self.drains_amiss().first() {
             return Err(format!("{server} is still draining"));
         }

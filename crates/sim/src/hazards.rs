@@ -50,6 +50,8 @@ pub struct Hazards {
 pub struct Ailments {
     /// The fault that will end its disk errors.
     pub failing: Option<FaultKind>,
+    /// The numbers of the faults that disk errors stood in for.
+    pub failed_in: Vec<usize>,
     /// The work that a hung disk would have finished by now, by process and lane.
     pub hung: Option<Vec<(Pid, usize)>>,
     /// When the disk was hung, by the history's clock.
@@ -73,6 +75,7 @@ impl World {
             _ if !picked => return false,
             FaultKind::Kill | FaultKind::PowerLoss if hazards.disk_errors && machine.up => {
                 machine.ailments.failing = Some(step.kind);
+                machine.ailments.failed_in.push(step.number);
                 let folders = machine.folders();
                 struck.into_iter().for_each(|at| folders[at].set_error_chance(chance));
                 "disk errors"
@@ -119,8 +122,8 @@ impl World {
         }
     }
 
-    /// Tells the checker of drains, as even a short one moves copies, and of hung disks, with which
-    /// a voter cannot vote.
+    /// Tells the checker of drains and disk errors, as even short ones move copies, and of hung disks,
+    /// with which a voter cannot vote.
     pub fn record_hazards(&mut self) {
         for (number, machine) in (0..).zip(&self.machines) {
             // A drain lasts until it is called off, and a cut may keep the admin from doing so.
@@ -133,6 +136,9 @@ impl World {
                     let end = &mut self.history.faults[fault].end_ns;
                     *end = end.map(|end| end.max(until));
                 }
+            }
+            for &fault in &machine.ailments.failed_in {
+                self.history.faults[fault].failing.push(Host::Server(number));
             }
             for &fault in &machine.ailments.drained_in {
                 self.history.faults[fault].drained.push(Host::Server(number));

@@ -12,8 +12,8 @@ use chunkcast_consensus::{self as consensus, OpenError, Output, Replica};
 use chunkcast_disk::Disk;
 use chunkcast_placement::{Command, Notice};
 use chunkcast_wire::{
-    Bustle, CommitTime, Core, Founding, LeaderStatus, Message, NetOut, Refusal, Reply, Retirement,
-    SeatId, ServerId, StreamEvent, StreamId, Time, timeouts,
+    Bustle, ChunkId, CommitTime, Core, Founding, LeaderStatus, Message, NetOut, Placement, Refusal,
+    Reply, Retirement, SeatId, ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 
 use self::recovery::Announcer;
@@ -143,6 +143,11 @@ impl VoterCore {
     /// The state as of the last entry applied here, which may be old.
     pub fn ledger(&self) -> &chunkcast_placement::Ledger {
         &self.machine.ledger
+    }
+
+    /// The chunk's placement as of the same entry.
+    pub fn placement_of(&self, id: &ChunkId) -> io::Result<Option<Placement>> {
+        Ok(self.machine.records.find(id)?.map(|entry| entry.placement))
     }
 
     /// What is left to heal, if this voter leads.

@@ -150,6 +150,7 @@ fn catching_up_counts_from_the_last_fault_until_the_backlog_is_gone() {
             learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
+            failing: Vec::new(),
         };
         let history = History { faults: vec![fault], ..run(&workload, opens) };
         Report::new(&workload, &history, &Measured::default()).catch_up_s

@@ -79,6 +79,7 @@ mod tests {
             learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
+            failing: Vec::new(),
         };
         let history = History { faults: vec![fault], ..History::default() };
         let samples = vec![Sample { at_ns: SECOND, nack_packets: 7, ..Sample::default() }];
