@@ -22,9 +22,7 @@ fn placement(generation: u32, third: ServerId) -> Placement {
     Placement { generation, holders: servers.map(|server| Holder { server, incarnation: 1 }) }
 }
 
-/// The suspect has claimed its copy again under the first suspicion, and has then died. Returns how
-/// long the retry takes to replace it, if that is under the 10 s for which the log remembers the claim.
-fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
+fn sender(servers: u16, seed: u64) -> Sender {
     let locations = Vec::from_iter((0..servers).map(ServerId).map(|server| Location {
         server,
         rack: 0,
@@ -39,6 +37,13 @@ fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
         seed,
     });
     sender.set_map(&ClusterMap::seed(addr(ServerId(99)), &locations, &[]));
+    sender
+}
+
+/// The suspect has claimed its copy again under the first suspicion, and has then died. Returns how
+/// long the retry takes to replace it, if that is under the 10 s for which the log remembers the claim.
+fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
+    let mut sender = sender(servers, seed);
     let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
     let suspects = Suspects([None, None, Some(SUSPECT)], FIRST_SUSPICION);
     let options = WriteOptions { deadline: Time::NEVER, suspects };
@@ -106,4 +111,17 @@ fn a_retry_replaces_a_suspect_that_died_between_its_claim_and_its_verdict() {
             assert!(is_prompt, "{took:?} with {servers} servers and seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_chunk_that_is_sent_again_to_replace_a_suspect_goes_before_those_that_are_waiting() {
+    let (mut sender, net) = (sender(6, 1), &mut NetOut::default());
+    let chunk = |token| Chunk::of(ChunkId::new(&format!("run/{token}")).unwrap(), b"").unwrap();
+    (0..1000).for_each(|token| sender.start(Time::ZERO, token, chunk(token), Bytes::new()));
+    let suspects = Suspects([None, None, Some(SUSPECT)], FIRST_SUSPICION);
+    let options = WriteOptions { deadline: Time::NEVER, suspects };
+    sender.start_with(Time::ZERO, 1000, chunk(1000), Bytes::new(), options);
+    sender.poll(Time::ZERO, net);
+    let first = &net.transmits[0].body;
+    assert!(matches!(first, Body::Control(Control::Offer(offer)) if offer.chunks == [chunk(1000)]));
 }

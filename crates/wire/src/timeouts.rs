@@ -228,6 +228,11 @@ pub const WRITE_STALL: Duration = ms(5000);
 /// times say: a fault that has just ended may have stretched those to seconds.
 pub const KEEPER_STARVED: Duration = ms(1500);
 
+/// Holders report a commit by themselves. One that has not after this long is asked.
+pub const HOLDER_QUESTION_GAP: Duration = ms(15);
+/// How long a holder that answers may take to note the verdict, or to verify its copy.
+pub const HOLDER_CONFIRMATION: Duration = ms(2000);
+
 /// A writer asks about each open transfer at least this often.
 pub const TRANSFER_KEEPALIVE: Duration = ms(500);
 

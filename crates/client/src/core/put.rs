@@ -170,7 +170,10 @@ impl Put {
         let Turn { now, token, .. } = *turn;
         let mut wake_at = Time::NEVER;
         if let State::Placed(call) = &mut self.state {
-            for server in call.take_due(now, |server| means.sender.awaits(token, server)) {
+            let answer_time = means.sender.round_trip();
+            for server in
+                call.take_due(now, answer_time, |server| means.sender.awaits(token, server))
+            {
                 match self.is_retry {
                     true => means.send(now, server, Control::Verify(self.chunk.clone())),
                     false => means.ask(now, server, &self.chunk.id),
@@ -268,7 +271,7 @@ mod tests {
         put.on_answer(ServerId(1), &Holding::Noted(Record::new(put.chunk.clone(), placed)));
         put.on_verdict(Time::ZERO, ServerId(2), Verdict::Found(placed));
         let State::Placed(call) = &mut put.state else { panic!("the write has no placement") };
-        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1)]);
+        assert_eq!(call.take_due(call.ask_at(), Duration::ZERO, |_| false), [ServerId(1)]);
     }
 
     /// A client that has no voter to reach.

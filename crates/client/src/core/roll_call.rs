@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::{HOLDER_CONFIRMATION, HOLDER_QUESTION_GAP};
 use chunkcast_wire::{Holder, Placement, REPLICAS, ServerId, Time};
 
-/// Holders report by themselves. Only one that has not after this long is asked.
-const ASK_EVERY: Duration = Duration::from_millis(15);
 /// A holder is given up after this many questions in a row with no answer. Counting questions, not
 /// time, keeps a pause of the writer itself from looking like the holder's silence.
 const MAX_UNANSWERED: u8 = 8;
-/// How long a holder that answers may take to note the verdict, or to verify its copy.
-const WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Waits for the holders of one placement, and gives up on those that stay silent.
 pub struct RollCall {
@@ -25,7 +22,7 @@ impl RollCall {
     /// The holders in `confirmed` have been heard already, and are not waited for.
     pub fn new(now: Time, placement: Placement, confirmed: &[Holder]) -> RollCall {
         let unanswered = placement.holders.map(|it| (!confirmed.contains(&it)).then_some(0));
-        RollCall { placement, unanswered, started_at: now, ask_at: now + ASK_EVERY }
+        RollCall { placement, unanswered, started_at: now, ask_at: now + HOLDER_QUESTION_GAP }
     }
 
     pub fn placement(&self) -> Placement {
@@ -54,7 +51,7 @@ impl RollCall {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        now >= self.started_at + WAIT_MAX || self.unanswered.iter().all(Option::is_none)
+        now >= self.started_at + HOLDER_CONFIRMATION || self.unanswered.iter().all(Option::is_none)
     }
 
     pub fn ask_at(&self) -> Time {
@@ -64,11 +61,17 @@ impl RollCall {
     /// The holders to ask now. Those that are `in_transfer` need no question, as the transfer's own
     /// polls cover them, so only a retry or a fault causes any. The gap between questions grows with
     /// the wait, so that an overloaded holder is asked some 30 times at most, however slow it is.
-    pub fn take_due(&mut self, now: Time, in_transfer: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+    /// It is at least the time that servers take to answer at present, or they would all seem silent.
+    pub fn take_due(
+        &mut self,
+        now: Time,
+        answer_time: Duration,
+        in_transfer: impl Fn(ServerId) -> bool,
+    ) -> Vec<ServerId> {
         if now < self.ask_at {
             return Vec::new();
         }
-        self.ask_at = now + ((now - self.started_at) / 8).max(ASK_EVERY);
+        self.ask_at = now + ((now - self.started_at) / 8).max(HOLDER_QUESTION_GAP).max(answer_time);
         let mut due = Vec::new();
         for (server, slot) in self.placement.servers().into_iter().zip(&mut self.unanswered) {
             if slot.is_some() && !in_transfer(server) {
@@ -94,14 +97,28 @@ mod tests {
         let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
         let mut call = RollCall::new(Time::ZERO, Placement { generation: 1, holders }, &[]);
         call.tick_off(ServerId(0));
-        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1), ServerId(2)]);
+        assert_eq!(
+            call.take_due(call.ask_at(), Duration::ZERO, |_| false),
+            [ServerId(1), ServerId(2)]
+        );
         for _ in 0..2 * MAX_UNANSWERED {
             call.keep_waiting_for(ServerId(1));
-            call.take_due(call.ask_at(), |_| false);
+            call.take_due(call.ask_at(), Duration::ZERO, |_| false);
         }
-        assert_eq!(call.take_due(call.ask_at(), |_| false), [ServerId(1)]);
+        assert_eq!(call.take_due(call.ask_at(), Duration::ZERO, |_| false), [ServerId(1)]);
         assert!(!call.is_over(call.ask_at()));
         call.tick_off(ServerId(1));
         assert!(call.is_over(call.ask_at()));
+    }
+
+    #[test]
+    fn a_holder_is_not_given_up_within_a_few_of_the_usual_times_to_answer() {
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        let mut call = RollCall::new(Time::ZERO, Placement { generation: 1, holders }, &[]);
+        let answer_time = Duration::from_millis(200);
+        while call.ask_at() < Time::ZERO + 4 * answer_time {
+            call.take_due(call.ask_at(), answer_time, |_| false);
+            assert!(!call.is_over(call.ask_at()));
+        }
     }
 }

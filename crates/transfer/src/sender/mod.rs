@@ -42,6 +42,9 @@ const MAX_SENDING: usize = 4;
 /// More small ones may be sending, as each spends most of its time waiting a round trip: this
 /// many, and this many bytes for each large one.
 const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
+/// The numbers below this are for chunks with suspects. Those have been through the queue once, and
+/// if they went to its end, no retry in a long queue would be acknowledged until all had had a turn.
+const FIRST_NUMBER: u64 = 1 << 62;
 const MAX_BURSTS_PER_POLL: usize = 32;
 const MAX_REVIEWS_PER_POLL: usize = 256;
 /// How much of a late wake-up pacing makes up for.
@@ -123,7 +126,9 @@ pub struct Sender {
     batcher: Batcher,
     /// For each token, the number of its write, or its own number while it is in the batcher.
     numbers: BTreeMap<u64, u64>,
+    /// The next number for a chunk, and for a chunk with suspects.
     started: u64,
+    started_with_suspects: u64,
     /// The writes that are not open. It is bounded by the caller, who holds these chunks' bytes too.
     queue: BTreeSet<u64>,
     sending: BTreeSet<u64>,
@@ -142,7 +147,8 @@ impl Sender {
             share_transfers: config.share_transfers,
             batcher: Batcher::default(),
             numbers: BTreeMap::new(),
-            started: 0,
+            started: FIRST_NUMBER,
+            started_with_suspects: 0,
             queue: BTreeSet::new(),
             sending: BTreeSet::new(),
             timers: Timers::new(),
@@ -213,7 +219,14 @@ impl Sender {
     /// The sender then asks for that by itself.
     pub fn awaits(&self, token: u64, server: ServerId) -> bool {
         let write = self.numbers.get(&token).and_then(|number| self.writes.get(number));
-        write.is_some_and(|write| write.awaits(server)) && !planted(Flaw::NoWriteWindow)
+        write.is_some_and(|write| write.awaits(server))
+            && !self.shared.peers[server].is_silent()
+            && !planted(Flaw::NoWriteWindow)
+    }
+
+    /// How long servers usually take to answer at present.
+    pub fn round_trip(&self) -> Duration {
+        self.shared.timing.round_trip()
     }
 
     /// Whether chunks are waiting their turn although writes have been decided since `since`. A write
@@ -267,7 +280,14 @@ impl Sender {
     }
 
     fn queue_alone(&mut self, item: Item, suspects: Suspects) {
-        let number = self.next_number(item.token);
+        let number = if suspects.is_empty() {
+            self.next_number(item.token)
+        } else {
+            self.told = None;
+            self.started_with_suspects += 1;
+            self.numbers.insert(item.token, self.started_with_suspects);
+            self.started_with_suspects
+        };
         self.writes.insert(number, Box::new(Write::single(number, item, suspects)));
         self.queue.insert(number);
     }

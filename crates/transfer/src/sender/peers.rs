@@ -111,6 +111,10 @@ impl Peer {
         self.takes_writes && self.health == Health::Good && now >= self.rests_until
     }
 
+    pub fn is_silent(&self) -> bool {
+        self.health == Health::Silent
+    }
+
     pub fn is_fresh(&self, now: Time) -> bool {
         self.report_age(now) < REPORT_LIFE
     }
