@@ -723,3 +723,52 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Showed:** in a profile, where pinning the pages of direct writes took 2.5% of all CPU, although a buffer of 4 MiB should be two pages.
 - **Cause:** mimalloc's `no_thp`, which commit 6303947 chose to keep idle servers small, turns huge pages off for the whole process. `madvise` still succeeded.
 - **Fix:** `main` allows them again where they are asked for; `the_program_may_have_huge_pages_wherever_its_parent_may`.
+
+## A minority would not read from a holder that the majority had replaced
+
+- **Showed:** 3 of 30,000 seeds, such as 200858 at commit 23c7720, as *holder-serves*.
+- **Cause:** behind a one-way cut, a voter still applied the log, and learnt that its own server had been fenced and its copies rebuilt. A read kept only the
+  newest placement that it heard of, whose holders were all out of reach, and ignored the server beside it that said it had the chunk.
+- **Fix:** a read tries every placement that it hears of; `a_minority_reads_from_a_holder_that_the_majority_has_replaced`.
+
+## Reads from overloaded holders were `unavailable`
+
+- **Showed:** seeds 202483 and 210310 at commit 23c7720.
+- **Cause:** the holders needed about 2 s for a reply. The reader closed each stream after 1.5 s, so it threw their work away and made them shake hands again.
+- **Fix:** a holder that has accepted a new stream has 6 s, and a read that ends while it waits for one is `busy`;
+  `a_holder_that_accepts_a_new_stream_may_take_seconds_to_reply`, `a_read_from_holders_that_accept_streams_but_are_slow_is_busy`.
+
+## A leader with a hung disk kept the lead, and the log waited for its snapshot
+
+- **Showed:** seed 204893 at commit 23c7720, as *writes-settle*. No write was settled for 26 s, until the disks were mended.
+- **Cause:** two voters' disks hung, the leader's among them, and a third voter needed a snapshot. The leader handed over only if the log had committed past its own disk,
+  and without that third voter nothing could commit.
+- **Fix:** a voter that waits for a snapshot counts like one that is ahead; `a_leader_whose_disk_hangs_hands_over_when_the_majority_needs_a_snapshot`.
+
+## `no-majority` from a majority that was electing leaders
+
+- **Showed:** seeds 212699 and 205454 at commit 23c7720, as *no-majority-has-cause*.
+- **First cause:** two voters had restarted behind the others, and every leader was killed before it could bring them up to date. They voted in each election, but told
+  the other voters that they could not. A voter now says which logs it may vote for. Reads in that state then said `unavailable`, and now say `busy`;
+  `a_majority_whose_leaders_all_die_at_once_is_busy_and_not_lost`.
+- **Second cause:** a client that had started just before the cluster's first election did not ask for a proof when it heard of the leader, and then lost its voter;
+  `a_new_node_asks_for_a_proof_as_soon_as_there_is_a_leader`.
+
+## Under overload, a writer with 570 retries had none acknowledged for 11 s
+
+- **Showed:** seed 210945 at commit 23c7720, as *majority-writes*, and 3 of 10 runs of its workload.
+- **Cause:** a holder had 130 ms to verify its copy, although every server was taking longer than that to answer. So nearly every retry had suspects, and its second
+  round went to the end of the writer's queue, behind the first rounds of all the others.
+- **Fix:** the wait for a holder follows the measured round trip, and a second round goes first; `a_holder_is_not_given_up_within_a_few_of_the_usual_times_to_answer`,
+  `a_chunk_that_is_sent_again_to_replace_a_suspect_goes_before_those_that_are_waiting`.
+
+## Four seeds in which the simulator or the checker was wrong
+
+All at commit 23c7720. In each, the logs show that the cluster kept its promises.
+
+| Seed | Rule | What happened | Now |
+|---|---|---|---|
+| 205811 | *holder-serves* | Errors on a holder's disk stood in for a short power loss. Its copy was rebuilt and freed, and all three later holders were wiped. | The history names servers whose disks failed, and they count like drained ones. |
+| 206767 | *synced-when-acked* | A draining holder was replaced while the put waited for another. That is excused, but the run was retired before any call had seen the new placement. | The simulator records the log's placement at that moment. |
+| 212468 | *synced-when-acked* | An earlier put of the chunk had been refused, and its claim replaced a holder 70 s later. Only puts that were still open counted as a race. | A refused put counts as open for ever, as promise 3 says. |
+| 208800 | *surplus-freed* | The audit ran while the load's last write was still under way. | The simulator waits for it. |

@@ -22,6 +22,7 @@ mod writes;
 
 pub use api::*;
 pub use folder::{abandon, found, join, seat_on};
+pub use log::LogId;
 pub use message::PeerMessage;
 pub use replica::Replica;
 pub use seats::Seats;

@@ -14,7 +14,7 @@ const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// Names an entry. The order is Raft's "at least as up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogId {
+pub struct LogId {
     pub term: u64,
     pub index: u64,
 }

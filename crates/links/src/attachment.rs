@@ -143,6 +143,11 @@ impl Attachment {
         self.majority.is_lost(now)
     }
 
+    /// Whether a majority is in reach, but has no leader. A call that ends then is `busy`.
+    pub fn awaits_election(&self, now: Time) -> bool {
+        self.route().is_none() && self.majority.is_fresh(now)
+    }
+
     /// A client calls this before each poll while it has a write open.
     pub fn note_writing(&mut self, now: Time) {
         self.majority.note_writing(now);
@@ -254,7 +259,8 @@ impl Attachment {
     }
 
     fn on_status_changed(&mut self, now: Time, index: usize, new: LeaderStatus, net: &mut NetOut) {
-        let proof_is_old = now - self.majority.proven_at() >= timeouts::LEADERLESS_VOTER;
+        let proof_is_old = !self.majority.has_proof()
+            || now - self.majority.proven_at() >= timeouts::LEADERLESS_VOTER;
         let connection = self.connection(index);
         connection.status = Some(new);
         // A leader is back after an outage, and only a pong can prove it.

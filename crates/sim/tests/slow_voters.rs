@@ -37,3 +37,28 @@ fn repeated_offers_do_not_bury_the_proofs_of_a_slow_majority() {
 fn offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority() {
     keeps_its_majority(&["writers={count=4, chunks_per_s=1500, sizes=[[1000, 1]]}"]);
 }
+
+/// Two voters restart behind the others. Every leader is then killed before it can bring them up to
+/// date, so they stay behind for 20 s. They can vote all the same, and do.
+const NO_LEADER_LASTS: &str = r#"
+duration_s = 24
+drain_s = 25
+cluster = { servers = 6, repair_after_s = 1 }
+fabric = { delay_us = 2000, jitter_us = 2000 }
+writers = { count = 2, chunks_per_s = 2.5, sizes = [[3000, 1]] }
+readers = { count = 2, reads_per_s = 16, absent_share = 0.5 }
+fault = [
+    { at_s = 0.5, for_s = 1.6, every_s = 1.7, kind = "disk_full", target = "voters:2" },
+    { at_s = 1.93, for_s = 2.5, kind = "kill", target = "voters:2" },
+    { at_s = 2.28, for_s = 0.3, kind = "kill", target = "all" },
+    { at_s = 2.67, for_s = 0.002, every_s = 0.202, kind = "kill", target = "leader" },
+]"#;
+
+#[test]
+fn a_majority_whose_leaders_all_die_at_once_is_busy_and_not_lost() {
+    for seed in 1..=4 {
+        let workload = Workload::parse(NO_LEADER_LASTS, &[format!("seed={seed}")]).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!(report.first_violations, [], "with seed {seed}");
+    }
+}

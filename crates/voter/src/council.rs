@@ -1,7 +1,7 @@
 //! What voters say to each other, inside [`Message::Council`].
 
 use bytes::Bytes;
-use chunkcast_consensus::PeerMessage;
+use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
     Addr, ClusterStatus, Message, Record, Retirement, SeatId, ServerId, Space, codec,
 };
@@ -24,8 +24,8 @@ pub(crate) enum Council {
     /// Answered by `Echo` on the same stream, to tell a quiet stream from a stuck one.
     Probe,
     Echo {
-        /// The sender is able to vote: it is not waiting to learn how new its log must be.
-        can_vote: bool,
+        /// The oldest log for which the sender may vote, once it has learnt that.
+        floor: Option<LogId>,
     },
     Raft(PeerMessage),
 

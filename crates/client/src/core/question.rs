@@ -128,7 +128,11 @@ impl Errand {
             Some(Reply::Refused(_)) => Ending::Now(Err(Error::Unavailable)),
             Some(reply) => Ending::Now(Ok(Answer::Reply(reply))),
             None if turn.now < self.not_before => Ending::NotBefore(self.not_before),
-            None if turn.now >= turn.deadline => Ending::Now(Err(Error::Unavailable)),
+            None if turn.now >= turn.deadline => {
+                let is_for_log = self.server.is_none() && self.addr.is_none();
+                let busy = is_for_log && means.attachment.awaits_election(turn.now);
+                Ending::Now(Err(if busy { Error::Busy } else { Error::Unavailable }))
+            }
             None => match (self.addr, self.server) {
                 (Some(addr), _) => self.ask_at(addr, turn, means),
                 (None, Some(server)) => self.ask_server(server, turn, means),

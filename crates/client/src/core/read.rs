@@ -140,9 +140,12 @@ impl Read {
             }
             state if turn.now >= turn.deadline => {
                 let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
-                let log_is_slow = matches!(state, State::Locating) && has_leader;
-                let busy = self.refusal.map_or(log_is_slow, |it| it == Refusal::Busy)
-                    || means.fetcher.awaits_live_holder(turn.now, turn.token);
+                let log_is_slow = matches!(state, State::Locating)
+                    && (has_leader || means.attachment.awaits_election(turn.now));
+                let busy = match self.refusal {
+                    None | Some(Refusal::NoMajority) => log_is_slow,
+                    Some(refusal) => refusal == Refusal::Busy,
+                } || means.fetcher.awaits_live_holder(turn.now, turn.token);
                 self.give_up(if busy && !turn.majority_lost {
                     Error::Busy
                 } else {

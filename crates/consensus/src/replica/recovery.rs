@@ -33,6 +33,20 @@ impl Standing {
 }
 
 impl Replica {
+    /// After a restart, this voter votes only for logs that reach this entry, even before its own
+    /// does. There is none until it has learnt it, and it votes for nobody until then.
+    pub fn floor(&self) -> Option<LogId> {
+        match self.standing {
+            Standing::Asking(_) => None,
+            Standing::Below { floor, .. } => Some(floor),
+            Standing::Whole => Some(LogId::default()),
+        }
+    }
+
+    pub fn last_entry(&self) -> LogId {
+        self.log().last()
+    }
+
     fn report(&self) -> Report {
         let uncommitted = self.log().entries_after(self.commit_index());
         Report {

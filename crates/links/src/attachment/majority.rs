@@ -61,6 +61,10 @@ impl MajorityWatch {
         }
     }
 
+    pub fn is_fresh(&self, now: Time) -> bool {
+        self.has_proof && now < self.proof_due_at(now) + timeouts::ASK_FOR_PROOF
+    }
+
     pub fn is_lost(&self, now: Time) -> bool {
         now >= self.asks_until.max(self.proof_due_at(now) + timeouts::LATE_PROOF)
     }

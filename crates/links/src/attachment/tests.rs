@@ -261,6 +261,18 @@ fn news_of_a_leader_from_a_voter_that_does_not_answer_counts_for_nothing() {
 }
 
 #[test]
+fn a_new_node_asks_for_a_proof_as_soon_as_there_is_a_leader() {
+    let mut rig = Rig::new(6, None, 0);
+    rig.voters.iter_mut().for_each(|it| (it.status.leader_term, it.cut_off_at) = (None, Some(0)));
+    rig.run(450);
+    rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = None);
+    rig.announce(|status| status.leader_term = Some(1));
+    rig.run(10);
+    rig.voters.iter_mut().for_each(|voter| voter.frozen = true);
+    assert!(rig.until(Rig::majority_lost) > 1600);
+}
+
+#[test]
 fn a_node_that_was_frozen_asks_before_it_concludes() {
     let mut rig = Rig::settled();
     rig.now += 5000;

@@ -39,7 +39,8 @@ impl VoterCore {
             }
             StreamEvent::Up { .. } => self.peers.on_up(now, server, lane),
             StreamEvent::Message(Message::Council(bytes)) => {
-                if let Some(Council::Echo { can_vote }) = Council::decode(&bytes) {
+                if let Some(Council::Echo { floor }) = Council::decode(&bytes) {
+                    let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     self.peers.on_echo(now, server, lane, can_vote);
                 }
             }
@@ -230,8 +231,7 @@ impl VoterCore {
                 }
             }
             Council::Probe => {
-                let can_vote = !self.replica.is_recovering();
-                net.send(stream, Council::Echo { can_vote }.message());
+                net.send(stream, Council::Echo { floor: self.replica.floor() }.message());
             }
             // The replica checks the seat itself, and tells a removed one that it was.
             Council::Raft(message) => self.replica.on_message(now, from, message),
