@@ -140,6 +140,28 @@ fn a_voter_whose_disk_stays_full_or_hung_loses_its_seat() {
     }
 }
 
+/// The log cannot commit without the old leader, and that needs a snapshot to come back.
+const TWO_HUNG_DISKS_AND_A_VOTER_BEHIND: &str = r#"
+duration_s = 4
+drain_s = 12
+cluster = { servers = 8, repair_after_s = 600 }
+writers = { count = 1, chunks_per_s = 100, sizes = [[1000, 1]] }
+fault = [
+    { at_s = 0.5, for_s = 2.5, kind = "partition", target = "leader" },
+    { at_s = 2.5, kind = "slow_disk", target = "leader,HUNG" },
+]"#;
+
+#[test]
+fn a_leader_whose_disk_hangs_hands_over_when_the_majority_needs_a_snapshot() {
+    for (seed, hung) in (1..=10).zip((0..5).cycle()) {
+        let text = TWO_HUNG_DISKS_AND_A_VOTER_BEHIND.replace("HUNG", &format!("server:{hung}"));
+        let workload = Workload::parse(&text, &[format!("seed={seed}")]);
+        let hazards = Hazards { hung_disks: true, short_log: true, ..Hazards::default() };
+        let (report, _) = run_with(&workload.unwrap(), Transport::Multicast, hazards).unwrap();
+        assert_eq!((report.violations, report.unsettled), (0, 0), "with seed {seed}: {report}");
+    }
+}
+
 /// This must need no operator, though until the two are replaced, a restart would find too few to vouch for it.
 const TWO_WIPES_THEN_A_POWER_CUT: &str = r#"
 duration_s = 10

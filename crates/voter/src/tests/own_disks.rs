@@ -22,31 +22,6 @@ fn a_leader_whose_disk_hangs_hands_over_and_healing_goes_on() {
     }
 }
 
-/// The log cannot commit without the voter that lags, and only a leader with a disk can bring it back.
-#[test]
-fn a_leader_whose_disk_hangs_hands_over_when_the_majority_needs_a_snapshot() {
-    for seed in 0..4 {
-        let mut cluster = Cluster::start_with(8, seed, SECOND * 600);
-        cluster.max_retain_bytes = 512;
-        for voter in 0..5 {
-            cluster.stop_voter(voter);
-            cluster.open_voter(voter);
-        }
-        cluster.write(0..10, &[5, 6, 7]);
-        let hung = cluster.leader();
-        let (also_hung, lagging) = ((hung + 1) % 5, (hung + 2) % 5);
-        cluster.cut.insert(lagging);
-        for first in (10..310).step_by(20) {
-            cluster.write(first..first + 20, &[5, 6, 7]);
-            cluster.run(SECOND);
-        }
-        cluster.hung_disks.extend([hung, also_hung]);
-        cluster.cut.clear();
-        let wait = cluster.write(310..311, &[5, 6, 7]);
-        assert!(wait < SECOND * 6, "{wait:?}");
-    }
-}
-
 #[test]
 fn the_lead_stays_where_it_is_while_every_disk_hangs() {
     let mut cluster = Cluster::start(6, 1);
