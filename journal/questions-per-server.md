@@ -43,6 +43,10 @@ A server that wakes from a freeze answers the newest question at once, so it los
 | With the window | 4 | 3 |
 | And no return before the server has caught up | 0 | 0 |
 
+**Our first version broke something else.** When servers are added, the groups change, and members of open transfers stop hearing the group's address. They used to fall
+silent and be replaced. Now they answered the repeats that came by unicast, but never got a repair. In the workload of seed 230710, the median of the longest write rose from 2.4 to 8 s.
+So a member that lacks data, with no repair on its way, is asked only through the group. That costs some of the gain: with 12 writers, 5 runs of 20 say `no-majority` where one did.
+
 ## What remains
 
 The bound is for each writer. With 16 writers one run of eight still said `no-majority`, and with 32 or 64 writers 12 of 16 did. Each then has about 60 kbit/s

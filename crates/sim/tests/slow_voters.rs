@@ -62,3 +62,20 @@ fn a_majority_whose_leaders_all_die_at_once_is_busy_and_not_lost() {
         assert_eq!(report.first_violations, [], "with seed {seed}");
     }
 }
+
+/// New servers change the groups, so members of open transfers stop hearing the group's address.
+const REGROUPING: &str = r#"
+duration_s = 2
+cluster.servers = 12
+fabric = { writer_link_mbit = 100, server_link_mbit = 100, buffer_kib = 4096, delay_us = 2000, loss = 0.05, mtu = 1500 }
+writers = { count = 1, chunks_per_s = 280, sizes = [[3000, 0.66], [20000, 0.3], [150001, 0.04]] }
+fault = [{ at_s = 1.1, every_s = 0.2, kind = "add_servers", count = 2 }]"#;
+
+#[test]
+fn repeats_by_unicast_do_not_hide_that_a_member_has_left_its_group() {
+    for seed in 1..=8 {
+        let workload = Workload::parse(REGROUPING, &[format!("seed={seed}")]).unwrap();
+        let (report, _) = run(&workload, Transport::Wide).unwrap();
+        assert_eq!((report.violations, report.frames_lost), (0, 0), "with seed {seed}: {report}");
+    }
+}

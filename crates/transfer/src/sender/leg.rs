@@ -163,6 +163,13 @@ impl Leg {
         if has_news { Occasion::Poll } else { Occasion::Repeat }
     }
 
+    /// The members that lack data although none is waiting to be repaired.
+    fn maybe_deaf(&self) -> Vec<ServerId> {
+        let lacks_data = |it: &&Member| it.step == Step::Receiving && it.have < self.sent;
+        let lacking = self.members.iter().filter(lacks_data).map(|member| member.server);
+        lacking.filter(|_| self.repairs.is_empty()).collect()
+    }
+
     fn paced(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.is_paced())
     }
@@ -357,7 +364,9 @@ impl Leg {
             });
             let offer = self.next_offer(now, asked.collect(), payload, shared);
             match occasion {
-                Occasion::Repeat => shared.repeat_offer(now, self.to, offer, net),
+                Occasion::Repeat => {
+                    shared.repeat_offer(now, self.to, offer, &self.maybe_deaf(), net)
+                }
                 _ => shared.outlet.control(now, self.to, Control::Offer(offer), net),
             }
         }

@@ -212,14 +212,25 @@ impl Shared {
 
     /// Sends an offer that only asks again for answers, within each server's window of questions.
     /// If it would reach a server whose window is full, it goes by unicast to the others that it asks.
-    pub fn repeat_offer(&mut self, now: Time, to: Addr, offer: Offer, net: &mut NetOut) {
+    /// But those in `maybe_deaf` are asked only through the group, to show if they cannot hear it.
+    pub fn repeat_offer(
+        &mut self,
+        now: Time,
+        to: Addr,
+        offer: Offer,
+        maybe_deaf: &[ServerId],
+        net: &mut NetOut,
+    ) {
         let asked = offer.duties.iter().filter(|duty| duty.answer).map(|duty| duty.server);
         let asked: Vec<ServerId> = asked.collect();
         let is_full = |peers: &Peers, server: ServerId| {
             peers[server].questions.is_full() && !planted(Flaw::NoWriteWindow)
         };
         let mut reached = asked.iter().chain(self.router.listeners(to));
-        let goes_to_all = !reached.any(|&server| is_full(&self.peers, server));
+        let goes_to_all = !reached.any(|&server| is_full(&self.peers, server))
+            || asked
+                .iter()
+                .any(|&server| maybe_deaf.contains(&server) && !is_full(&self.peers, server));
         let offer = Control::Offer(offer);
         let bytes = wire_bytes(&offer);
         for server in asked {
