@@ -25,10 +25,17 @@ pub struct NetCounters {
 }
 
 impl NetCounters {
-    /// Adds what another thread has counted while it sent.
-    pub(crate) fn add_sent(&mut self, other: &NetCounters) {
+    /// Adds what another thread has counted.
+    pub(crate) fn add(&mut self, other: NetCounters) {
         self.datagrams_sent += other.datagrams_sent;
         self.datagram_bytes_sent += other.datagram_bytes_sent;
+        self.datagrams_received += other.datagrams_received;
+        self.socket_drops += other.socket_drops;
         self.send_drops += other.send_drops;
+        self.bad_datagrams += other.bad_datagrams;
+        self.misdirected += other.misdirected;
+        self.replays += other.replays;
+        self.clock_queries += other.clock_queries;
+        self.streams_denied += other.streams_denied;
     }
 }

@@ -1,27 +1,28 @@
-//! The event loop: one thread that runs one core.
+//! The event loop: one thread that runs one core. A second helps it to receive when it must.
 //!
 //! A turn takes in what has arrived, polls the core, and carries out what it asks. Each source of
 //! work has a budget for the turn, so that none starves the others.
 
 mod handle;
 mod inflow;
+mod receiving;
 
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, thread};
 
-use chunkcast_wire::{Core, Outbox, Role, Time};
+use chunkcast_wire::{Addr, Core, Outbox, Role, Time, Transmit};
 use mio::Events;
 
 pub use self::handle::Handle;
 use self::inflow::Inflow;
+use self::receiving::{Hosted, Receiving};
 use crate::datagram::SOCKETS_MAX;
 use crate::endpoint::{AMPLE_SOCKET_BYTES, WAKER};
 use crate::stream::Direction;
 use crate::{Endpoint, NetCounters, NetError, now, sys};
 
 /// Budgets for one turn. Each stands for a few hundred microseconds.
-const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
 const STREAM_BYTES_PER_TURN: usize = 512 << 10;
 const INPUTS_PER_TURN: usize = 1024;
 const EVENTS_PER_TURN: usize = 1024;
@@ -72,44 +73,58 @@ impl<I> Driver<I> {
 
     /// Runs `core` on this thread until [`Handle::stop`], then closes the sockets and returns it.
     /// `on_effect` runs on this thread too, and must not block.
-    pub fn run<C: Core<Input = I>>(
+    pub fn run<C: Core<Input = I, Effect: Send> + Send + 'static>(
         mut self,
-        mut core: C,
+        core: C,
         mut on_effect: impl FnMut(C::Effect),
     ) -> Result<C, NetError> {
         sys::set_timer_slack(TIMER_SLACK);
-        let mut out = Outbox::default();
+        let mut receiving = Receiving::new(core);
+        let (mut effects, mut transmits) = (Vec::new(), Vec::new());
         loop {
-            self.catch_up_with_lanes(&mut out);
-            let moment = self.take_in(&mut core, &mut out)?;
-            let mut deadline = core.poll(moment, &mut out);
-            out.effects.drain(..).for_each(&mut on_effect);
-            deadline = self.send_datagrams(&mut out, moment, deadline)?;
-            self.apply_stream_ops(&mut out);
-            if self.serve_streams(Direction::Write, &mut core, &mut out) {
+            self.catch_up_with_lanes(&mut receiving.hosted().out);
+            let moment = self.take_in(&mut receiving)?;
+
+            let mut hosted = receiving.hosted();
+            let Hosted { core, out, delivered_at } = &mut *hosted;
+            let mut deadline = core.poll(moment.max(*delivered_at), out);
+            effects.append(&mut out.effects);
+            transmits.append(&mut out.net.transmits);
+            let joins = out.net.joins.take();
+            drop(hosted);
+
+            effects.drain(..).for_each(&mut on_effect);
+            deadline = self.send_datagrams(joins, &mut transmits, moment, deadline)?;
+
+            let mut hosted = receiving.hosted();
+            let Hosted { core, out, .. } = &mut *hosted;
+            self.apply_stream_ops(out);
+            if self.serve_streams(Direction::Write, core, out) {
                 deadline = Time::ZERO;
             }
+            let gathering = core.gather_for();
+            drop(hosted);
+
             self.counters.streams_denied = self.endpoint.streams.denied;
             self.handle.publish(self.counters);
             if self.stopping && !self.inputs_wait {
-                return Ok(core);
+                return Ok(receiving.into_core());
             }
-            self.rest(deadline, core.gather_for())?;
+            self.rest(deadline, gathering)?;
         }
     }
 
     /// Hands the core what has arrived. Returns the time at which to run its timers.
-    fn take_in<C: Core<Input = I>>(
+    fn take_in<C: Core<Input = I, Effect: Send> + Send + 'static>(
         &mut self,
-        core: &mut C,
-        out: &mut Outbox<C::Effect>,
+        receiving: &mut Receiving<C>,
     ) -> io::Result<Time> {
         let mut catching_up = false;
         for _ in 0..CATCH_UP_ROUNDS {
             let start = now();
             catching_up |= start - self.attentive > HICCUP;
             self.attentive = start;
-            let more = self.round(core, out)?;
+            let more = self.round(receiving)?;
             let end = now();
             let interrupted = end - start > HICCUP;
             if !(interrupted || catching_up && more) {
@@ -120,10 +135,9 @@ impl<I> Driver<I> {
     }
 
     /// Spends one budget on each source. Returns whether any has more.
-    fn round<C: Core<Input = I>>(
+    fn round<C: Core<Input = I, Effect: Send> + Send + 'static>(
         &mut self,
-        core: &mut C,
-        out: &mut Outbox<C::Effect>,
+        receiving: &mut Receiving<C>,
     ) -> io::Result<bool> {
         let Endpoint { poll, datagrams, streams, .. } = &mut self.endpoint;
         match poll.poll(&mut self.events, Some(Duration::ZERO)) {
@@ -139,8 +153,10 @@ impl<I> Driver<I> {
             }
         }
         if let Some(datagrams) = datagrams {
-            datagrams.receive(DATAGRAM_BYTES_PER_TURN, core, &mut out.net, &mut self.counters)?;
+            receiving.receive(&datagrams.reader)?;
+            datagrams.collect(&mut self.counters);
         }
+        let Hosted { core, out, .. } = &mut *receiving.hosted();
         streams.poll(now(), poll.registry());
         self.serve_streams(Direction::Read, core, out);
 
@@ -153,7 +169,7 @@ impl<I> Driver<I> {
 
     fn has_input(&self) -> bool {
         self.inputs_wait
-            || self.endpoint.datagrams.as_ref().is_some_and(|datagrams| datagrams.has_input())
+            || self.endpoint.datagrams.as_ref().is_some_and(|datagrams| datagrams.has_input)
             || self.endpoint.streams.has_input()
     }
 
@@ -202,22 +218,23 @@ impl<I> Driver<I> {
 
     /// The core was polled at `polled_at`, and wants its next poll at `wanted`. Returns when the next
     /// turn is due.
-    fn send_datagrams<E>(
+    fn send_datagrams(
         &mut self,
-        out: &mut Outbox<E>,
+        joins: Option<Vec<Addr>>,
+        transmits: &mut Vec<Transmit>,
         polled_at: Time,
         wanted: Time,
     ) -> Result<Time, NetError> {
         let Some(datagrams) = &mut self.endpoint.datagrams else {
-            self.counters.send_drops += out.net.transmits.drain(..).len() as u64;
+            self.counters.send_drops += transmits.drain(..).len() as u64;
             return Ok(wanted);
         };
-        if let Some(joins) = out.net.joins.take() {
+        if let Some(joins) = joins {
             datagrams.set_joins(joins);
         }
         let deadline = datagrams.poll(now(), self.endpoint.poll.registry());
-        datagrams.send_by_lanes(&mut out.net.transmits);
-        for transmit in out.net.transmits.drain(..) {
+        datagrams.send_by_lanes(transmits);
+        for transmit in transmits.drain(..) {
             match (datagrams.send(transmit, &mut self.counters), self.endpoint.role) {
                 // A server only answers, and no client's mistake may stop it.
                 (Err(_), Role::Server(_)) => self.counters.send_drops += 1,

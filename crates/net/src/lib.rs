@@ -11,6 +11,7 @@ mod driver;
 mod endpoint;
 pub mod keys;
 mod route;
+mod spin;
 mod stream;
 
 use chunkcast_sys as sys;

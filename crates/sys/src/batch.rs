@@ -142,9 +142,17 @@ struct Incoming {
 pub struct Message<'a> {
     pub from: Addr,
     pub bytes: &'a [u8],
+    /// Where `bytes` start in [`RecvBatch::buffer`].
+    pub offset: usize,
     pub segment: usize,
     /// When the kernel got them, if the socket has `SO_TIMESTAMP`.
     pub arrived: Option<SystemTime>,
+}
+
+impl<'a> Message<'a> {
+    pub fn datagrams(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.bytes.chunks(self.segment.max(1))
+    }
 }
 
 impl Default for RecvBatch {
@@ -192,22 +200,20 @@ impl RecvBatch {
         Ok(count == slots)
     }
 
-    /// Each datagram, with the socket that it came from and how long it had waited in ours by `now`.
-    pub fn datagrams(&self, now: SystemTime) -> impl Iterator<Item = (Addr, Duration, &[u8])> {
-        self.messages().flat_map(move |Message { from, bytes, segment, arrived }| {
-            let waited = arrived.and_then(|at| now.duration_since(at).ok()).unwrap_or_default();
-            bytes.chunks(segment.max(1)).map(move |datagram| (from, waited, datagram))
-        })
-    }
-
-    /// The same datagrams, in the runs that they came in.
+    /// The datagrams, in the runs that they came in.
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
-        self.runs.iter().zip(self.buffer.chunks_exact(SLOT_BYTES)).map(|(run, slot)| {
+        self.runs.iter().enumerate().map(|(slot, run)| {
             let arrived = run.arrived.map(|time| {
                 SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as _, time.tv_usec as u32 * 1000)
             });
-            Message { from: run.from, bytes: &slot[..run.len], segment: run.segment, arrived }
+            let offset = slot * SLOT_BYTES;
+            let bytes = &self.buffer[offset..offset + run.len];
+            Message { from: run.from, bytes, offset, segment: run.segment, arrived }
         })
+    }
+
+    pub fn buffer(&self) -> &[u8] {
+        &self.buffer
     }
 
     /// The work that the batch stands for, in bytes. Even an empty datagram costs some.

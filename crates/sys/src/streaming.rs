@@ -78,6 +78,7 @@ mod x86 {
     /// # Safety
     ///
     /// `line` must be aligned to 16 bytes, and must not be used again until this thread has fenced.
+    #[inline(always)]
     unsafe fn stream(line: &mut [u8; LINE_BYTES], source: &[u8; LINE_BYTES]) {
         let (line, source) =
             (line.as_mut_ptr().cast::<__m128i>(), source.as_ptr().cast::<__m128i>());

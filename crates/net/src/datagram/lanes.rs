@@ -136,7 +136,7 @@ impl Lanes {
                 queue.is_awaited
             };
             queue = lane.shared.work_done.wait_while(queue, lags).expect(NOT_POISONED);
-            counters.add_sent(&mem::take(&mut queue.counters));
+            counters.add(mem::take(&mut queue.counters));
             lane.bytes = queue.jobs.iter().map(|job| job.packets.data_bytes()).sum();
             lane.transfers.clear();
             lane.transfers.extend(queue.jobs.iter().map(|job| job.transfer));
@@ -239,7 +239,7 @@ impl Shared {
 
             let mut queue = self.lock();
             queue.jobs.pop_front();
-            queue.counters.add_sent(&counters);
+            queue.counters.add(counters);
             if queue.is_awaited {
                 self.work_done.notify_one();
             }

@@ -51,8 +51,8 @@ impl Relays {
         }
     }
 
-    pub fn on_notice(&mut self, now: Time, from: Addr, datagram: &[u8]) {
-        if Notice::decode(datagram) == Ok(Notice::Welcome { revision: self.revision })
+    pub fn on_notice(&mut self, now: Time, from: Addr, notice: &Notice) {
+        if *notice == (Notice::Welcome { revision: self.revision })
             && let Some(link) = self.links.iter_mut().find(|link| link.relay == from)
         {
             (link.next_hello, link.unanswered) = (now + self.refresh, None);
@@ -86,7 +86,7 @@ mod tests {
     fn hellos_repeat_quickly_until_the_newest_is_welcomed() {
         let relay = "10.0.0.1:1".parse().unwrap();
         let mut relays = Relays::new(Place::Anonymous, &[relay], 7);
-        let welcome = |revision| Notice::Welcome { revision }.encode();
+        let welcome = |revision| Notice::Welcome { revision };
         let next = |relays: &mut Relays| relays.poll(Time::ZERO, |_, _| {}) - Time::ZERO;
         assert_eq!(next(&mut relays), HELLO_RETRY);
         relays.on_notice(Time::ZERO, relay, &welcome(7));
@@ -104,7 +104,7 @@ mod tests {
             let (mut now, mut hellos) = (Time::ZERO, 0);
             while now < Time::ZERO + Duration::from_secs(64) {
                 relays.poll(now, |_, _| hellos += 1);
-                let welcome = Notice::Welcome { revision: 7 }.encode();
+                let welcome = Notice::Welcome { revision: 7 };
                 at.iter().for_each(|&relay| relays.on_notice(now, relay, &welcome));
                 now = relays.poll(now, |_, _| hellos += 1);
             }

@@ -5,5 +5,6 @@ mod hiccups;
 mod lanes;
 mod multicast;
 mod puppet;
+mod receiving;
 mod relay;
 mod streams;

@@ -67,14 +67,18 @@ impl Cluster {
         Cluster { authority: keys::create(&file.keys, file.id).unwrap(), file, _keys: folder }
     }
 
-    /// Listens on the same free port for streams and for datagrams.
     pub fn server(&self, n: u16) -> Node {
+        Node::start(self.server_endpoint(n))
+    }
+
+    /// Listens on the same free port for streams and for datagrams.
+    pub fn server_endpoint(&self, n: u16) -> Endpoint {
         let role = Role::Server(ServerId(n));
         self.authority.issue(role).unwrap();
         loop {
             match self.bind(role, Some("127.0.0.1:0".parse().unwrap())) {
                 Err(NetError::InUse(_)) => {}
-                endpoint => return Node::start(endpoint.unwrap()),
+                endpoint => return endpoint.unwrap(),
             }
         }
     }
