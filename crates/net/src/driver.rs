@@ -5,7 +5,6 @@
 
 mod handle;
 mod inflow;
-mod read_ahead;
 mod receiving;
 
 use std::sync::mpsc;
@@ -156,7 +155,6 @@ impl<I> Driver<I> {
         if let Some(datagrams) = datagrams {
             receiving.receive(&datagrams.reader)?;
             datagrams.collect(&mut self.counters);
-            datagrams.has_input |= receiving.ahead.has_batches();
         }
         let Hosted { core, out, .. } = &mut *receiving.hosted();
         streams.poll(now(), poll.registry());

@@ -13,7 +13,6 @@ use std::{io, thread};
 
 use chunkcast_wire::{Core, Outbox, Time};
 
-use super::read_ahead::ReadAhead;
 use crate::datagram::{Batch, Reader};
 use crate::now;
 use crate::spin::{POISONED, lock};
@@ -37,8 +36,6 @@ pub struct Receiving<C: Core> {
     second: Option<SecondThread>,
     /// The last turn left chunk data in the sockets.
     behind: bool,
-    design: String,
-    pub ahead: ReadAhead,
 }
 
 struct SecondThread {
@@ -50,14 +47,7 @@ impl<C: Core<Effect: Send> + Send + 'static> Receiving<C> {
     pub fn new(core: C) -> Receiving<C> {
         let hosted = Hosted { core, out: Outbox::default(), delivered_at: Time::ZERO };
         let hosted = Arc::new(Mutex::new(hosted));
-        Receiving {
-            hosted,
-            batch: Batch::default(),
-            second: None,
-            behind: false,
-            design: std::env::var("CHUNKCAST_RECEIVE").unwrap_or_default(),
-            ahead: ReadAhead::default(),
-        }
+        Receiving { hosted, batch: Batch::default(), second: None, behind: false }
     }
 
     pub fn hosted(&self) -> MutexGuard<'_, Hosted<C>> {
@@ -70,18 +60,7 @@ impl<C: Core<Effect: Send> + Send + 'static> Receiving<C> {
     /// loop marks them as readable again. So once the loop has seen them empty and has taken the
     /// core's lock, nothing more is delivered, and the loop may sleep.
     pub fn receive(&mut self, reader: &Arc<Mutex<Reader>>) -> io::Result<()> {
-        if self.design == "ahead" {
-            if self.behind {
-                self.ahead.call_worker(reader);
-            }
-            self.behind = self.ahead.receive(reader, BYTES_PER_TURN, |batch| {
-                let Hosted { core, out, delivered_at } = &mut *lock(&self.hosted);
-                *delivered_at = now();
-                batch.deliver(*delivered_at, core, &mut out.net);
-            })?;
-            return Ok(());
-        }
-        if self.behind && self.design != "one" {
+        if self.behind {
             self.call_second_thread(reader);
         }
         self.behind = receive(reader, &self.hosted, &mut self.batch)?;
