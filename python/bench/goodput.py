@@ -2,11 +2,14 @@
 
 cargo build --release && cargo build --release -p chunkcast-python --example rust_writer
 pip install ./python cbor2 numpy pyzmq && python python/bench/goodput.py
+
+The relay is slower than any of the writers. To load them fully, run as root with --fabric multicast.
 """
 
 import argparse
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -25,7 +28,9 @@ RELEASE = Path(__file__).resolve().parents[2] / "target/release"
 @contextmanager
 def fresh_cluster(options):
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
-        subprocess.run([options.binary, "dev", "up", folder], check=True, capture_output=True)
+        shape = ["--fabric", options.fabric, "--servers", str(options.servers)]
+        up = [options.binary, "dev", "up", folder, *shape]
+        subprocess.run(up, check=True, capture_output=True)
         try:
             yield Path(folder, "cluster.toml")
         finally:
@@ -83,13 +88,20 @@ def seconds_for(options, kind: str, cluster: Path, frames: int, size: int, in_fl
         return time.perf_counter() - began
 
 
+def seconds_inside(options, kind: str, cluster: Path, *load: int) -> float:
+    """Runs `seconds_for` in a new process, inside the cluster's network."""
+    inside = [options.binary, "dev", "exec", cluster.parent, "--", sys.executable, __file__]
+    inside += ["--binary", options.binary, "--measure", kind, cluster, *map(str, load)]
+    return float(subprocess.check_output(inside))
+
+
 def compare(options, frames: int, size: int, in_flight: int) -> None:
     kinds = ["rust", *options.kinds]
     rates = {kind: [] for kind in kinds}
     for turn in range(options.rounds):
         for kind in np.roll(kinds, turn):
             with fresh_cluster(options) as cluster:
-                seconds = seconds_for(options, kind, cluster, frames, size, in_flight)
+                seconds = seconds_inside(options, kind, cluster, frames, size, in_flight)
             rates[kind].append(frames * size / seconds / 1e6)
     print(f"{frames} frames of {size} bytes, {in_flight} in flight")
     for kind, runs in rates.items():
@@ -102,11 +114,22 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--kinds", nargs="+", default=["bytes", "numpy", "ingest", "no-spool"])
-    parser.add_argument("--dir", default="/dev/shm", help="needs 9 GB")
+    parser.add_argument("--dir", default="/dev/shm", help="needs 18 MB for each large frame")
     parser.add_argument("--binary", default=RELEASE / "chunkcast")
+    parser.add_argument("--fabric", choices=["relay", "multicast"], default="relay")
+    parser.add_argument("--servers", type=int, default=12)
+    parser.add_argument("--large", type=int, default=500, help="frames of 4 MB in a run")
+    parser.add_argument("--small", type=int, default=10_000, help="frames of 16 kB in a run")
+    parser.add_argument("--measure", nargs=5, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    compare(options, frames=500, size=4_000_000, in_flight=16)
-    compare(options, frames=10_000, size=16_000, in_flight=256)
+    if options.measure:
+        kind, cluster, *load = options.measure
+        print(seconds_for(options, kind, Path(cluster), *map(int, load)))
+        return
+    if options.large:
+        compare(options, frames=options.large, size=4_000_000, in_flight=16)
+    if options.small:
+        compare(options, frames=options.small, size=16_000, in_flight=256)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,16 @@
 //! `dev`: a cluster on this machine that outlives the command, to try things on and to break.
 
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chunkcast_check::ROLLBACK_NS;
 use chunkcast_lab::{Council, FaultKind, Host, Target, Targets};
 use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, council, status};
+use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, ServerId};
 use clap::value_parser;
 use serde::Serialize;
@@ -33,6 +37,13 @@ pub enum Dev {
         /// Such as server:3
         name: ServerId,
     },
+    /// Run a program of your own inside the cluster's network, which a multicast cluster keeps apart
+    Exec {
+        dir: PathBuf,
+        /// The program and its arguments, after --
+        #[arg(last = true, required = true)]
+        command: Vec<OsString>,
+    },
     /// Stop everything, and keep the data
     Down { dir: PathBuf },
     /// Break something
@@ -51,6 +62,7 @@ impl Dev {
                 require_server(&cluster, name.0)?;
                 cluster.restart(name.0)
             }
+            Dev::Exec { dir, command } => exec(&running(&dir)?, &command),
             Dev::Down { dir } => Cluster::open(&dir)?.down(),
             Dev::Fault(fault) => fault.run(json),
             Dev::Heal { dir } => running(&dir)?.heal(),
@@ -64,6 +76,15 @@ fn running(dir: &Path) -> Result<Cluster> {
         return Err(bad_input(format_args!("the cluster is down; run `chunkcast dev up {dir}`")));
     }
     Ok(cluster)
+}
+
+/// Replaces this process, so it returns only with an error.
+fn exec(cluster: &Cluster, command: &[OsString]) -> Result<()> {
+    let (program, arguments) = command.split_first().expect("the parser requires a program");
+    cluster.enter(Place::Anonymous)?;
+    let mut command = Command::new(program);
+    let error = command.args(arguments).env("CHUNKCAST_CLUSTER", cluster.file_path()).exec();
+    Err(error).with_context(|| format!("cannot run {}", program.display()))
 }
 
 fn require_server(cluster: &Cluster, number: u16) -> Result<()> {
