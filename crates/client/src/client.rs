@@ -1,6 +1,5 @@
 //! The async face of the client: a thread runs the core, and calls wait for its answers.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -28,8 +27,6 @@ const MAX_OPEN_GETS: usize = 256;
 /// Bytes that fail their check after a holder has verified them were spoilt in some memory. They
 /// are fetched again, this many times in all.
 const FETCHES_PER_GET: usize = 3;
-/// Smaller writes stay on one shard, where they can share transfers.
-const MIN_SHARDED_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -46,9 +43,6 @@ pub struct Options {
     /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
     /// chunks stand in for large ones in a test.
     pub share_transfers: bool,
-    /// How many cores share the large writes. Each has a thread, a socket, a voter and a view of the
-    /// servers of its own. A client with a rate limit has one, as the limit needs one token bucket.
-    pub shards: usize,
     /// Where the client sits in a relay's network, such as `writer:0`.
     pub place: Option<String>,
 }
@@ -62,7 +56,6 @@ impl Default for Options {
             rate_limit_bits: None,
             transport: Transport::default(),
             share_transfers: true,
-            shards: 4,
             place: None,
         }
     }
@@ -92,9 +85,7 @@ pub struct Page {
 /// its timeout. Dropping a call's future abandons the call; a write may still take effect.
 #[derive(Clone)]
 pub struct Client {
-    /// The first of `shards`. It takes every call but large writes.
     inner: Arc<Inner>,
-    shards: Arc<[Arc<Inner>]>,
     timeout: Duration,
 }
 
@@ -126,13 +117,6 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Client {
     /// Opens sockets and starts to look for a voter. It does not wait for one: calls do.
     pub fn connect(cluster: &ClusterFile, options: Options) -> Result<Client, ConnectError> {
-        let count = if options.rate_limit_bits.is_some() { 1 } else { options.shards.max(1) };
-        let start = |_| Client::start_shard(cluster, options.clone());
-        let shards: Arc<[Arc<Inner>]> = (0..count).map(start).collect::<Result<_, _>>()?;
-        Ok(Client { inner: shards[0].clone(), shards, timeout: options.timeout })
-    }
-
-    fn start_shard(cluster: &ClusterFile, options: Options) -> Result<Arc<Inner>, ConnectError> {
         let credential = Credential::load(options.key.unwrap_or_else(|| default_key(cluster)))?;
         let place = options.place;
         let config = EndpointConfig { listen: None, datagrams: true, place, rack: None };
@@ -163,12 +147,12 @@ impl Client {
             open_gets: Semaphore::new(MAX_OPEN_GETS),
             open_calls: Semaphore::new(MAX_OPEN_CALLS),
         };
-        Ok(Arc::new(inner))
+        Ok(Client { inner: Arc::new(inner), timeout: options.timeout })
     }
 
     /// The same connection, with another timeout for its calls.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
-        Client { timeout, ..self.clone() }
+        Client { inner: self.inner.clone(), timeout }
     }
 
     /// Writes a chunk. `Ok` means that it is verified and fsynced on the three servers named.
@@ -185,11 +169,7 @@ impl Client {
         let size = u32::try_from(bytes.len()).map_err(|_| BadChunk::TooLarge)?;
         let chunk = Chunk::of(id, &bytes)?;
         let _memory = take(&self.inner.write_memory, size.min(self.inner.memory_bytes)).await?;
-        let shards = if bytes.len() < MIN_SHARDED_BYTES { &self.shards[..1] } else { &self.shards };
-        let idlest =
-            shards.iter().min_by_key(|shard| Reverse(shard.open_calls.available_permits()));
-        let shard = Client { inner: idlest.expect("a client has a shard").clone(), ..self.clone() };
-        match shard.call(began, Call::Put { chunk, bytes }).await? {
+        match self.call(began, Call::Put { chunk, bytes }).await? {
             Answer::Placed(placement) => Ok(placement),
             _ => Err(Error::Unavailable),
         }
@@ -308,19 +288,7 @@ impl Client {
 
     /// What the transport had done when the last call ended.
     pub fn counters(&self) -> SenderCounters {
-        let mut sum = SenderCounters::default();
-        for shard in self.shards.iter() {
-            let counters = *lock(&shard.shared.counters);
-            sum.transfers += counters.transfers;
-            sum.chunks += counters.chunks;
-            sum.narrowed += counters.narrowed;
-            sum.unicast += counters.unicast;
-            sum.hedges += counters.hedges;
-            sum.told_busy += counters.told_busy;
-            sum.repair_bytes += counters.repair_bytes;
-            sum.nacks_heard += counters.nacks_heard;
-        }
-        sum
+        *lock(&self.inner.shared.counters)
     }
 
     pub(crate) async fn reply_to(&self, call: Call) -> Result<Reply, Error> {

@@ -31,7 +31,7 @@ use super::packets::Packets;
 use crate::{NetCounters, now};
 
 /// A core sends at most this many large transfers at once.
-const MAX_LANES: usize = 0;
+const MAX_LANES: usize = 4;
 /// A transfer moves to a lane when one turn brings this much of it, which shows that its pace is
 /// above what the event loop can send. Less is not worth waking a thread for. A rate limit never
 /// releases this much at once, so the backlog of a lane cannot burst beyond the limit.
