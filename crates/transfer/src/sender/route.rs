@@ -32,6 +32,8 @@ const PORT_WEIGHT: f64 = 4.0;
 /// What it costs to have been late. A server whose claims are stuck reports nothing amiss, and would
 /// otherwise be chosen until it had used up the writer's allowance of hedges.
 const LATE_COST: f64 = 4.0;
+/// A route whose three idlest disks are this far behind costs as much as one whose ports are full.
+const DISK_WAIT_LIKE_FULL_PORT: Duration = Duration::from_millis(100);
 const CROWD_SECONDS: f64 = 0.5;
 /// No transfer is narrowed below the first load of the servers' ports, and all are above the second.
 const NARROWING_LOADS: (f64, f64) = (0.5, 0.6);
@@ -164,7 +166,7 @@ impl Outlook<'_> {
         for server in choices {
             // Chance decides between disks within a factor of about two, which balances them.
             let peer = &self.peers[server];
-            let disk = if peer.is_fresh(self.now) { peer.disk } else { Duration::ZERO };
+            let disk = self.disk_wait(server);
             let cost = (disk.as_secs_f64() + 0.005).log2() + 1.5 * self.rng.random::<f64>();
             let load = if ports_count { self.port_cost(server) } else { self.imbalance(server) };
             let late = if peer.was_late_lately(self.now) { LATE_COST } else { 0.0 };
@@ -228,11 +230,27 @@ impl Outlook<'_> {
         servers.iter().map(|&server| self.port_cost(server)).sum()
     }
 
+    /// What it costs to wait for the three of `servers` that would keep the chunk. Choosing keepers
+    /// balances the disks only within a group. A server whose groups are all avoided, because each has
+    /// a dead member, would leave its disk idle while the others are behind.
+    fn disks_cost(&self, servers: &[ServerId]) -> f64 {
+        let mut waits: Vec<Duration> = servers.iter().map(|&it| self.disk_wait(it)).collect();
+        waits.sort();
+        let mean = waits.iter().take(REPLICAS).sum::<Duration>() / REPLICAS as u32;
+        mean.div_duration_f64(DISK_WAIT_LIKE_FULL_PORT)
+    }
+
+    fn disk_wait(&self, server: ServerId) -> Duration {
+        let peer = &self.peers[server];
+        if peer.is_fresh(self.now) { peer.disk } else { Duration::ZERO }
+    }
+
     fn whole(&self, group: &Group) -> Option<(f64, Route)> {
         let servers = self.usable(&group.members);
         let slow = self.peers.slow_among(self.now, &servers, self.bound).len();
         let flaws = FLAW_COST * (group.members.len() - servers.len() + slow) as f64;
-        let cost = (self.ports_cost(&servers) + flaws) / group.members.len() as f64;
+        let cost = (self.ports_cost(&servers) + flaws) / group.members.len() as f64
+            + self.disks_cost(&servers);
         let route = Route { to: group.lanes[0], servers, narrowed: false, replaced: None };
         (route.servers.len() >= REPLICAS).then_some((cost, route))
     }
@@ -262,6 +280,7 @@ impl Outlook<'_> {
                 }
                 _ => return None,
             };
+            let cost = cost + self.disks_cost(&servers);
             Some((cost, Route { to, servers, narrowed: true, replaced: unfit.first().copied() }))
         };
         [half(group.lanes[1], first), half(group.lanes[2], second)].into_iter().flatten().collect()
