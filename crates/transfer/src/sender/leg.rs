@@ -79,9 +79,13 @@ impl Leg {
         let prefix = prefix.clamp(PREFIX_BYTES.0, PREFIX_BYTES.1) as u32;
         let piece_bytes = u32::from(shared.piece_bytes);
         let pieces = payload.size().div_ceil(piece_bytes);
-        let small = payload.size() <= prefix.max(piece_bytes);
         // Servers that were busy a moment ago are likely to refuse again, so they are asked first.
         let doubtful = servers.iter().any(|&server| shared.peers[server].refused_lately(now));
+        // The chunks of a batch would have gone unasked one by one. Asking for credit would cost the
+        // batch a status from each member at each step, and so more than it saves, just when the
+        // cluster is short of time. The members' shares still pace it.
+        let is_batch = payload.chunks.len() > 1;
+        let small = payload.size() <= prefix.max(piece_bytes) || (is_batch && !doubtful);
         let prefix = match (small, doubtful) {
             (true, _) => pieces,
             (false, true) => 0,
