@@ -16,6 +16,10 @@
 //!
 //! The few extra transfers make the rule fair. A saturated cluster gives each writer a rate in
 //! proportion to them, as in FAST TCP (Wei and others, IEEE/ACM Transactions on Networking, 2006).
+//! But the extra transfers of many writers can be more than starved machines get through in seconds.
+//! So when even the quickest small writes take far longer than they once did, each counts for more.
+//! Only a standing queue delays every write, where loss or a dead server delays some (Nichols and
+//! Jacobson, "Controlling Queue Delay", 2012).
 //!
 //! Large writes fill the disks' queues long before they fill that window. A write in a disk's queue
 //! cannot go elsewhere if the disk slows down, and a server whose queue is full refuses writes in no
@@ -48,6 +52,8 @@ const QUEUED_PER_EXTRA_WRITE: usize = 4;
 /// Disks finish chunks in bunches, and writes are opened just after each. A count over a single delay
 /// would follow those peaks, and not the rate.
 const DELAYS_AVERAGED: usize = 4;
+/// Behind a standing queue, a small transfer counts for at most so many.
+const MAX_SLOWDOWN: f64 = 4.0;
 /// Weights are whole multiples of one over this, so that sums of them are exact.
 const WEIGHT_UNITS: usize = 32;
 /// Decisions that are closer together than this are remembered as one entry.
@@ -57,9 +63,36 @@ const GRAIN: Duration = Duration::from_millis(1);
 pub struct Slot {
     weight: usize,
     is_shared: bool,
+    is_large: bool,
     /// Whether it is a large write that three disks have yet to store.
     is_unstored: bool,
     opened_at: Time,
+}
+
+/// How much longer than they should the quickest of the recent small writes have taken.
+#[derive(Default)]
+struct Slowdown {
+    /// It falls to a quicker write at once, and rises only a part of the way to a slower one.
+    quickest_lately: Duration,
+    quickest_ever: Option<Duration>,
+}
+
+impl Slowdown {
+    fn on_sample(&mut self, took: Duration) {
+        self.quickest_ever = Some(self.quickest_ever.map_or(took, |ever| ever.min(took)));
+        // One write that waited out an outage must not pass for a long standing queue.
+        let clipped = took.min(self.tolerated().mul_f64(MAX_SLOWDOWN + 1.0));
+        self.quickest_lately = took.min((self.quickest_lately * 3 + clipped) / 4);
+    }
+
+    /// A cluster with slow disks is slow even when it is idle.
+    fn tolerated(&self) -> Duration {
+        2 * self.quickest_ever.unwrap_or_default().max(WRITE_WINDOW_DELAY)
+    }
+
+    fn factor(&self) -> f64 {
+        self.quickest_lately.div_duration_f64(self.tolerated()).clamp(1.0, MAX_SLOWDOWN)
+    }
 }
 
 /// A sum over the recent past.
@@ -100,6 +133,7 @@ pub struct WriteWindow {
     stored: RecentSum,
     last_decided_at: Time,
     duration: TimeoutEstimator,
+    slowdown: Slowdown,
 }
 
 impl WriteWindow {
@@ -112,6 +146,7 @@ impl WriteWindow {
             stored: RecentSum::new(DISK_WINDOW_DELAY * DELAYS_AVERAGED as u32),
             last_decided_at: Time::ZERO,
             duration: TimeoutEstimator::new(WRITE_DURATION),
+            slowdown: Slowdown::default(),
         }
     }
 
@@ -142,12 +177,15 @@ impl WriteWindow {
     }
 
     pub fn open(&mut self, now: Time, bytes: usize, is_shared: bool) -> Slot {
-        let weight = (WEIGHT_UNITS * FULL_WEIGHT_UP_TO_BYTES / bytes.max(1)).clamp(1, WEIGHT_UNITS);
+        let is_large = bytes > FULL_WEIGHT_UP_TO_BYTES;
+        let weight = match is_large {
+            true => (WEIGHT_UNITS * FULL_WEIGHT_UP_TO_BYTES / bytes).max(1),
+            false => (WEIGHT_UNITS as f64 * self.slowdown.factor()) as usize,
+        };
         self.open_weight += weight;
         self.open_shared += usize::from(is_shared);
-        let is_unstored = bytes > FULL_WEIGHT_UP_TO_BYTES;
-        self.unstored += usize::from(is_unstored);
-        Slot { weight, is_shared, is_unstored, opened_at: now }
+        self.unstored += usize::from(is_large);
+        Slot { weight, is_shared, is_large, is_unstored: is_large, opened_at: now }
     }
 
     /// Three keepers have the write on their disks, and it waits only for the log.
@@ -170,6 +208,9 @@ impl WriteWindow {
         self.decided_weight.add(now, slot.weight);
         self.last_decided_at = now;
         self.duration.on_sample(now - slot.opened_at);
+        if !slot.is_large {
+            self.slowdown.on_sample(now - slot.opened_at);
+        }
         self.close(slot);
     }
 }
@@ -232,6 +273,24 @@ mod tests {
         assert_eq!(fill(&mut window, Time::ZERO, 1).len(), MIN_DISK_WINDOW + 1);
         assert_eq!(fill(&mut window, Time::ZERO, QUEUED_PER_EXTRA_WRITE).len(), 1);
         assert_eq!(fill(&mut window, Time::ZERO, 10_000).len(), 0);
+    }
+
+    #[test]
+    fn only_a_standing_queue_shrinks_the_minimum() {
+        let opened_after = |durations_ms: &[u64]| {
+            let (mut window, mut now) = (WriteWindow::new(), Time::ZERO);
+            for &ms in durations_ms {
+                let slot = window.open(now, 1000, false);
+                now += Duration::from_millis(ms);
+                window.on_decided(now, slot);
+            }
+            now += 2 * WRITE_WINDOW_DELAY;
+            std::iter::from_fn(|| window.has_room(now).then(|| window.open(now, 1000, false)))
+                .count()
+        };
+        assert_eq!(opened_after(&[&[2][..], &[1000; 20]].concat()), 2);
+        assert_eq!(opened_after(&[2, 1000, 1000, 3].repeat(5)), MIN_WINDOW, "some are quick");
+        assert_eq!(opened_after(&[400; 20]), MIN_WINDOW, "it has always been slow");
     }
 
     #[test]
