@@ -683,12 +683,27 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Cause:** each writer bounds what it sends to a server, but the sum of 32 such bounds takes over a second at 2 Mb/s.
 - **Not mended yet.** [The journal](questions-per-server.md#what-remains) has what was tried.
 
-## Open: with large chunks, goodput falls above capacity, and some frames wait for most of the run
+## With large chunks, goodput fell above capacity, and some frames seemed to wait for most of the run
 
 - **Showed:** shift.toml on multicast, at commits 7d73cd5 and ba79b50 ([the probes](../docs/performance.md#the-number)). On tmpfs, 841 chunks a second gave 2,838 MB/s,
   and 1,000 gave 2,269 with a p99 of 57 s. On disk, 174 gave 585 MB/s and 190 gave 473. In one run at 878, nothing was acknowledged for 3.5 s. The checker found no violation.
-- **Cause:** not known. Full disks were our first guess, but in the runs at 878 and 917 nothing was refused as `busy`, and at most 51 of 81 GB were used.
-- **Not mended.**
+- **Cause:** a writer that was behind stored every frame of a retired run on three disks before the log refused it, and so never caught up. The report counted those
+  frames as waiting until the end. Deep queues at the disks made it worse ([the whole story](disks-at-their-peak.md)).
+- **Fix:** the client remembers retired runs, and large writes have a window that follows the disks. `late_frames_of_a_retired_run_do_not_take_the_disks_from_the_next_run`.
+
+## Near the disks' peak, faults cost frames although the other disks had room
+
+- **Showed:** in the simulator, failure-at-peak.toml with `writers.skew=1` lost 584 frames at 86% of the disks' peak, and held writes for 4.5 s.
+- **Cause:** a server reported the waits of the past and not its queue, and groups were chosen with no regard to disks. Some disks ran empty while others were behind.
+- **Fix:** the report is a forecast, and it counts in the choice of a group. `faults_at_nine_tenths_of_the_disks_peak_lose_no_frame`.
+
+## Six hundred servers on too few cores collapsed
+
+- **Showed:** six-hundred.toml with `--no-faults` in the simulator, with `processors.cores=8` and `nodes_per_machine=0`. Goodput fell to nothing within 8 s, with 35,288
+  violations. With real processes on 8 cores, the worst 2 s carried half of the mean.
+- **Cause:** a batch of small chunks cost several times the messages of a lone chunk, and the writers' smallest windows together were over a second of work
+  ([overload.md](overload.md#when-processors-are-short)).
+- **Fix:** a batch goes without asking for credit, and the window's minimum shrinks behind a standing queue. `a_backlog_makes_each_small_chunk_cheaper`.
 
 ## A loaded writer in a minority was refused after up to 2.3 s
 

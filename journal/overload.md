@@ -72,6 +72,28 @@ writes. A client that knew the detector's buffer could demote only the frames th
 Oldest first has a collapse of its own. If the queue is longer than the callers' timeout, every write is opened just as it is about to be given up, and
 the writer is busy but acknowledges nothing. So a write with less time left than a write takes is refused as `busy` without being sent.
 
+## When processors are short
+
+Held to 8 cores, `six-hundred.toml` began at a third of its load and took 8 s to reach all of it. We counted the writers' packets. Each transfer drew 46 statuses and four further
+offers. A writer knows little of each of 600 servers, so only 16 KiB went unasked, and a batch of three chunks was sent as a large chunk is: with credit from six members, and a status at
+every step. A lone chunk costs five control packets. So batching, which should make a backlog cheaper, at first made it dearer.
+
+A batch now goes unasked, at the pace of its members' shares, unless one of them has just refused. The price is that up to 240 KiB arrive with no credit, for each open batch.
+
+That was not enough with fewer cores. Eight transfers for each of 64 writers were over a second of work, the log fell behind, and servers refused batches that had been sent already.
+These runs are from the simulator with no faults, on one machine, with 80 MB/s offered. Its voters have no priority over other threads, as real ones do.
+
+| | 8 cores: MB/s; violations | 6 cores: MB/s in each second | Violations |
+|---|---|---|---|
+| Before | 38; 35,288 | 10 31 7 0 0 0 0 0 0 0 | 87,578 |
+| Batches go unasked | 80; 0 | 27 50 87 55 34 16 15 13 7 17 | 1,212 |
+| And the minimum shrinks with the servers' round trip | not run | 27 50 85 51 31 19 29 7 20 0 | 1,267 |
+| **Or with the time of the quickest recent writes** | 80; 0 | 29 83 73 61 67 64 74 78 90 82 | 0 |
+| The same, on another seed | | 28 70 76 71 51 60 44 59 117 78 | 0 |
+
+The round trip looked like the cleaner signal, as neither a slow disk nor a lost packet lengthens it. But the queue was at the voters, and the servers answered in 10 ms. The quickest
+writes show a standing queue wherever it is. They are compared with the quickest ever, so that a cluster that is slow when idle keeps its eight.
+
 ## What failed, and wrong guesses
 
 - **A retry budget refilled by progress.** Every question that a timer caused took a token. On a network that loses 20% of its packets the tokens ran out,

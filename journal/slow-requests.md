@@ -47,7 +47,7 @@ keepers, and a spare that has left the pace set cannot take over.
 Where ports are the bottleneck there was another cause: writers narrowed to a half with a slow disk in it, and then added a
 unicast. Leaving such halves out took the p99 near the peak from 651 and 500 ms to 238 and 374 (*sim*, two seeds).
 
-**Not cured:** with the disks themselves at over 90% of their peak, a slow one still holds single writes for 2.6 to 5.8 s (*sim*).
+**Not cured then** ([it is now](disks-at-their-peak.md)): with the disks themselves at over 90% of their peak, a slow one still held single writes for 2.6 to 5.8 s (*sim*).
 A keeper is late only after twice the usual wait, and that is already half a second. Hedging sooner lost hundreds of frames
 ([hedging.md](hedging.md#hedging-on-the-disks-own-reports)).
 
