@@ -85,9 +85,10 @@ impl Slowdown {
         self.quickest_lately = took.min((self.quickest_lately * 3 + clipped) / 4);
     }
 
-    /// A cluster with slow disks is slow even when it is idle.
+    /// Writers whose decisions come in bunches keep a queue of up to twice the window's delay, which is
+    /// no sign of trouble. And a cluster with slow disks is slow even when it is idle.
     fn tolerated(&self) -> Duration {
-        2 * self.quickest_ever.unwrap_or_default().max(WRITE_WINDOW_DELAY)
+        (2 * self.quickest_ever.unwrap_or_default()).max(3 * WRITE_WINDOW_DELAY)
     }
 
     fn factor(&self) -> f64 {

@@ -52,6 +52,18 @@ fn a_backlog_of_small_chunks_shares_its_transfers() {
 }
 
 #[test]
+fn a_backlog_makes_each_small_chunk_cheaper() {
+    for_each_seed(|| {
+        let mut world = World::new(Setup::idle(12));
+        (0..4000).for_each(|n| world.put(0, &format!("run/{n}"), 8000));
+        let outcome = world.finish();
+        assert_eq!(outcome.acknowledged, 4000);
+        // A batch of 25 costs little more than the five control packets of a lone chunk.
+        assert!(outcome.controls_per_write() < 0.5, "{}", outcome.controls_per_write());
+    });
+}
+
+#[test]
 fn a_lone_small_chunk_waits_for_no_other() {
     let [shared, alone] = [true, false].map(|share_transfers| {
         let setup = Setup { share_transfers, in_flight: 1, sizes: vec![8000], ..Setup::idle(12) };
