@@ -23,6 +23,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [When a spare is promoted](hedging.md)
 - [Narrowing against always six wide](narrowing.md)
 - [Receivers nap while data is dense](napping-receivers.md)
+- [One writer on many cores: sending lanes against shards](sending-lanes.md)
 - [Sealing datagrams, and refusing replays without trusting clocks](datagram-replays.md)
 
 ## Deciding who holds it

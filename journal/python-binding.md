@@ -43,3 +43,14 @@ up to a factor of two. The worst single rounds were 70% (small `bytes`) and 78% 
 **Open.** Large arrays were the slowest in all six rounds, and in the second set got only 66% of what `bytes` got.
 A warm copy is too quick to explain that. Two guesses, neither tested: page faults on each new copy, which a pool of
 buffers would cure; or that Rust and `bytes` send one frame over and over from the processor's cache, which flatters them.
+
+## Goodput on real multicast
+
+The relay is far slower than a writer with [sending lanes](sending-lanes.md), so the figures above hide any cost of Python. These are from
+`goodput.py --fabric multicast --servers 18 --large 1000`, on an otherwise idle machine with 32 EPYC cores. Each run starts a fresh cluster and lasts under 3 s.
+
+| MB/s | Rust | Python, `bytes` | Python, NumPy | `ingest dectris` |
+|---|---|---|---|---|
+| 4 MB, 16 in flight | 1795, 1602, 1514 | 1830, 1823, 1656 (114%) | 1802, 1461, 1394 (91%) | 1623, 1511, 1496 (94%) |
+
+Two single threads will bound them on a faster cluster. By their profiles on a busy Xeon, NumPy's copy stops near 5 GB/s, and ZeroMQ's receiving thread near 2.2 to 3 GB/s.

@@ -3,7 +3,7 @@
 cargo build --release && cargo build --release -p chunkcast-python --example rust_writer
 pip install ./python cbor2 numpy pyzmq && python python/bench/goodput.py
 
-The relay is slower than any of the writers. To load them fully, run as root with --fabric multicast.
+The relay is slower than any writer. To load them fully, run as root with --fabric multicast.
 """
 
 import argparse

@@ -55,6 +55,9 @@ fn chunks_of_every_size_are_written_located_listed_and_read() {
     assert_eq!(lab.run("ls c/ --json").ok().json(), json!([]));
     assert_eq!(lab.run("status --json").ok().json()["chunks"], 3);
     assert!(lab.run("status").ok().text().contains("6 up"));
+    assert!(
+        lab.run("dev exec . -- printenv CHUNKCAST_CLUSTER").ok().text().contains("cluster.toml")
+    );
 
     for (line, code) in [("ls", 0), ("status", 0), ("dev list .", 0), ("get b/largest", 1)] {
         let (reader, writer) = std::io::pipe().unwrap();
