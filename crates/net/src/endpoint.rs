@@ -90,8 +90,9 @@ impl Endpoint {
             (_, Some(place)) => (place.parse().map_err(NetError::Place)?, None),
             (_, None) => (Place::Anonymous, None),
         };
+        let lot = u16::from_le_bytes(crate::keys::random());
         let relay = match &cluster.fabric {
-            Fabric::Relay { addresses } => Some(addresses[place.home(addresses.len())]),
+            Fabric::Relay { addresses } => Some(addresses[place.home(addresses.len(), lot)]),
             _ => None,
         };
         let ip = match (config.listen, listed) {
@@ -113,7 +114,7 @@ impl Endpoint {
             local.set_port(port);
         }
         let keys = &credential.datagrams;
-        let bind = || Datagrams::bind(cluster, keys, (local, ip), place, poll.registry());
+        let bind = || Datagrams::bind(cluster, keys, (local, ip), (place, lot), poll.registry());
         let endpoint = Endpoint {
             waker: Some(Waker::new(poll.registry(), WAKER)?),
             datagrams: config.datagrams.then(bind).transpose()?,

@@ -42,12 +42,13 @@ pub enum Place {
 impl Place {
     /// The index of the relay, of `relays` in all, that carries what this place sends.
     ///
-    /// Dividing by sender keeps each sender's packets in order and its link in one model.
-    pub fn home(self, relays: usize) -> usize {
+    /// Dividing by sender keeps each sender's packets in order and its link in one model. Anonymous
+    /// clients have no number, so each draws a random `lot` once, and they spread over the relays.
+    pub fn home(self, relays: usize, lot: u16) -> usize {
         let number = match self {
             Place::Server { server, .. } => server.0,
             Place::Writer(number) | Place::Reader(number) => number,
-            Place::Anonymous => 0,
+            Place::Anonymous => lot,
         };
         usize::from(number) % relays.max(1)
     }

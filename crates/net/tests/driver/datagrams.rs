@@ -75,3 +75,21 @@ fn everything_goes_by_the_relay_and_replays_go_nowhere() {
     proxy.accept().unwrap().0.read_exact(&mut preamble).unwrap();
     assert_eq!(Preamble::decode(&preamble), Ok(Preamble { from: Place::Anonymous, to }));
 }
+
+#[test]
+fn anonymous_clients_spread_over_the_relays() {
+    let proxies = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = |proxy: &TcpListener| proxy.local_addr().unwrap().to_string().parse().unwrap();
+    let addresses: Vec<Addr> = proxies.iter().map(address).collect();
+    let to = addresses[0];
+    let cluster = Cluster::new(Fabric::Relay { addresses });
+    // All of them draw the same relay once in eight million runs.
+    let clients = [(); 24].map(|()| cluster.client(Role::Reader));
+    for client in &clients {
+        client.order(move |net| net.open(to));
+    }
+    for proxy in &proxies {
+        proxy.set_nonblocking(true).unwrap();
+        eventually(|| proxy.accept().is_ok());
+    }
+}
