@@ -135,7 +135,8 @@ impl ReadBack {
         let read = || {
             let ids = loads.promised_ids();
             output::note(format_args!("Reading {} chunks back", ids.len()));
-            aftermath::read_back(std::slice::from_ref(&admin), &ids, clock)
+            let in_flight = aftermath::reads_in_flight(&loads);
+            aftermath::read_back(std::slice::from_ref(&admin), &ids, in_flight, clock)
         };
         if self.only_read {
             return record(History { ops: read()?, ..History::default() });

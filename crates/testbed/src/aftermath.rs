@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use chunkcast_check::{Call, DiskCopy, Op, Record};
+use chunkcast_check::{Call, DiskCopy, History, Op, Record};
 use chunkcast_client::Client;
 use chunkcast_disk::RealDisk;
 use chunkcast_lab::{self as lab, Host};
@@ -22,7 +22,11 @@ const SCRUB_PATIENCE: Duration = Duration::from_secs(300);
 const READ_PATIENCE: Duration = Duration::from_secs(10);
 /// The read-back stops trying after so many failures, each of which may have taken its timeout.
 const READ_FAILURES_MAX: usize = 256;
-const READS_IN_FLIGHT: usize = 64;
+/// The read-back keeps so many bytes on their way. A small read is two or three round trips and
+/// little else, so between machines it takes many of them at once to keep a client busy.
+const READ_BYTES_IN_FLIGHT: usize = 256 << 20;
+const MIN_READS_IN_FLIGHT: usize = 64;
+const MAX_READS_IN_FLIGHT: usize = 1024;
 
 /// Has every server verify its disk, which ends only after it has claimed again what it must.
 pub fn scrub(client: &Client, servers: &[u16]) -> Result<()> {
@@ -109,14 +113,29 @@ pub fn await_releases(client: &Client, servers: &[u16]) -> Result<()> {
     Ok(())
 }
 
+/// How many reads of the chunks in `history` may be open at once.
+pub fn reads_in_flight(history: &History) -> usize {
+    let sizes = history.ops.iter().filter_map(|op| match op.call {
+        Call::Put(content) => Some(content.size as usize),
+        _ => None,
+    });
+    let largest = sizes.max().unwrap_or(usize::MAX).max(1);
+    (READ_BYTES_IN_FLIGHT / largest).clamp(MIN_READS_IN_FLIGHT, MAX_READS_IN_FLIGHT)
+}
+
 /// Reads each of `ids` once, as the conductor. Several clients spread the work of TLS.
-pub fn read_back(clients: &[Client], ids: &[&str], clock: Clock) -> Result<Vec<Op>> {
+pub fn read_back(
+    clients: &[Client],
+    ids: &[&str],
+    in_flight: usize,
+    clock: Clock,
+) -> Result<Vec<Op>> {
     tokio::runtime::Builder::new_multi_thread().build()?.block_on(async {
         let (mut ops, mut reads) = (Vec::with_capacity(ids.len()), JoinSet::new());
         let mut waiting = ids.iter().zip(clients.iter().cycle());
         let mut failures = 0;
         loop {
-            while reads.len() < READS_IN_FLIGHT
+            while reads.len() < in_flight
                 && failures < READ_FAILURES_MAX
                 && let Some((id, client)) = waiting.next()
             {

@@ -177,7 +177,7 @@ fn examine(
     let ids = history.promised_ids();
     journal.phase(&format!("Reading {} chunks back", ids.len()));
     let readers = (0..READ_BACK_CLIENTS).map(|_| cluster.connect()).collect::<Result<Vec<_>>>()?;
-    let reads = aftermath::read_back(&readers, &ids, clock)?;
+    let reads = aftermath::read_back(&readers, &ids, aftermath::reads_in_flight(history), clock)?;
     history.ops.extend(reads);
     let records = journal.survive(aftermath::records(admin))?;
 
