@@ -131,7 +131,8 @@ impl Plan {
 
     /// When a frame of an open loop is due. Frames are evenly spaced, as a detector's are.
     pub fn due(&self, writer: u16, frame: u64) -> Nanos {
-        let active = nanos((frame as f64 + self.phase(writer)) / self.rate(writer));
+        let load_s = (frame as f64 + self.phase(writer)) / self.rate(writer);
+        let active = nanos(self.time_to_offer(load_s));
         match self.bursts() {
             Some((on, cycle)) => (active / on).saturating_mul(cycle).saturating_add(active % on),
             None => active,
@@ -142,7 +143,30 @@ impl Plan {
     pub fn due_by(&self, writer: u16, now: Nanos) -> u64 {
         let active =
             self.bursts().map_or(now, |(on, cycle)| now / cycle * on + on.min(now % cycle));
-        (seconds(active) * self.rate(writer) - self.phase(writer)).ceil() as u64
+        (self.offered_within(seconds(active)) * self.rate(writer) - self.phase(writer)).ceil()
+            as u64
+    }
+
+    /// The load that the stages offer in their first `time_s`, in seconds of `chunks_per_s`.
+    fn offered_within(&self, mut time_s: f64) -> f64 {
+        let mut load_s = 0.0;
+        for &(length_s, multiple) in &self.writers.stages {
+            let spent_s = time_s.min(length_s);
+            load_s += spent_s * multiple;
+            time_s -= spent_s;
+        }
+        load_s + time_s
+    }
+
+    /// The inverse of [`Plan::offered_within`].
+    fn time_to_offer(&self, mut load_s: f64) -> f64 {
+        let mut time_s = 0.0;
+        for &(length_s, multiple) in &self.writers.stages {
+            let offered_s = load_s.min(length_s * multiple);
+            time_s += offered_s / multiple;
+            load_s -= offered_s;
+        }
+        time_s + load_s
     }
 
     /// `now`, or if that is between bursts, the start of the next.

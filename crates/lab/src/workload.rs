@@ -110,6 +110,9 @@ pub struct Writers {
     pub count: u16,
     /// All writers together, open loop; 0 is as fast as accepted.
     pub chunks_per_s: f64,
+    /// Seconds, and the multiple of `chunks_per_s` that is offered during them. After the last
+    /// stage, the load is `chunks_per_s` itself.
+    pub stages: Vec<(f64, f64)>,
     /// Per writer, when `chunks_per_s` is 0.
     pub in_flight: u32,
     /// 0 is never.
@@ -238,6 +241,7 @@ impl Default for Writers {
         Writers {
             count: 4,
             chunks_per_s: 0.0,
+            stages: Vec::new(),
             in_flight: 8,
             stop_after_gb: 0.0,
             sizes: vec![(4_000_000, 1.0)],

@@ -70,6 +70,17 @@ fn an_open_loop_keeps_its_rate_and_a_closed_loop_its_window() {
 }
 
 #[test]
+fn stages_multiply_the_load_for_their_time() {
+    let staged = workload(&["writers.chunks_per_s=400", "writers.stages=[[2, 0.5], [3, 4]]"]);
+    let ops = run(&staged, 0).ops;
+    let due_in = |second| ops.iter().filter(|op| op.due_ns / SECOND == second).count();
+    assert_eq!([0, 1, 2, 4, 5, 9].map(due_in), [200, 200, 1600, 1600, 400, 400]);
+
+    let plan = crate::plan::Plan::new(&staged);
+    assert_eq!([1, 3, 6].map(|second| plan.due_by(0, second * SECOND)), [50, 500, 1400]);
+}
+
+#[test]
 fn skew_bursts_and_a_quota_shape_the_load() {
     let bursts = workload(&["writers.chunks_per_s=400", "writers.on_ms=100", "writers.off_ms=300"]);
     let ops = run(&bursts, 0).ops;

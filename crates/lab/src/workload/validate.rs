@@ -78,6 +78,7 @@ impl Workload {
             within("runs.length_s", runs.length_s, 0.01..=MAX_SECONDS)?;
         }
         self.validate_sizes()?;
+        self.validate_stages()?;
         for (number, fault) in self.faults.iter().enumerate() {
             self.validate_times(&format!("fault.{number}"), fault)?;
         }
@@ -93,6 +94,16 @@ impl Workload {
         }
         require(self.writers.sizes.iter().any(|&(_, weight)| weight > 0.0), || {
             "writers.sizes has no size with a weight; write it like [[4000000, 1.0]]".into()
+        })
+    }
+
+    fn validate_stages(&self) -> Result<(), BadWorkload> {
+        for &(seconds, multiple) in &self.writers.stages {
+            within("a length in writers.stages", seconds, 0.001..=MAX_SECONDS)?;
+            within("a multiple in writers.stages", multiple, 0.001..=1000.0)?;
+        }
+        require(self.writers.stages.is_empty() || self.writers.off_ms == 0.0, || {
+            "writers.stages and writers.off_ms both vary the load; remove one of them".into()
         })
     }
 
