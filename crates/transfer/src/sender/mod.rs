@@ -5,6 +5,7 @@ mod budget;
 mod egress;
 mod item;
 mod leg;
+mod log_relief;
 mod member;
 mod outlet;
 mod payload;

@@ -9,6 +9,7 @@ use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stam
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
 use crate::from_kb_s;
 
@@ -244,6 +245,7 @@ pub struct Peers {
     pub load: f64,
     /// The same for their [`Peer::crowd`].
     pub crowd: f64,
+    pub log_relief: LogRelief,
     /// How many servers take writes.
     writable: usize,
     /// The sum of every [`Peer::copies`].
@@ -278,6 +280,7 @@ impl Peers {
             (peer.addr, peer.rack) = (member.location.addr, member.location.rack);
             peer.takes_writes = member.takes_writes();
         }
+        self.log_relief.set_map(map);
         self.count_writable();
     }
 

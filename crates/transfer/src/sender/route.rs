@@ -27,6 +27,8 @@ const STAND_IN_COST: f64 = 0.25;
 const LOAD_BOUNDS: (f64, f64) = (1.4, 1.9);
 /// This outweighs a busy port or a slower disk, but not a shared rack or a link that crawls.
 const IMBALANCE_COST: f64 = 2.0;
+/// What a server on a voter's machine costs while the log is slow. The bound on balance outweighs it.
+const LOG_RELIEF_COST: f64 = 1.0;
 /// When keepers are chosen, costs are in doublings of the disk's delay. A full port counts as this many.
 const PORT_WEIGHT: f64 = 4.0;
 /// What it costs to have been late. A server whose claims are stuck reports nothing amiss, and would
@@ -168,7 +170,8 @@ impl Outlook<'_> {
             let peer = &self.peers[server];
             let disk = self.disk_wait(server);
             let cost = (disk.as_secs_f64() + 0.005).log2() + 1.5 * self.rng.random::<f64>();
-            let load = if ports_count { self.port_cost(server) } else { self.imbalance(server) };
+            let load =
+                if ports_count { self.port_cost(server) } else { self.cost_to_others(server) };
             let late = if peer.was_late_lately(self.now) { LATE_COST } else { 0.0 };
             let crawling = if slow.contains(&server) { 200.0 } else { 0.0 };
             costs.push((server, cost + PORT_WEIGHT * load + late + crawling));
@@ -195,7 +198,12 @@ impl Outlook<'_> {
         // What we know of a crowd fades as its transfers end.
         let (usual, age) = (self.peers.crowd, peer.report_age(self.now).as_secs_f64());
         let crowd = usual + (peer.crowd() - usual) / (1.0 + age / CROWD_SECONDS);
-        ours / 2.0 + crowd + self.imbalance(server)
+        ours / 2.0 + crowd + self.cost_to_others(server)
+    }
+
+    /// What a copy on this server costs the cluster, however quick it would be for us.
+    fn cost_to_others(&self, server: ServerId) -> f64 {
+        self.imbalance(server) + LOG_RELIEF_COST * self.peers.log_relief.urgency(self.now, server)
     }
 
     /// What it costs that the server has had more than its part of our copies.

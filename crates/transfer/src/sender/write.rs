@@ -246,6 +246,12 @@ impl Write {
         if let Some(at) = self.legs[leg].sent_all_at {
             let polled = self.legs.iter().any(Leg::was_quiet_and_polled);
             shared.class_mut(&self.payload).on_settled(now - at, polled);
+            if self.items.len() > 1 {
+                let keepers = self.members().filter(|member| member.keep);
+                let disk = keepers.map(|member| shared.peers[member.server].disk).max();
+                let waited = (now - at).saturating_sub(disk.unwrap_or_default());
+                shared.peers.log_relief.on_decided(now, waited);
+            }
         }
     }
 
