@@ -787,3 +787,10 @@ All at commit 23c7720. In each, the logs show that the cluster kept its promises
 | 206767 | *synced-when-acked* | A draining holder was replaced while the put waited for another. That is excused, but the run was retired before any call had seen the new placement. | The simulator records the log's placement at that moment. |
 | 212468 | *synced-when-acked* | An earlier put of the chunk had been refused, and its claim replaced a holder 70 s later. Only puts that were still open counted as a race. | A refused put counts as open for ever, as promise 3 says. |
 | 208800 | *surplus-freed* | The audit ran while the load's last write was still under way. | The simulator waits for it. |
+
+## A store that was a quarter full refused a large chunk for ever
+
+- **Showed:** seed 235633, as *writes-settle*: one write of 150 kB waited for 24 s, on disks of 1 MB.
+- **Cause:** a third of each disk was the unfilled room of open segments. Only smaller chunks could use it, and compaction did not count it as lost.
+  It needs a chunk larger than a segment, on a store that holds few such chunks.
+- **Fix:** after such a refusal, compaction merges the open segments; `open_segments_are_packed_to_make_room_for_a_chunk_that_was_refused`.

@@ -243,6 +243,16 @@ impl Allocator {
         !is_free && self.files.get(&file).is_some_and(|info| info.pin.upgrade().is_none())
     }
 
+    /// Whether a chunk of this size, for which too little is spare, would fit if the open segments
+    /// that are mostly empty were merged. One of them would remain.
+    pub fn packing_makes_room(&self, chunk_bytes: u64, budget: &Budget) -> bool {
+        let missing = (chunk_bytes + 2 * BLOCK) as i64 - budget.spare_bytes();
+        let sizes_and_ends = self.idle.iter().map(|open| (self.size(open.id.file), open.end));
+        let mostly_empty = sizes_and_ends.filter(|&(size, end)| size - end > size / 2);
+        let room = mostly_empty.map(|(size, end)| size - end);
+        chunk_bytes > 0 && missing > 0 && room.sum::<u64>() >= missing as u64 + budget.segment_bytes
+    }
+
     /// Takes a closed file whose records are all dead, for the segment `next`.
     pub fn add_free(&mut self, next: SegmentId) {
         self.free_bytes += self.size(next.file);

@@ -158,6 +158,11 @@ impl Segments {
         !has_room
     }
 
+    /// Whether a chunk was refused that would fit if the open segments were packed into fewer files.
+    pub fn needs_packing(&self, budget: &Budget) -> bool {
+        lock(&self.allocator).packing_makes_room(self.refused_bytes.load(Relaxed), budget)
+    }
+
     /// Writes and syncs `chunks`, each directory's together.
     pub fn append(&self, chunks: &[&(Chunk, Bytes)], writer: Writer) -> Appended {
         let mut places = vec![None; chunks.len()];
@@ -195,7 +200,12 @@ impl Segments {
         let (budget, allowance) = match writer {
             Writer::Ingest => (budget, budget.spare_bytes()),
             Writer::Compaction => {
-                (budget.for_compaction(), budget.for_compaction().available_bytes())
+                let mut own = budget.for_compaction();
+                if allocator.packing_makes_room(self.refused_bytes.load(Relaxed), &budget) {
+                    // The copies then go to segments that are open already, whatever their directory.
+                    own.max_open_segments = 1;
+                }
+                (own, own.available_bytes())
             }
         };
         if allowance < (min_spare_segments * budget.segment_bytes) as i64 {
@@ -324,7 +334,7 @@ impl Segments {
         let refused = self.refused_bytes.swap(0, Relaxed);
         let needed = if refused == 0 { 0 } else { (refused + 2 * BLOCK) as i64 };
         let makes_room = budget.growth_bytes < needed && budget.spare_bytes() >= needed;
-        if makes_room {
+        if makes_room || allocator.packing_makes_room(refused, &budget) {
             self.refused_bytes.fetch_max(refused, Relaxed);
         }
         // Space that was set aside for the store is its own to keep. Otherwise it keeps what it

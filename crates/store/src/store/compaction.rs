@@ -147,7 +147,9 @@ impl Store {
             _ => 0,
         };
         let spare_bytes = budget.spare_bytes() + survey.values().map(room).sum::<i64>();
-        let is_short = budget.spare_bytes() < 0
+        let needs_packing = self.segments.needs_packing(&budget);
+        let is_short = needs_packing
+            || budget.spare_bytes() < 0
             || spare_bytes < (budget.capacity_bytes / SHORT_OF_SPACE) as i64;
         let occupancies = self.index.occupancies();
         let mut stuck = lock(&self.stuck);
@@ -155,6 +157,8 @@ impl Store {
         let candidates = survey.into_iter().filter_map(|(file, (size, state))| {
             let occupancy = *occupancies.get(&file)?;
             let is_idle = matches!(state, FileState::Open { .. } | FileState::Closed);
+            // The room in an open segment is lost too, if the chunk that is wanted does not fit it.
+            let state = if needs_packing { FileState::Closed } else { state };
             (is_idle && !occupancy.is_dead && !is_stuck(&stuck, &occupancy))
                 .then(|| Candidate::new(occupancy, size, state))
         });

@@ -214,3 +214,17 @@ fn a_store_with_no_capacity_keeps_a_retired_runs_files_for_the_next_run() {
         assert_eq!(segments(), files);
     }
 }
+
+/// Each directory has a segment open, and the room in any one of them is too little for the chunk.
+#[test]
+fn open_segments_are_packed_to_make_room_for_a_chunk_that_was_refused() {
+    let store = Store::open(SimDisk::new(0).shared(), small_config(1 << 20)).unwrap().0;
+    one(&store, Job::SaveIdentity(identity(0))).unwrap();
+    let mut frames = Vec::from_iter((0..3).map(|n| Frame::named(&format!("large/{n}"), 150_000)));
+    frames.extend((0..7).map(|run| Frame::named(&format!("{run}/0"), 3000)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+    let last = Frame::named("large/3", 280_000);
+    assert_eq!(one(&store, last.keep()), Err(Failure::Full));
+    one(&store, last.keep()).unwrap();
+    assert!(frames.iter().all(|frame| frame.read(&store).is_ok()));
+}
