@@ -794,3 +794,10 @@ All at commit 23c7720. In each, the logs show that the cluster kept its promises
 - **Cause:** a third of each disk was the unfilled room of open segments. Only smaller chunks could use it, and compaction did not count it as lost.
   It needs a chunk larger than a segment, on a store that holds few such chunks.
 - **Fix:** after such a refusal, compaction merges the open segments; `open_segments_are_packed_to_make_room_for_a_chunk_that_was_refused`.
+
+## A write whose three keepers all hung waited for them
+
+- **Showed:** seed 247155 at commit ac35ae5, as *majority-writes*. It waited 6 s, until the disks were mended, and would have waited 30 s.
+- **Cause:** a keeper counted as late only if another of the same write was ahead of it.
+- **Fix:** a keeper is also late if its disk takes 1.5 s more than four usual writes. Unless other writes are being decided, that draws on the allowance of hedges, so a
+  stall of all disks makes few extra copies; `a_write_whose_three_keepers_all_hang_turns_to_others`.

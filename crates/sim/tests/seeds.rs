@@ -162,6 +162,29 @@ fn a_leader_whose_disk_hangs_hands_over_when_the_majority_needs_a_snapshot() {
     }
 }
 
+/// Most of the seven servers that do not vote hang for most of the load.
+const HUNG_KEEPERS: &str = r#"
+duration_s = 8
+cluster = { servers = 12, racks = 12 }
+writers = { count = 8, chunks_per_s = 80, sizes = [[20000, 1]] }
+fault = [{ at_s = 1, for_s = 7, kind = "slow_disk", target = "SERVERS" }]"#;
+
+#[test]
+fn a_write_whose_three_keepers_all_hang_turns_to_others() {
+    let servers = Vec::from_iter((5..12).map(|number| format!("server:{number}")));
+    let text = HUNG_KEEPERS.replace("SERVERS", &servers.join(","));
+    for seed in 1..=5 {
+        let workload = Workload::parse(&text, &[format!("seed={seed}")]).unwrap();
+        let hazards = Hazards { hung_disks: true, ..Hazards::default() };
+        let (report, _) = run_with(&workload, Transport::Multicast, hazards).unwrap();
+        assert_eq!(report.first_violations, [], "with seed {seed}");
+        assert!(
+            report.ack_ms.as_ref().is_some_and(|it| it.max < 6000.0),
+            "with seed {seed}: {report}"
+        );
+    }
+}
+
 /// This must need no operator, though until the two are replaced, a restart would find too few to vouch for it.
 const TWO_WIPES_THEN_A_POWER_CUT: &str = r#"
 duration_s = 10

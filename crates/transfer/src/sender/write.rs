@@ -347,23 +347,32 @@ impl Write {
         self.short = short.chain(self.short).max_by_key(|placement| placement.generation);
     }
 
-    /// Marks a keeper that is late *compared with another*. What slows them all, such as a shared
-    /// disk or an election, marks none. Returns when the next one would be late.
+    /// Marks a keeper that is late *compared with another*, or whose disk takes far longer than whole
+    /// writes usually do. What slows all servers, such as a shared disk or an election, marks none.
+    /// Returns when the next one would be late.
     fn mark_late(&mut self, now: Time, shared: &mut Shared) -> Time {
         let mut wake = Time::NEVER;
         for (leg, at) in self.places(Member::counts) {
             let member = &self.legs[leg].members[at];
             let is_ahead = |other: &&Member| other.keep && other.step > member.step;
             let ahead = self.members().filter(is_ahead);
-            let Some(took) = ahead.map(|other| other.took[member.step as usize]).max() else {
-                continue;
-            };
             let class = shared.class(&self.payload);
             // Ports differ more than disks do, as they are shared with different writers.
             let factor = if member.step == Step::Receiving { 4 } else { 2 };
-            let allowed = factor * took.max(class.settling()) + shared.timing.patience();
-            let deadline =
-                member.step_since + if class.may_hedge() { allowed } else { 8 * allowed };
+            let (allowed, may_hedge) = match ahead.map(|it| it.took[member.step as usize]).max() {
+                Some(took) => (
+                    factor * took.max(class.settling()) + shared.timing.patience(),
+                    class.may_hedge(),
+                ),
+                // The disks of all its keepers may hang at once, while other servers' disks go on.
+                None if member.step == Step::Writing => {
+                    let usual_end = member.step_since + 4 * class.settling();
+                    let others_go_on = shared.window.last_decided_at() > usual_end;
+                    (4 * class.settling() + KEEPER_STARVED, others_go_on || class.may_hedge())
+                }
+                None => continue,
+            };
+            let deadline = member.step_since + if may_hedge { allowed } else { 8 * allowed };
             // The allowance grows with how long the others took, and may be many seconds. A disk
             // that hangs must not be waited for that long once they are done.
             let others_done_at = self.members().filter(is_ahead).map(|it| it.step_since).max();
