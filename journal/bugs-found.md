@@ -777,9 +777,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** the wait for a holder follows the measured round trip, and a second round goes first; `a_holder_is_not_given_up_within_a_few_of_the_usual_times_to_answer`,
   `a_chunk_that_is_sent_again_to_replace_a_suspect_goes_before_those_that_are_waiting`.
 
-## Four seeds in which the simulator or the checker was wrong
+## Five seeds in which the simulator or the checker was wrong
 
-All at commit 23c7720. In each, the logs show that the cluster kept its promises.
+The last is at commit ac35ae5, and the others at 23c7720. In each, the logs show that the cluster kept its promises.
 
 | Seed | Rule | What happened | Now |
 |---|---|---|---|
@@ -787,6 +787,7 @@ All at commit 23c7720. In each, the logs show that the cluster kept its promises
 | 206767 | *synced-when-acked* | A draining holder was replaced while the put waited for another. That is excused, but the run was retired before any call had seen the new placement. | The simulator records the log's placement at that moment. |
 | 212468 | *synced-when-acked* | An earlier put of the chunk had been refused, and its claim replaced a holder 70 s later. Only puts that were still open counted as a race. | A refused put counts as open for ever, as promise 3 says. |
 | 208800 | *surplus-freed* | The audit ran while the load's last write was still under way. | The simulator waits for it. |
+| 247722 | *known-answers* | Drains had moved two seats to servers that the draw then wiped as non-voters, and a full disk restarted a third voter. That needs an operator (promise 11). | Such seeds have one, and nothing may be lost. |
 
 ## A store that was a quarter full refused a large chunk for ever
 

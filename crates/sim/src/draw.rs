@@ -78,7 +78,11 @@ pub fn draw(seed: u64) -> Workload {
 /// A quarter of the seeds have no hazards.
 pub fn draw_hazards(seed: u64) -> Hazards {
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
-    let operator = Theme::of(seed) == Theme::TwoLostDisksAndARestart;
+    // The three servers that lose their disks together start without seats, but may have gained some.
+    let wipes_three =
+        |fault: &FaultSpec| fault.kind == FaultKind::Wipe && fault.target.0.len() == 3;
+    let operator = Theme::of(seed) == Theme::TwoLostDisksAndARestart
+        || draw(seed).faults.iter().any(wipes_three);
     if dice.0.random_bool(0.25) {
         return Hazards { operator, ..Hazards::default() };
     }
