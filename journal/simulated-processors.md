@@ -63,13 +63,25 @@ violations are gone. The last workload, run again with slices:
 
 So the old protocol still collapses after it has begun to recover, but for 3 s in the time that we watched, and with no violation.
 
-With slices, turning off only the window of writes no longer stops goodput, as the defences on the streams remain. In
+With slices and three unicasts, turning off only the window of writes no longer stops goodput. In
 `crates/sim/tests/overload.rs`, after 4 s with no majority, on three seeds:
 
 | | Caught up after | Best second, at 9.6 MB/s offered | Messages a decision |
 |---|---|---|---|
 | With the window | 4.2 to 4.3 s | 32 to 35 MB/s | 8.6 to 8.9 |
 | Without it | never, in the 9 s that were left | 15 to 22 MB/s | 18 to 24 |
+
+We took it that the defences on the streams prevented the collapse, and that was wrong. The test had used unicast. With multicast, every offer and poll
+wakes six servers, and the window of writes alone makes the difference. The same 40 servers, offered 6.4 MB/s, in whole MB/s for each second:
+
+| | Goodput | Messages a decision | Dropped by sockets |
+|---|---|---|---|
+| No window, no outage | 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6 | 15 | 0 |
+| No window, no majority for 2 s | 6, 6, **0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0** | 127 | 101,655 |
+| No window, no majority for 4 s, on each of three seeds | 6, 6, **0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0** | 86 to 110 | 178,200 to 271,031 |
+| With the window, no majority for 4 s | 5, 6, 0, 0, 0, 0, 0, 14, 8, 28, 6, 6, 6, 6 | 12 | 0 |
+
+Unicast collapses too, with 40 writers in place of 10. `without_the_window_of_writes_goodput_collapses_after_an_outage_and_stays_down` holds the simulator to this.
 
 ## A writer's thread bounds the catching up
 

@@ -67,6 +67,33 @@ fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
     });
 }
 
+/// A metastable failure: a load that the cluster carries for good, until a short outage tips it over.
+#[test]
+fn without_the_window_of_writes_goodput_collapses_after_an_outage_and_stays_down() {
+    // The part of the offered load that is acknowledged from 8 s to 10 s. The outage ends at 4 s.
+    let late_goodput = |seed: u64, flaw: Option<Flaw>, outage_s: f64| {
+        let mut settings = vec![format!("seed={seed}"), format!("fault.0.for_s={outage_s}")];
+        settings.extend(["writers.chunks_per_s=800", "duration_s=10"].map(String::from));
+        plant(flaw);
+        let workload = Workload::parse(OUTAGE, &settings).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        report.timeline[80..100].iter().map(|tick| tick.goodput_mb_s).sum::<f64>() / 20.0 / 6.4
+    };
+    let flaw = Some(Flaw::NoWriteWindow);
+    std::thread::scope(|scope| {
+        for seed in 1..=2 {
+            for (flaw, outage_s, expected) in
+                [(flaw, 0.001, 0.9..1.1), (flaw, 2.0, 0.0..0.25), (None, 2.0, 0.9..5.0)]
+            {
+                scope.spawn(move || {
+                    let part = late_goodput(seed, flaw, outage_s);
+                    assert!(expected.contains(&part), "{part} with {flaw:?}, {outage_s} s, {seed}");
+                });
+            }
+        }
+    });
+}
+
 /// `failure-at-peak.toml` with one writer far busier than the others, at 90% of the disks' 200 chunks a
 /// second. While two servers are out, that is all that the others can take.
 #[test]
