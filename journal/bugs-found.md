@@ -777,9 +777,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** the wait for a holder follows the measured round trip, and a second round goes first; `a_holder_is_not_given_up_within_a_few_of_the_usual_times_to_answer`,
   `a_chunk_that_is_sent_again_to_replace_a_suspect_goes_before_those_that_are_waiting`.
 
-## Five seeds in which the simulator or the checker was wrong
+## Six seeds in which the simulator or the checker was wrong
 
-The last is at commit ac35ae5, and the others at 23c7720. In each, the logs show that the cluster kept its promises.
+The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs show that the cluster kept its promises.
 
 | Seed | Rule | What happened | Now |
 |---|---|---|---|
@@ -788,6 +788,7 @@ The last is at commit ac35ae5, and the others at 23c7720. In each, the logs show
 | 212468 | *synced-when-acked* | An earlier put of the chunk had been refused, and its claim replaced a holder 70 s later. Only puts that were still open counted as a race. | A refused put counts as open for ever, as promise 3 says. |
 | 208800 | *surplus-freed* | The audit ran while the load's last write was still under way. | The simulator waits for it. |
 | 247722 | *known-answers* | Drains had moved two seats to servers that the draw then wiped as non-voters, and a full disk restarted a third voter. That needs an operator (promise 11). | Such seeds have one, and nothing may be lost. |
+| 250534 | *known-answers* | A simulated server read its seat from the disk at each tick, and after one read error it emptied a voter's folder and joined anew. A real server remembers its seat. | The simulated one does too. |
 
 ## A store that was a quarter full refused a large chunk for ever
 

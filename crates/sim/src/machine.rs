@@ -34,6 +34,8 @@ pub struct Machine {
     pub voter: Option<(Pid, VoterDisk)>,
     /// Whether its processes should run.
     pub up: bool,
+    /// The seat that its process remembers, as a real one does, even while the folder cannot be read.
+    known_seat: Option<chunkcast_wire::SeatId>,
     pub paused: bool,
     pub full: bool,
     /// Whether the voter has had work done on a full disk since its last turn, and so may fail.
@@ -98,6 +100,7 @@ impl World {
             voter_folder,
             server: None,
             voter: None,
+            known_seat: None,
             up: true,
             paused: false,
             full: false,
@@ -191,6 +194,7 @@ impl World {
         }
         let (core, disk) = VoterCore::open_with(folder, config, log, clock.read(self.now))
             .map_err(|why| why.to_string())?;
+        self.machine(number).known_seat = Some(core.seat());
         let socket = self.socket(number, location(&self.workload, number).voter_addr());
         let pid = self.spawn(Host::Server(number), Program::Voter(running(core)), clock, socket);
         self.machine(number).voter = Some((pid, disk));
@@ -201,6 +205,7 @@ impl World {
         self.end_voter(number);
         let machine = self.machine(number);
         machine.queues = Queues::default();
+        machine.known_seat = None;
         if let Some(pid) = machine.server.take() {
             self.end_process(pid);
         }
@@ -216,26 +221,27 @@ impl World {
 
     fn leave_seat(&mut self, number: u16) {
         self.end_voter(number);
+        self.machine(number).known_seat = None;
         self.machine(number).voter_folder.wipe();
     }
 
     /// Does what a server's process does with these.
     pub fn on_server_effect(&mut self, number: u16, pid: Pid, effect: ServerEffect) {
         let folder = self.machine(number).voter_folder.clone();
+        let known_seat = self.machine(number).known_seat;
+        let own_seat = || known_seat.or_else(|| readable_seat(&folder));
         match effect {
             ServerEffect::Job { tag, disk, job } => {
                 self.submit_job(number, pid, Task { tag, disk, job })
             }
-            ServerEffect::TakeSeat { seat, map } if readable_seat(&folder) < Some(seat) => {
+            ServerEffect::TakeSeat { seat, map } if own_seat() < Some(seat) => {
                 tracing::info!("takes {seat:?}");
                 self.leave_seat(number);
                 if voter::join(&folder, CLUSTER, seat, &map).is_ok() {
                     self.start_processes(number);
                 }
             }
-            ServerEffect::LeaveSeatBelow(seat)
-                if readable_seat(&folder).is_some_and(|own| own < seat) =>
-            {
+            ServerEffect::LeaveSeatBelow(seat) if own_seat().is_some_and(|own| own < seat) => {
                 tracing::info!("leaves its seat");
                 self.leave_seat(number);
             }
