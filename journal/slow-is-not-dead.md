@@ -103,3 +103,7 @@ the same way. We counted about as many wake-ups for each write as before, and ha
 
 `wire` has one backoff with jitter, one estimator of timeouts (RFC 6298), one failure detector, and one table of timeouts with their reasons. The old estimator for pings followed
 the slowest recent answer, and forgot more slowly than RFC 6298 does. We accepted more false alarms, because one now costs a ping.
+
+The table at first left out the leader's timeouts for servers, seats and rebuilds, and some of the writer's. It now has every timeout that waits for a peer. Two things still have
+code of their own. A transfer's repeats double the estimator's timeout for each question, as TCP does, without jitter: each transfer's timer starts at its own time. And a server's reports to
+the log are repeated at a fixed pace, since they are heartbeats rather than retries.

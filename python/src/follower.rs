@@ -2,15 +2,15 @@
 //! arrival and its being kept.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chunkcast_client::{Commit, Cursor};
+use chunkcast_wire::Backoff;
+use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::prelude::*;
 
 use crate::errors;
 use crate::link::{Link, duration};
-
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 
 #[pyclass(module = "chunkcast._native")]
 pub struct Follower {
@@ -41,11 +41,13 @@ impl Follower {
         let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
         let Follower { commits, link, ready, cursor } = self;
         let fill = async {
+            let mut backoff = Backoff::new(CALL_RETRY);
             while ready.is_empty() {
                 match commits.next_batch().await {
                     Ok(batch) => ready.extend(batch.into_iter().filter(is_file)),
                     Err(error) if error.is_transient() && !is_late() => {
-                        tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                        let pause = backoff.next_pause(&mut rand::rng());
+                        tokio::time::sleep(pause).await;
                         continue;
                     }
                     Err(error) => return Err(error),

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error};
 use chunkcast_files::Files;
+use chunkcast_wire::Backoff;
+use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -19,7 +21,6 @@ use crate::link::{Link, duration};
 
 /// Bounds the bookkeeping when frames are tiny.
 const MAX_BUFFERED_FRAMES: usize = 65_536;
-const PAUSE_BEFORE_RETRY: Duration = Duration::from_millis(50);
 
 type FailedFields = (String, Py<PyBytes>, Py<PyBaseException>);
 
@@ -96,10 +97,12 @@ impl Shared {
 /// One `put` gives up early when the majority is lost. A detector's buffer is there to ride that out.
 async fn write(client: Client, id: ChunkId, bytes: Bytes, deadline: Instant) -> Result<(), Error> {
     let left = || deadline.saturating_duration_since(Instant::now());
+    let mut backoff = Backoff::new(CALL_RETRY);
     loop {
+        let pause = backoff.next_pause(&mut rand::rng());
         match Files::new(client.with_timeout(left())).put(id.clone(), bytes.clone()).await {
-            Err(error) if error.is_transient() && left() > 2 * PAUSE_BEFORE_RETRY => {
-                tokio::time::sleep(PAUSE_BEFORE_RETRY).await;
+            Err(error) if error.is_transient() && left() > 2 * pause => {
+                tokio::time::sleep(pause).await;
             }
             outcome => return outcome.map(drop),
         }

@@ -11,6 +11,7 @@ use std::io;
 use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
+use chunkcast_wire::timeouts::STREAM_HANDSHAKE;
 use chunkcast_wire::{Addr, Role, StreamEvent, StreamId, StreamOp, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -31,7 +32,6 @@ const FIRST_STREAM: usize = SOCKETS_MAX + 1;
 const STREAMS_MAX: usize = 16_384;
 /// With this many strangers in their handshakes, the oldest makes way for the newest.
 const HANDSHAKES_MAX: usize = 2048;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPTS_PER_TURN: usize = 64;
 /// How long to leave the listener alone when the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -344,7 +344,7 @@ impl Streams {
                     id,
                     Stream { connection, in_line: [false; 2], prioritized: false, charge: None },
                 );
-                self.handshakes[kind_and_number(id).0].insert(id, clock::now() + HANDSHAKE_TIMEOUT);
+                self.handshakes[kind_and_number(id).0].insert(id, clock::now() + STREAM_HANDSHAKE);
             }
             Err(reason) => self.fail(id, reason),
         }

@@ -1,17 +1,14 @@
 //! Judges whether the log is overloaded, and whether this voter keeps up with it.
 
-use std::time::Duration;
-
 use chunkcast_placement::MAX_PENDING_CHUNKS;
 use chunkcast_wire::Time;
+use chunkcast_wire::timeouts::VOTER_LAG_MAX;
 
 use crate::intake::unbatched;
 use crate::machine::{MAX_UNSAVED_RECORDS, Machine};
 
 /// Queued, uncommitted and unapplied together. About 35,000 claims: a tenth of a second at ten times the planned load.
 const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
-/// A voter this far behind sends its guests elsewhere.
-const MAX_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Gauge {
@@ -50,6 +47,6 @@ impl Gauge {
         if applied < self.leader_committed {
             self.chasing.get_or_insert((self.leader_committed, now));
         }
-        self.chasing.is_some_and(|(_, since)| now - since >= MAX_LAG)
+        self.chasing.is_some_and(|(_, since)| now - since >= VOTER_LAG_MAX)
     }
 }

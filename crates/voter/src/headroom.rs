@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use chunkcast_consensus::PeerStatus;
 use chunkcast_disk::{Access, Disk, Table};
+use chunkcast_wire::timeouts::VOTER_SPACE_REPORT_LIFE;
 use chunkcast_wire::{Seat, ServerId, Time};
 
 use crate::work::Job;
@@ -31,8 +32,6 @@ const MIN_FREE_BYTES: u64 = 128 << 20;
 const MIN_QUOTA_LEFT_BYTES: u64 = 64 << 20;
 /// It stays short until it has this much more, so that writes do not start and stop all the time.
 const HYSTERESIS_BYTES: u64 = 32 << 20;
-/// Voters report on every tick. The leader counts on neither a report nor a voter after this long.
-const REPORT_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskUsage {
@@ -110,7 +109,7 @@ impl Headroom {
     }
 
     pub fn on_report(&mut self, now: Time, from: ServerId) {
-        self.reports.retain(|_, at| now - *at < REPORT_LASTS);
+        self.reports.retain(|_, at| now - *at < VOTER_SPACE_REPORT_LIFE);
         self.reports.insert(from, now);
     }
 
@@ -120,7 +119,7 @@ impl Headroom {
 
     /// The voters that are short of space, in order. Only the leader hears of the others.
     pub fn short_voters(&self, now: Time, me: ServerId) -> Vec<ServerId> {
-        let recent = self.reports.iter().filter(|(_, at)| now - **at < REPORT_LASTS);
+        let recent = self.reports.iter().filter(|(_, at)| now - **at < VOTER_SPACE_REPORT_LIFE);
         let mut short = Vec::from_iter(recent.map(|(&server, _)| server));
         short.extend(self.is_short.then_some(me));
         short.sort();
@@ -134,7 +133,7 @@ impl Headroom {
             peers
                 .iter()
                 .find(|peer| peer.seat == seat.id)
-                .is_none_or(|it| it.silent_for < REPORT_LASTS)
+                .is_none_or(|it| it.silent_for < VOTER_SPACE_REPORT_LIFE)
         };
         let voters = seats.iter().filter(|seat| seat.joining.is_none());
         let (without_room, with_room): (Vec<&Seat>, Vec<&Seat>) = voters

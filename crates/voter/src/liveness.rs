@@ -9,13 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_placement::Ledger;
+use chunkcast_wire::timeouts::{SERVER_CHANGES_VOTER, SERVER_UP};
 use chunkcast_wire::{ServerId, Time};
-
-/// A voter reports the servers that it heard from within this time.
-pub(crate) const REPORT_COVERS: Duration = Duration::from_millis(600);
-const UP_WITHIN: Duration = Duration::from_millis(750);
-/// How long a server may take to notice that its voter is gone and to reach another.
-const TIME_TO_MOVE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Liveness {
     /// No silence counts from before this: when the leader began to listen without a break.
@@ -45,7 +40,7 @@ impl Liveness {
     /// Whether this leader has listened for long enough to have heard from a server that is back.
     /// Until then it must not fence one for a silence that others counted.
     pub fn has_listened(&self, now: Time, repair_after: Duration) -> bool {
-        now - self.since >= TIME_TO_MOVE.min(repair_after)
+        now - self.since >= SERVER_CHANGES_VOTER.min(repair_after)
     }
 
     pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
@@ -61,7 +56,7 @@ impl Liveness {
     pub fn route(&self, now: Time, server: ServerId) -> Option<ServerId> {
         self.sightings
             .get(&server)
-            .filter(|(at, _)| now - *at <= UP_WITHIN)
+            .filter(|(at, _)| now - *at <= SERVER_UP)
             .map(|(_, voter)| *voter)
     }
 
@@ -69,8 +64,8 @@ impl Liveness {
     pub fn silence(&self, now: Time, server: ServerId) -> Duration {
         let sighted = self.sightings.get(&server).map(|&(at, voter)| {
             // The voter fell silent at about the same time, so the server may be fine.
-            let orphaned = voter != server && self.reports[&voter] - at <= UP_WITHIN;
-            if orphaned && now - at > UP_WITHIN { at + TIME_TO_MOVE } else { at }
+            let orphaned = voter != server && self.reports[&voter] - at <= SERVER_UP;
+            if orphaned && now - at > SERVER_UP { at + SERVER_CHANGES_VOTER } else { at }
         });
         let admitted = self.admissions.get(&server).copied();
         match sighted.into_iter().chain(admitted).max() {

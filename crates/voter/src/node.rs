@@ -23,7 +23,6 @@ use crate::gauge::Gauge;
 use crate::guests::Guests;
 use crate::headroom::Headroom;
 use crate::intake::Intake;
-use crate::liveness::REPORT_COVERS;
 use crate::machine::{MAX_UNSAVED_RECORDS, Machine, batch_entry, dated_entry, verified_entry};
 use crate::office::Office;
 use crate::peers::Peers;
@@ -362,7 +361,7 @@ impl VoterCore {
     }
 
     fn report_alive(&mut self, now: Time, net: &mut NetOut) {
-        let alive = self.guests.servers_heard_within(now, REPORT_COVERS);
+        let alive = self.guests.servers_heard_within(now, timeouts::LIVENESS_REPORT_COVERS);
         let damaged = self.scrubber.is_damaged().then(|| self.seat());
         if let Some(office) = &mut self.office {
             office.liveness.on_report(now, self.config.me, &alive);

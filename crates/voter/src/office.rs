@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use chunkcast_consensus::Replica;
 use chunkcast_placement::{Command, Ledger};
+use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
 use chunkcast_wire::{ServerId, Time};
 
 use crate::healer::Healer;
@@ -12,9 +13,6 @@ use crate::liveness::Liveness;
 use crate::machine::{batch_entry, seating_entry};
 use crate::seating::{Move, Seating, Servers};
 
-const EXPIRE_AFTER: Duration = Duration::from_secs(10);
-/// After a longer gap between ticks the leader was not listening, and blames nobody for silence.
-const PAUSED_AFTER: Duration = Duration::from_millis(750);
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
 const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
@@ -57,7 +55,7 @@ impl Office {
         has_room: &dyn Fn(ServerId) -> bool,
         short_of_space: &[ServerId],
     ) {
-        if now - std::mem::replace(&mut self.last_tick, now) > PAUSED_AFTER {
+        if now - std::mem::replace(&mut self.last_tick, now) > LEADER_PAUSED {
             self.liveness = Liveness::new(now);
             self.seating = Seating::new(replica.seat(), self.repair_after);
             self.milestones.clear();
@@ -109,7 +107,7 @@ impl Office {
     fn expiry(&mut self, now: Time, ledger: &Ledger) -> Option<Command> {
         let mut through = None;
         while let Some((_, index)) =
-            self.milestones.pop_front_if(|(at, _)| now - *at >= EXPIRE_AFTER)
+            self.milestones.pop_front_if(|(at, _)| now - *at >= CLAIM_EXPIRY)
         {
             through = Some(index);
         }

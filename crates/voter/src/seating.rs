@@ -8,24 +8,13 @@ use std::time::Duration;
 
 use chunkcast_consensus::{PeerStatus, SeatChange};
 use chunkcast_placement::Ledger;
+use chunkcast_wire::timeouts::{
+    BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
+    SEAT_WIPED,
+};
 use chunkcast_wire::{Incarnation, Member, Seat, SeatId, ServerId, Time, VOTERS};
 
-/// A seat this silent, on a server with a new disk, is not coming back.
-const WIPED_AFTER: Duration = Duration::from_secs(1);
-/// A seat that stays silent this long while its server is up has no voter behind it. This catches a
-/// wipe whose change of incarnation came too soon for this leader to see.
-const DESERTED_AFTER: Duration = Duration::from_secs(10);
-/// A learner has to hear of its seat and make a folder before it can answer.
-const MIN_LEARNER_PATIENCE: Duration = Duration::from_secs(5);
-/// A seat that answers but never catches up, its disk being full perhaps, is given this long, plus
-/// the time for a snapshot at a fraction of the usual pace.
-const CATCH_UP_WITHIN: Duration = Duration::from_secs(30);
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
-/// Retiring a run often frees a voter's disk sooner than this, and then its seat can stay.
-const SHORT_OF_SPACE_AFTER: Duration = Duration::from_secs(5);
-/// A seat that works is moved only to a server that has been a better home for this long. Each move
-/// costs a snapshot, so a rack that keeps coming and going must not draw one each time.
-const STEADY_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
@@ -179,7 +168,7 @@ impl Seating {
                     && rack_mates(server) + 1 < most_crowded
                     && has_room(server)
                     && failures(server) == 0
-                    && now - self.able_since[&server] >= STEADY_AFTER
+                    && now - self.able_since[&server] >= BETTER_SEAT_STEADY
             });
             return better.min_by_key(|member| rack_mates(member.location.server)).map(add);
         }
@@ -231,32 +220,32 @@ impl Seating {
             *last_caught_up = now;
         }
         let copying = Duration::from_secs(ledger.counters().chunks / SLOWEST_RECORDS_PER_S);
-        if now - *last_caught_up >= self.repair_after + CATCH_UP_WITHIN + copying {
+        if now - *last_caught_up >= self.repair_after + SEAT_CATCH_UP + copying {
             return Fitness::Gone;
         }
         // The fence shows that the server has been away for `repair_after`, whichever leaders
         // counted that time. This leader need not count it again for the seat.
-        if member.fenced && now - *last_caught_up >= WIPED_AFTER {
+        if member.fenced && now - *last_caught_up >= SEAT_WIPED {
             return Fitness::Gone;
         }
         let silence = peer.map_or(Duration::ZERO, |peer| peer.silent_for);
         // A rolled back disk changes the incarnation too, but its voter answers again.
-        if *incarnation == 0 || silence < WIPED_AFTER / 4 {
+        if *incarnation == 0 || silence < SEAT_WIPED / 4 {
             *incarnation = member.incarnations.first();
         }
         let silence = silence.min(now - *since);
         if !(servers.is_up)(seat.server) {
             *server_last_down = now;
         }
-        if silence.min(now - *server_last_down) >= DESERTED_AFTER {
+        if silence.min(now - *server_last_down) >= SEAT_DESERTED {
             return Fitness::Gone;
         }
         let patience = match seat.joining {
             Some(chosen) if chosen != member.incarnations.first() || member.fenced => {
                 return Fitness::Gone;
             }
-            Some(_) => self.repair_after.max(MIN_LEARNER_PATIENCE),
-            None if *incarnation != member.incarnations.first() => WIPED_AFTER,
+            Some(_) => self.repair_after.max(LEARNER_SILENT_MIN),
+            None if *incarnation != member.incarnations.first() => SEAT_WIPED,
             None => self.repair_after,
         };
         if !servers.short_of_space.contains(&seat.server) {
@@ -266,7 +255,7 @@ impl Seating {
             _ if silence >= patience => Fitness::Gone,
             _ if self.damaged.contains(&seat.id) => Fitness::Damaged,
             true => Fitness::Draining,
-            false if now - *last_had_space >= SHORT_OF_SPACE_AFTER => Fitness::ShortOfSpace,
+            false if now - *last_had_space >= SEAT_SHORT_OF_SPACE => Fitness::ShortOfSpace,
             false => Fitness::Fit,
         }
     }

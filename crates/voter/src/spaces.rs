@@ -5,12 +5,9 @@
 //! of this is in the log: it is advice, and a server that is full refuses writes by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
+use chunkcast_wire::timeouts::REPEAT_SPACE_REPORTS;
 use chunkcast_wire::{ServerId, Space, Time};
-
-/// Changes are passed on at the next tick. Everything is repeated this often, in case a stream broke.
-const REPEAT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Spaces {
@@ -67,7 +64,7 @@ impl Spaces {
     fn take_repeat(&mut self, now: Time) -> bool {
         let due = now >= self.repeat_at;
         if due {
-            self.repeat_at = now + REPEAT_EVERY;
+            self.repeat_at = now + REPEAT_SPACE_REPORTS;
         }
         due
     }

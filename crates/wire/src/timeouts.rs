@@ -2,7 +2,8 @@
 //!
 //! Safety depends on none of them. They decide only how soon something is tried, or given up. A
 //! timeout that waits for a peer belongs here, so that it can be seen beside those that it must
-//! exceed or stay under.
+//! exceed or stay under. The windows over which a node averages its own measurements, and the pace of
+//! its own housekeeping, stay beside their code. Raft's timeouts are multiples of [`RAFT_HEARTBEAT`].
 
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ const fn ms(millis: u64) -> Duration {
 const _: () = {
     assert!(WRITER_HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + LATE_PROOF.as_millis() <= 1400);
     assert!(HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + LATE_PROOF.as_millis() <= 1700);
+    assert!(HEARTBEAT.as_millis() < LIVENESS_REPORT_COVERS.as_millis());
+    assert!(CLAIM_EXPIRY.as_millis() < PENDING_CLAIM.as_millis());
+    assert!(REBUILD_ADVICE_LIFE.as_millis() <= REBUILDER_SILENT.as_millis());
     assert!(ASK_FOR_PROOF.as_millis() < LATE_PROOF.as_millis());
     assert!(LEADERLESS_VOTER.as_millis() > 8 * RAFT_HEARTBEAT.as_millis());
     assert!(STANDBY_PING.longest.as_millis() * 2 < IDLE_CONNECTION.as_millis());
@@ -47,6 +51,22 @@ pub const LEADER_STATUS: Duration = ms(500);
 pub const ADMIN_ORDER: Duration = ms(2000);
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
 pub const HOLD_COMMANDS: Duration = ms(1000);
+
+/// `status` misses a voter after three heartbeats. Operators wait for it before they take the next
+/// disk, so it errs early.
+pub const VOTER_ABSENT: Duration = ms(150);
+/// A voter that is this far behind the log sends its servers and clients elsewhere.
+pub const VOTER_LAG_MAX: Duration = ms(1000);
+/// Voters pass on changes in the servers' space at their next tick. They repeat everything this
+/// often, in case a stream broke.
+pub const REPEAT_SPACE_REPORTS: Duration = ms(2000);
+/// Voters that are short of space say so on every tick. The leader counts on neither such a report
+/// nor a silent voter after this long.
+pub const VOTER_SPACE_REPORT_LIFE: Duration = ms(1000);
+/// After `recover`, how often the successor log tells the servers that have not joined it.
+pub const ANNOUNCE_SUCCESSOR: Duration = ms(1000);
+/// Time for a leader that is stopped on purpose to pass the lead on.
+pub const HAND_OVER_AT_STOP: Duration = ms(150);
 
 // From a server or a client to the voters.
 
@@ -127,6 +147,27 @@ pub const CLAIM_BURST: Duration = ms(50);
 /// The least time between a server's questions to the log about copies that readers found missing.
 /// A lost copy that is being read is soon reported, and a reader of made-up chunks costs little.
 pub const MISSING_COPY_LOOKUP: Duration = ms(20);
+
+/// A registration with no answer is sent again after this long, and so is a save of it that failed.
+pub const REPEAT_REGISTRATION: Duration = ms(500);
+/// During `recover`, a server repeats its progress until the log confirms the end, since a report may
+/// be dropped.
+pub const REPEAT_RECOVERY_PROGRESS: Duration = ms(250);
+/// A voter holds a request for retirements until it has an answer, and a new route repeats it at
+/// once. This timer is for a disk that could not be read or written, and for a request that went
+/// astray.
+pub const REPEAT_RETIREMENTS_REQUEST: Duration = ms(2000);
+/// A server reports at once that it has become full, or ceased to be, and other changes this often.
+pub const SPACE_REPORT: Duration = ms(1000);
+/// How often a server reports its unexplained copies. The log may drop a report, and does not
+/// answer one.
+pub const UNEXPLAINED_REPORT: Duration = ms(2000);
+
+// From a program to its client.
+
+/// The pause before a call that failed for a passing reason is made again. Thousands of frames may
+/// fail at the same moment, and must not all come back together.
+pub const CALL_RETRY: BackoffPolicy = BackoffPolicy::new(ms(50), ms(100));
 
 // From a reader to the holders.
 
@@ -238,3 +279,76 @@ pub const TRANSFER_KEEPALIVE: Duration = ms(500);
 
 /// A server drops a transfer whose writer has been silent for this long, which is six keep-alives.
 pub const TRANSFER_EXPIRY: Duration = ms(3000);
+
+/// The least time between two rounds of a retry, each of which sends the chunk again.
+pub const RETRY_ROUND_GAP: Duration = ms(200);
+/// Spares of a chunk that three keepers have stored give their memory back after this long.
+pub const SPARE_LIFE: Duration = ms(100);
+/// No switch holds data for longer than this, so a crowded port's credit may be this much later.
+pub const LONGEST_PORT_QUEUE: Duration = ms(100);
+/// An older report from a server is no ground to prefer or to avoid it.
+pub const REPORT_LIFE: Duration = ms(2000);
+/// The voters say when a full server has room again, so probing it is only a safeguard.
+pub const FULL_SERVER_PROBE: Duration = ms(8000);
+/// A keeper that had to be replaced for being late is a last choice for this long.
+pub const LATE_KEEPER_AVOIDED: Duration = ms(1000);
+/// How long a server holds data that has come before its offer.
+pub const EARLY_DATA_LIFE: Duration = ms(200);
+/// A transfer whose prefix has not grown for this long gives its segment back.
+pub const WRITE_AHEAD_STALL: Duration = ms(1000);
+
+// The leader's judgement of servers and seats.
+
+/// A voter reports to the leader the servers that it heard from within this time.
+pub const LIVENESS_REPORT_COVERS: Duration = ms(600);
+/// A server counts as up for this long after such a report has named it.
+pub const SERVER_UP: Duration = ms(750);
+/// How long a server may take to notice that its voter is gone and to reach another.
+pub const SERVER_CHANGES_VOTER: Duration = ms(3000);
+/// After a longer gap between ticks the leader was not listening, and blames nobody for silence.
+pub const LEADER_PAUSED: Duration = ms(750);
+/// The leader has the log release the claims on a chunk that is still uncommitted after this long.
+pub const CLAIM_EXPIRY: Duration = ms(10_000);
+/// A seat this silent, on a server with a new disk, is not coming back.
+pub const SEAT_WIPED: Duration = ms(1000);
+/// A seat that stays silent this long while its server is up has no voter behind it. This catches a
+/// wipe whose change of incarnation came too soon for this leader to see.
+pub const SEAT_DESERTED: Duration = ms(10_000);
+/// A learner has to hear of its seat and make a folder before it can answer.
+pub const LEARNER_SILENT_MIN: Duration = ms(5000);
+/// A seat that answers but never catches up, its disk being full perhaps, is given this long, plus
+/// the time for a snapshot at a fraction of the usual pace.
+pub const SEAT_CATCH_UP: Duration = ms(30_000);
+/// A seat is moved when its voter has been short of space for this long. Retiring a run often frees
+/// the disk sooner.
+pub const SEAT_SHORT_OF_SPACE: Duration = ms(5000);
+/// A seat that works is moved only to a server that has been a better home for this long. Each move
+/// costs a snapshot, so a rack that keeps coming and going must not draw one each time.
+pub const BETTER_SEAT_STEADY: Duration = ms(30_000);
+
+// From the leader to the servers that rebuild copies.
+
+/// A server that finishes no rebuild for this long may be full, or cut off from the holders.
+pub const REBUILDER_SILENT: Duration = ms(3000);
+/// A server drops advice that is this old. By then the leader has advised another, and acting too
+/// would make a surplus copy.
+pub const REBUILD_ADVICE_LIFE: Duration = ms(3000);
+/// A rebuild is given to another server after this long, even if its server finishes others
+/// meanwhile.
+pub const REBUILD_AGE_MAX: Duration = ms(10_000);
+/// A server takes its errands in order. So one that is still open, when another that was given this
+/// much later has finished, was lost: the advice never came, or the fetch failed. A large chunk gets
+/// its own time on top, at a slow pace.
+pub const REBUILD_OVERTAKEN: Duration = ms(300);
+/// How long a server is the last choice after [`REBUILDER_SILENT`].
+pub const REBUILDER_AVOIDED: Duration = ms(5000);
+
+// On any stream.
+
+/// A handshake that takes longer is ended. Cores give up sooner on the streams that they open.
+pub const STREAM_HANDSHAKE: Duration = ms(10_000);
+/// The kernel starts to probe a stream that has been idle for this long.
+pub const STREAM_KEEPALIVE: Duration = ms(15_000);
+/// How long a peer may take no bytes and answer no probes. Cores give up sooner when they wait
+/// for something; this frees the streams that nobody waits on.
+pub const STREAM_DEAD: Duration = ms(30_000);

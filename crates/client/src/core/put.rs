@@ -9,11 +9,10 @@
 //! acknowledged only when all three holders have verified their copies since the write began. It
 //! sends the chunk again to replace those that do not.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use chunkcast_transfer::WriteOptions;
 use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::timeouts::RETRY_ROUND_GAP;
 use chunkcast_wire::{
     Chunk, Control, Holder, Holding, Placement, Refusal, ServerId, Suspects, Suspicion, Time,
     Verdict,
@@ -22,9 +21,6 @@ use chunkcast_wire::{
 use super::roll_call::RollCall;
 use super::{Answer, Ending, Means, Turn};
 use crate::Error;
-
-/// The least time between two transfers of one write's chunk that the write itself asks for.
-const START_OVER_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Put {
     pub chunk: Chunk,
@@ -204,7 +200,7 @@ impl Put {
             _ => None,
         };
         if let Some(suspects) = start_with {
-            self.may_start_at = now + START_OVER_EVERY;
+            self.may_start_at = now + RETRY_ROUND_GAP;
             means.sender.finish(now, token, means.net);
             let options = WriteOptions { deadline: turn.deadline, suspects };
             means.sender.start_with(now, token, self.chunk.clone(), self.bytes.clone(), options);
@@ -230,6 +226,8 @@ impl Put {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use chunkcast_transfer::{SenderConfig, Transport};
     use chunkcast_wire::{ChunkId, ClusterMap, Core, NetOut, Outbox, Record, timeouts};
 

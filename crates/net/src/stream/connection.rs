@@ -1,9 +1,9 @@
 //! One TCP connection, its TLS state and its frames.
 
 use std::io::{self, BufRead, Read, Write};
-use std::time::Duration;
 
 use chunkcast_wire::relay::Preamble;
+use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
 use chunkcast_wire::{Addr, KeyFingerprint, Role, StreamEvent};
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
@@ -15,10 +15,6 @@ use crate::keys::{self, Credential};
 
 /// The most that one stream reads, or encrypts, before the next has its turn.
 pub const SLICE_BYTES: usize = 256 << 10;
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(15);
-/// How long a peer may take no bytes and answer no probes. Cores give up sooner when they wait
-/// for something; this frees the streams that nobody waits on.
-const DEAD_AFTER: Duration = Duration::from_secs(30);
 
 /// Why a stream ended.
 #[derive(Debug, thiserror::Error)]
@@ -97,9 +93,9 @@ impl Connection {
     ) -> Result<Connection, Break> {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE);
-        options.set_tcp_keepalive(&keepalive.with_interval(KEEPALIVE_IDLE / 3))?;
-        options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        let keepalive = TcpKeepalive::new().with_time(STREAM_KEEPALIVE);
+        options.set_tcp_keepalive(&keepalive.with_interval(STREAM_KEEPALIVE / 3))?;
+        options.set_tcp_user_timeout(Some(STREAM_DEAD))?;
         tls.set_buffer_limit(Some(SLICE_BYTES));
         let (preamble, queue) = (Vec::new(), SendQueue::new(own));
         let (readable, writable) = (false, false);

@@ -4,15 +4,11 @@
 //! signed retirements, and the count of copies that nothing explains. `docs/promises.md` lists every
 //! path by which a copy is deleted.
 
-use std::time::Duration;
-
+use chunkcast_wire::timeouts::UNEXPLAINED_REPORT;
 use chunkcast_wire::{Message, NetOut, StreamId, Time};
 
 use super::ServerCore;
 use super::patrol::Errand;
-
-/// The log may drop a report, and does not answer one.
-const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 /// Telling the log how many unexplained copies the server keeps.
 ///
@@ -60,7 +56,7 @@ impl ServerCore {
         let report = &mut self.unexplained_report;
         report.count_is_known |= copies > 0;
         if report.count_is_known && now >= report.send_at {
-            report.send_at = now + REPORT_EVERY;
+            report.send_at = now + UNEXPLAINED_REPORT;
             net.send(route, Message::Unexplained { copies });
         }
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_links::{Fetched, Fetcher};
+use chunkcast_wire::timeouts::REBUILD_ADVICE_LIFE;
 use chunkcast_wire::{
     Chunk, ClusterMap, Holder, NetOut, Record, ServerId, StreamEvent, StreamId, Time,
 };
@@ -15,8 +16,6 @@ use super::pace::Pace;
 
 /// Further advice is dropped. The leader gives it again, or to another server.
 const MAX_ADVISED: usize = 1024;
-/// By now the leader has advised another server, and acting too would make a surplus copy.
-const ADVICE_LIFE: Duration = Duration::from_secs(3);
 /// Small chunks share round trips, fsyncs and log entries, so hundreds cost little more time than one.
 const MAX_OPEN: usize = 512;
 /// What a rebuilt chunk is charged at least, against the rate and the turn: one block of the disk.
@@ -71,7 +70,7 @@ impl Rebuilder {
     }
 
     pub fn advise(&mut self, now: Time, records: Vec<Record>) {
-        self.advised.retain(|&(at, _)| now - at < ADVICE_LIFE);
+        self.advised.retain(|&(at, _)| now - at < REBUILD_ADVICE_LIFE);
         let room = MAX_ADVISED - self.advised.len();
         self.advised.extend(records.into_iter().take(room).map(|record| (now, record)));
     }
@@ -117,7 +116,7 @@ impl Rebuilder {
                 return ready_at;
             }
             let Some((at, record)) = self.advised.pop_front() else { break };
-            if now - at < ADVICE_LIFE && self.open.insert(record.chunk.clone()) {
+            if now - at < REBUILD_ADVICE_LIFE && self.open.insert(record.chunk.clone()) {
                 self.open_bytes += u64::from(record.chunk.size);
                 let charge = record.chunk.size.max(MIN_CHARGE_BYTES);
                 self.pace.charge(now, charge, bytes_per_s);

@@ -5,9 +5,8 @@
 //! record. The copies that are marked committed come first. The others are claimed all along, but
 //! the log leaves them pending until no marked rival can appear.
 
-use std::time::Duration;
-
 use chunkcast_store::{Done, Failure, Job};
+use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
     MapUpdate, Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, StreamId, Time,
 };
@@ -16,8 +15,6 @@ use super::jobs::Purpose;
 use super::patrol::Errand;
 use super::{ServerCore, ServerEffect};
 
-/// Progress is repeated until the log confirms the end, since a report may be dropped.
-const REPEAT_PROGRESS_AFTER: Duration = Duration::from_millis(250);
 const MAX_OPEN_ARCHIVE_READS: usize = 16;
 
 #[derive(Default)]
@@ -139,7 +136,7 @@ impl ServerCore {
         let reporting = &mut self.reporting;
         if self.standings.owes_report() && reporting.marked_are_settled && now >= reporting.send_at
         {
-            reporting.send_at = now + REPEAT_PROGRESS_AFTER;
+            reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
             net.send(route, Message::Reported { complete: !self.copies.has_unsettled_inherited() });
         }
     }

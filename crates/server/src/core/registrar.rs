@@ -1,15 +1,12 @@
 //! Getting a session from the log, and making it durable before anything is claimed in it.
 
-use std::time::Duration;
-
 use chunkcast_store::{Identity, Job, Recovered};
+use chunkcast_wire::timeouts::REPEAT_REGISTRATION;
 use chunkcast_wire::{
     Admission, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session, Time,
 };
 
 use super::jobs::{Jobs, Purpose};
-
-const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 /// The server's standing with the log.
 ///
@@ -150,7 +147,7 @@ impl Registrar {
     pub fn take_registration(&mut self, now: Time) -> Option<Registration> {
         let State::Asking { replaces, ask_at } = &mut self.state else { return None };
         (now >= *ask_at).then(|| {
-            *ask_at = now + REPEAT_AFTER;
+            *ask_at = now + REPEAT_REGISTRATION;
             let state =
                 |it: &Papers| DiskState { incarnation: it.saved.incarnation, mark: it.mark() };
             let disks = self.disks.iter().map(|disk| disk.as_ref().map(state)).collect();
@@ -173,7 +170,7 @@ impl Registrar {
         let Some(Some(disk)) = self.disks.get_mut(usize::from(disk)) else { return };
         match disk.saving.take() {
             Some(identity) if ok => disk.saved = identity,
-            _ => disk.save_at = now + REPEAT_AFTER,
+            _ => disk.save_at = now + REPEAT_REGISTRATION,
         }
     }
 

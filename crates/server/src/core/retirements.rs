@@ -13,9 +13,9 @@
 //! never marked committed: the log releases its claim, and it is freed like any other such copy.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
+use chunkcast_wire::timeouts::REPEAT_RETIREMENTS_REQUEST;
 use chunkcast_wire::{
     Chunk, ChunkId, Digest, Message, Request, Retirable, Retirement, RetirementVerifier, Time,
 };
@@ -25,9 +25,6 @@ use super::jobs::{Jobs, Purpose};
 use super::purge::Purge;
 use super::standing::Standings;
 
-/// A voter holds the request until it has an answer, and a new route repeats it at once. This
-/// timer is for a disk that could not be read or written, and for a request that went astray.
-const REPEAT_AFTER: Duration = Duration::from_secs(2);
 /// Enough to find all the rival contents of one ID.
 const COPIES_LOOKED_AT: usize = 64;
 /// Further retirements that fail verification are logged and not carried out, but not counted.
@@ -105,7 +102,7 @@ impl Retirements {
         if self.asked_by.replace(route) == Some(route) {
             self.next = self.unarchived.take().unwrap_or(self.next);
         }
-        self.repeat_at = now + REPEAT_AFTER;
+        self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
         Some(Message::Request { number: 0, request: Request::Retirements { from: self.next } })
     }
 
@@ -164,7 +161,7 @@ impl Retirements {
         let wanted = matches!(std::mem::replace(&mut self.step, Step::New), Step::Looking);
         let Some(retirement) = self.page.front().filter(|_| wanted) else { return };
         let Some(listed) = listed else {
-            self.repeat_at = now + REPEAT_AFTER;
+            self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
             return;
         };
         let target = retirement.target.clone();

@@ -5,11 +5,11 @@
 //! server writes whole chunks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_store::PartialRecord;
 use chunkcast_transfer::{Arrival, ArrivalId};
+use chunkcast_wire::timeouts::WRITE_AHEAD_STALL;
 use chunkcast_wire::{Chunk, Time};
 
 use super::jobs::{Jobs, Purpose};
@@ -21,8 +21,6 @@ const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
 /// The first part is small, so that the disk starts early. Each later one is at least as large as
 /// all before it, up to this size, so that there are few.
 const FULL_PART_BYTES: usize = 1 << 20;
-/// A transfer whose prefix has not grown for this long gives its segment back.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct WriteAhead {
@@ -80,7 +78,7 @@ impl WriteAhead {
     }
 
     pub fn on_tick(&mut self, now: Time) {
-        let stalled = self.arrivals.extract_if(.., |_, it| now - it.grew_at >= STALL_TIMEOUT);
+        let stalled = self.arrivals.extract_if(.., |_, it| now - it.grew_at >= WRITE_AHEAD_STALL);
         self.stalled.extend(stalled.map(|(id, _)| id));
     }
 }
@@ -137,7 +135,7 @@ mod tests {
         rig.write_ahead.on_arrival(rig.now, ArrivalId(0), Arrival::Abandoned, &mut rig.jobs);
         assert!(rig.prefix(full, 512 * KIB).is_some());
 
-        rig.now += STALL_TIMEOUT;
+        rig.now += WRITE_AHEAD_STALL;
         rig.write_ahead.on_tick(rig.now);
         assert_eq!(rig.prefix(1, 512 * KIB), None, "a stalled transfer is not begun again");
         assert!(rig.prefix(full + 1, 256 * KIB).is_some());

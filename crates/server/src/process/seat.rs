@@ -10,12 +10,10 @@ use chunkcast_disk::Disk;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{LANES, LOG_LANE, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
+use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::{Event, ServerError, exists, spawn};
-
-/// Time for a leader that is stopped on purpose to pass the lead on.
-const HAND_OVER_TIME: Duration = Duration::from_millis(150);
 
 /// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
 /// network like any other, so neither one's load or failure stalls the other.
@@ -139,7 +137,7 @@ impl SeatHost<'_> {
     pub fn hand_over(&self) {
         if let Some(voter) = &self.voter {
             voter.handle.send(VoterInput::HandOver);
-            std::thread::sleep(HAND_OVER_TIME);
+            std::thread::sleep(HAND_OVER_AT_STOP);
         }
     }
 

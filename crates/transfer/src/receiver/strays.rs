@@ -1,15 +1,14 @@
 //! What is remembered of packets outside any open transfer.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
+use chunkcast_wire::timeouts::EARLY_DATA_LIFE;
 use chunkcast_wire::{Data, Refusal, Source, Stamp, Time};
 
 use super::Key;
 
 const MAX_EARLY_PIECES: usize = 256;
 const MAX_EARLY_BYTES: usize = 512 << 10;
-const EARLY_LIFE: Duration = Duration::from_millis(200);
 const MAX_ENDED: usize = 4096;
 const MAX_WRITERS: usize = 4096;
 
@@ -51,7 +50,7 @@ impl Early {
         while let Some(oldest) = self.pieces.front()
             && (self.pieces.len() > MAX_EARLY_PIECES
                 || self.bytes > MAX_EARLY_BYTES
-                || now - oldest.at > EARLY_LIFE)
+                || now - oldest.at > EARLY_DATA_LIFE)
         {
             self.bytes -= oldest.payload.len();
             self.pieces.pop_front();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
+use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, ServerId,
     Stamp, Time, TransferId,
@@ -24,8 +24,6 @@ const PREFIX_SECONDS: f64 = 0.001;
 const BURST_SECONDS: f64 = 0.0005;
 const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
-/// No switch holds data for longer than this.
-const LONGEST_PORT_QUEUE: Duration = Duration::from_millis(100);
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::{BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, SERVER_PROBE};
+use chunkcast_wire::timeouts::{
+    BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, FULL_SERVER_PROBE, LATE_KEEPER_AVOIDED, REPORT_LIFE,
+    SERVER_PROBE,
+};
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -13,12 +16,8 @@ use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
 use crate::from_kb_s;
 
-/// An older report is no ground to prefer or to avoid a server.
-const REPORT_LIFE: Duration = Duration::from_secs(2);
 /// One answer raises a server's own round trip as if it took at most twice the usual, plus this.
 const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
-/// The voters say when a full server has room again, so probing it is only a safeguard.
-const REST_IF_FULL: Duration = Duration::from_secs(8);
 /// A server is slow if its whole port is under this part of the pace that the best three allow, or
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
@@ -31,8 +30,6 @@ const CROWDED_LOAD: f64 = 0.75;
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
-/// A keeper that had to be replaced for being late is a last choice for this long.
-const LATE_MEMORY: Duration = Duration::from_secs(1);
 /// The counts of copies are halved whenever their mean passes this, so that old choices fade.
 const MOST_MEAN_COPIES: f64 = 32.0;
 /// A lower mean is taken to be this, as a few copies say nothing about balance.
@@ -149,7 +146,7 @@ impl Peer {
     }
 
     pub fn was_late_lately(&self, now: Time) -> bool {
-        self.late_at.is_some_and(|at| now - at < LATE_MEMORY)
+        self.late_at.is_some_and(|at| now - at < LATE_KEEPER_AVOIDED)
     }
 
     pub fn on_late(&mut self, now: Time) {
@@ -208,7 +205,7 @@ impl Peer {
 
     fn begin_rest(&mut self, now: Time) {
         if self.listed_as_full && self.health == Health::Refusing(Refusal::NoSpace) {
-            self.rests_until = now + REST_IF_FULL;
+            self.rests_until = now + FULL_SERVER_PROBE;
             return;
         }
         let busy = self.health == Health::Refusing(Refusal::Busy);

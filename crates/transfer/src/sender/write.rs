@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::{KEEPER_STARVED, WRITE_STALL};
+use chunkcast_wire::timeouts::{KEEPER_STARVED, SPARE_LIFE, WRITE_STALL};
 use chunkcast_wire::{
     Addr, Control, NetOut, Placement, Progress, REPLICAS, Refusal, Report, ServerId, Suspects,
     Time, TransferStatus, Verdict,
@@ -16,8 +16,6 @@ use super::payload::Payload;
 use super::window::Slot;
 use super::{Shared, Transport};
 
-/// Spares of a chunk that three keepers have stored give their memory back after this long.
-const SPARE_LIFE: Duration = Duration::from_millis(100);
 /// After members have fallen silent this often, multicast itself may be what fails.
 const STRIKES_FOR_UNICAST: u32 = 2;
 /// Unicast triples the bytes, so groups that are only busy are waited for.

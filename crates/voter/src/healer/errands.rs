@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_placement::{Entry, Standing};
+use chunkcast_wire::timeouts::{
+    REBUILD_AGE_MAX, REBUILD_OVERTAKEN, REBUILDER_AVOIDED, REBUILDER_SILENT,
+};
 use chunkcast_wire::{ChunkId, ClusterMap, Location, Retirable, ServerId, Time};
 
 use super::backlog::History;
@@ -12,17 +15,7 @@ const MAX_ERRANDS: usize = 32_768;
 /// As many small chunks as a server takes in one turn between writes.
 const MAX_CHUNKS_PER_SERVER: u32 = 512;
 const MAX_BYTES_PER_SERVER: u64 = 32 << 20;
-/// A server that finishes nothing for this long may be full, or cut off from the holders.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// Even if its server finishes others meanwhile.
-const MAX_ERRAND_AGE: Duration = Duration::from_secs(10);
-/// A server takes its errands in order. So one that is still open, when another that was given this
-/// much later has finished, was lost: the advice never came, or the fetch failed. A large chunk gets
-/// its own time on top, at a slow pace.
-const OVERTAKEN_BY: Duration = Duration::from_millis(300);
 const SLOWEST_NANOS_PER_BYTE: u64 = 100;
-/// How long a server is the last choice after it ran out of patience.
-const AVOID_FOR: Duration = Duration::from_secs(5);
 /// After this many failures, any rack is better than a missing copy.
 const MAX_TRIES_FOR_A_RACK: u8 = 2;
 
@@ -130,16 +123,17 @@ impl Errands {
     pub fn take_overdue(&mut self, now: Time) -> Vec<(ChunkId, ServerId)> {
         let overdue = self.open.extract_if(.., |_, errand| {
             let idle_since = errand.started.max(self.loads[&errand.server].last_success);
-            now - idle_since >= PATIENCE || now - errand.started >= MAX_ERRAND_AGE
+            now - idle_since >= REBUILDER_SILENT || now - errand.started >= REBUILD_AGE_MAX
         });
         let overdue: Vec<_> = overdue.collect();
         for (_, errand) in &overdue {
-            self.unload(errand).avoid_until = now + AVOID_FOR;
+            self.unload(errand).avoid_until = now + REBUILDER_AVOIDED;
         }
         // These say nothing against their servers, which are getting on with other errands.
         let overtaken = self.open.extract_if(.., |_, errand| {
             let fetching = Duration::from_nanos(u64::from(errand.size) * SLOWEST_NANOS_PER_BYTE);
-            self.loads[&errand.server].finished_through >= errand.started + OVERTAKEN_BY + fetching
+            self.loads[&errand.server].finished_through
+                >= errand.started + REBUILD_OVERTAKEN + fetching
         });
         let overtaken: Vec<_> = overtaken.collect();
         for (_, errand) in &overtaken {

@@ -1,10 +1,10 @@
 //! What arrives on streams, and who may say what.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::timeouts::{LIVENESS_REPORT_COVERS, VOTER_ABSENT};
 use chunkcast_wire::{
     ClusterStatus, Healing, Message, NetOut, Refusal, Reply, Request, Requester, Role, ServerId,
     ServerStatus, StreamEvent, StreamId, Time,
@@ -12,14 +12,10 @@ use chunkcast_wire::{
 
 use super::VoterCore;
 use crate::council::{Council, Lane};
-use crate::liveness::REPORT_COVERS;
 use crate::queries::Asker;
 
 /// How many replaced copies a server is reminded of in answer to one ping.
 const REMINDERS_PER_PING: usize = 64;
-
-/// Three heartbeats. Operators wait for `status` before they take the next disk, so it errs early.
-const ABSENT_AFTER: Duration = Duration::from_millis(150);
 
 impl VoterCore {
     /// On a stream that this voter opened. Only echoes come back on those.
@@ -291,7 +287,7 @@ impl VoterCore {
     pub(super) fn status(&self, now: Time) -> Box<ClusterStatus> {
         let (ledger, counters) = (&self.machine.ledger, self.machine.ledger.counters());
         let in_touch = self.replica.leader_in_touch().is_some();
-        let attached = self.guests.servers_heard_within(now, REPORT_COVERS);
+        let attached = self.guests.servers_heard_within(now, LIVENESS_REPORT_COVERS);
         let heard = |server| {
             attached.binary_search(&server).is_ok()
                 || self.office.as_ref().is_some_and(|o| o.liveness.route(now, server).is_some())
@@ -304,7 +300,7 @@ impl VoterCore {
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
         let office = self.office.as_ref().filter(|_| in_touch);
         let peers = self.replica.peers().into_iter();
-        let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= ABSENT_AFTER);
+        let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= VOTER_ABSENT);
         let damaged = office.map(|office| office.seating.damaged()).unwrap_or_default();
         let damaged = damaged.into_iter().filter_map(|seat| self.replica.seats().server(seat));
         let absent: BTreeSet<ServerId> = absent.map(|peer| peer.server).chain(damaged).collect();

@@ -1,8 +1,7 @@
 //! The voter's part in `chunkcast recover`.
 
-use std::time::Duration;
-
 use chunkcast_placement::{Command, Records};
+use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
     Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, Request, ServerId, StreamId,
     Time,
@@ -11,7 +10,6 @@ use chunkcast_wire::{
 use super::VoterCore;
 use crate::queries::Asker;
 
-const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
 
 /// Sends a successor's map to the servers that have not registered with it, in turn and for ever.
@@ -71,7 +69,7 @@ impl VoterCore {
         if now < announcer.due_at {
             return;
         }
-        announcer.due_at = now + ANNOUNCE_EVERY;
+        announcer.due_at = now + ANNOUNCE_SUCCESSOR;
         announcer.streams.drain(..).for_each(|stream| net.close(stream));
         if self.office.is_none() || ledger.founding().is_none_or(|it| it.recoveries == 0) {
             return;
