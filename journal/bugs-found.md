@@ -803,3 +803,18 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Cause:** a keeper counted as late only if another of the same write was ahead of it.
 - **Fix:** a keeper is also late if its disk takes 1.5 s more than four usual writes. Unless other writes are being decided, that draws on the allowance of hedges, so a
   stall of all disks makes few extra copies; `a_write_whose_three_keepers_all_hang_turns_to_others`.
+
+
+## Small servers with a seat held no chunks, so a cluster was full at 38% of its space
+
+- **Showed:** in `scripts/promise-check disks_fill_and_empty`, with twelve servers of 0.2 GB. One frame was told `busy` for the last 10 s, with 913 MB of copies stored.
+  The checker accepts fullness only from half of the space on, which is 1,200 MB, and reported *writes-settle*. The scenario's rate follows the machine's speed, so a slower or faster machine passes.
+- **Cause:** a voter's reserve of 192 MiB was all of its server's `disk_gb`, so five servers were full while empty. The other seven can hold about 1,000 MB.
+- **Fix:** the reserve takes at most a quarter of `disk_gb`, plus as much as the voter's folder. That is safe now that the voter is held to `disk_gb`. On the file system it keeps its whole reserve.
+  `a_small_store_beside_a_voter_still_holds_chunks_in_half_of_its_capacity` is the test, and the scenario is unchanged.
+
+## Open: while many servers are full, narrowing can leave one that has room unused
+
+- **Showed:** in the same run, server 11 held 48 MB when the other six held 129 to 156 MB and were full. With only one server left that had room, no write could be placed.
+- **Cause, from the placements and by reading:** the ports were busy, and a writer narrows only to a half whose three members are all usable. With five of twelve servers full, nearly all narrowed
+  transfers went to two such halves, and server 11 was in neither. No promise covers the balance, but such a cluster is full sooner than it need be.

@@ -51,7 +51,7 @@ pub struct VoterSpace {
 
 impl VoterSpace {
     /// Chunks leave `reserve_bytes` more of the file system free. Both figures count against
-    /// [`StoreConfig::capacity_bytes`].
+    /// [`StoreConfig::capacity_bytes`], the reserve only in part if that is small.
     pub fn set(&self, used_bytes: u64, reserve_bytes: u64) {
         self.used_bytes.store(used_bytes, Relaxed);
         self.reserve_bytes.store(reserve_bytes, Relaxed);
@@ -65,7 +65,7 @@ impl VoterSpace {
         self.reserve_bytes.load(Relaxed)
     }
 
-    /// The most that the voter's folder may take without exceeding [`StoreConfig::capacity_bytes`],
+    /// The most that the voter's folder may take and stay safely within [`StoreConfig::capacity_bytes`],
     /// as of the store's last measurement. `None` if only the file system limits it.
     pub fn quota_bytes(&self) -> Option<u64> {
         *crate::lock(&self.quota_bytes)

@@ -28,8 +28,6 @@ const BASE_RESERVE_BYTES: u64 = 192 << 20;
 /// A voter with less than this free is short of space. It is enough for the writes that are under
 /// way, and for the checkpoint that then clears a retired run.
 const MIN_FREE_BYTES: u64 = 128 << 20;
-/// The same for what is left of a quota. Nothing fails when that is passed, so less margin will do.
-const MIN_QUOTA_LEFT_BYTES: u64 = 64 << 20;
 /// It stays short until it has this much more, so that writes do not start and stop all the time.
 const HYSTERESIS_BYTES: u64 = 32 << 20;
 
@@ -80,7 +78,7 @@ impl Headroom {
         let extra = if self.is_short { HYSTERESIS_BYTES } else { 0 };
         let used_bytes = usage.log_bytes + usage.table_bytes;
         let is_short = usage.free_bytes < MIN_FREE_BYTES + extra
-            || self.quota_bytes.is_some_and(|it| it < used_bytes + MIN_QUOTA_LEFT_BYTES + extra);
+            || self.quota_bytes.is_some_and(|it| it < used_bytes + extra);
         if is_short && !self.is_short {
             tracing::warn!(
                 usage.free_bytes,

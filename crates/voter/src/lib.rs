@@ -59,7 +59,7 @@ pub enum VoterInput {
     /// The calendar's time now, since 1970. It only dates records, which have no date until it comes.
     Calendar(Duration),
     /// The most that the voter's folder may take, if a setting limits that. The voter is short of
-    /// space when it comes near, just as when its file system fills.
+    /// space when it passes that, just as when its file system fills.
     Quota(Option<u64>),
 }
 

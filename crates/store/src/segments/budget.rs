@@ -19,6 +19,13 @@ const MAX_OPEN_SEGMENTS: u64 = 256;
 /// The journal's files between two checkpoints, and the fraction of a small store set aside for them.
 const JOURNAL_BYTES: u64 = 48 << 20;
 const JOURNAL_SHARE: u64 = 32;
+/// Of a small store's capacity, a voter's reserve takes this fraction, plus as much as the voter uses.
+/// The whole reserve would leave such a server no room for chunks at all.
+const VOTER_RESERVE_SHARE: u64 = 4;
+/// A voter's quota ends this far below the capacity, for the writes that are under way when it is
+/// reached. In a small store it is the given fraction.
+const VOTER_MARGIN_BYTES: u64 = 64 << 20;
+const VOTER_MARGIN_SHARE: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
@@ -31,8 +38,8 @@ pub(crate) struct Budget {
     /// The size to which a file grows.
     pub segment_bytes: u64,
     pub max_open_segments: usize,
-    /// What the other files leave of the store's capacity for a voter beside it, if there is a
-    /// capacity. Free files count as room, since they are deleted when the voter needs it.
+    /// What the other files leave of the store's capacity for a voter beside it, less a margin,
+    /// if there is a capacity. Free files count as room, since they are deleted when the voter needs it.
     pub voter_quota_bytes: Option<u64>,
     /// By how much compaction may make files grow even when they should shrink.
     overdraft_bytes: u64,
@@ -54,10 +61,13 @@ impl Budget {
         let mut voter_quota_bytes = None;
         if let Some(capacity) = config.capacity_bytes {
             let journal = JOURNAL_BYTES.min(capacity / JOURNAL_SHARE);
-            let others = journal + taken.index_bytes + voter.used_bytes() + voter.reserve_bytes();
+            let most = capacity / VOTER_RESERVE_SHARE + voter.used_bytes();
+            let for_voter = voter.used_bytes() + voter.reserve_bytes().min(most);
+            let others = journal + taken.index_bytes + for_voter;
             growth_bytes = growth_bytes.min(signed(capacity) - signed(others + taken.file_bytes));
             let in_use = journal + taken.index_bytes + taken.file_bytes - taken.free_file_bytes;
-            voter_quota_bytes = Some(capacity.saturating_sub(in_use));
+            let margin = VOTER_MARGIN_BYTES.min(capacity / VOTER_MARGIN_SHARE);
+            voter_quota_bytes = Some(capacity.saturating_sub(in_use + margin));
         }
         let capacity_bytes = taken.file_bytes.saturating_add_signed(growth_bytes);
         let smallest = USUAL_MIN_SEGMENT_BYTES.min(capacity_bytes / SEGMENTS_IN_A_TINY_STORE);

@@ -105,7 +105,15 @@ fn an_empty_store_is_all_free_and_a_full_one_leaves_the_voter_only_its_reserve()
     fill(&store, 30_000, |n| format!("old/{n}"));
     space(&store);
     let quota = config.voter_space.quota_bytes().unwrap();
-    assert!((CAPACITY / 5..CAPACITY / 3).contains(&quota), "{quota}");
+    assert!((CAPACITY / 5 - CAPACITY / 8..CAPACITY / 3 - CAPACITY / 8).contains(&quota), "{quota}");
+}
+
+#[test]
+fn a_small_store_beside_a_voter_still_holds_chunks_in_half_of_its_capacity() {
+    let config = small_config(CAPACITY);
+    let (store, _) = Store::open(SimDisk::new(0).shared(), config.clone()).unwrap();
+    config.voter_space.set(0, 192 << 20);
+    assert!(fill(&store, 30_000, |n| format!("run/{n}")).len() as u64 * 30_000 > CAPACITY / 2);
 }
 
 #[test]

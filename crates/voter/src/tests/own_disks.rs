@@ -88,10 +88,10 @@ fn seats_move_off_servers_that_are_short_of_space_and_then_stay() {
 }
 
 #[test]
-fn voters_that_near_their_quotas_stop_writes_until_chunks_make_room() {
+fn voters_that_pass_their_quotas_stop_writes_until_chunks_make_room() {
     let mut cluster = Cluster::start(5, 5);
     cluster.write(0..50, &[0, 1, 2]);
-    for (quota, is_full) in [(100 << 20, false), (60 << 20, true), (100 << 20, false)] {
+    for (quota, is_full) in [(20 << 20, false), (1000, true), (20 << 20, true), (40 << 20, false)] {
         (0..3).for_each(|voter| cluster.set_quota(voter, quota));
         cluster.run(SECOND * 3);
         assert_eq!(cluster.status().log_is_full, is_full);
