@@ -225,6 +225,8 @@ def main() -> None:
     try:
         with Client(given.cluster) as client:
             exported = export(client, given.series, given.file, site=site, **options)
+    except FileExistsError:
+        sys.exit(f"chunkcast-nxmx: {given.file} exists; choose another name, or pass --overwrite")
     except (Error, OSError) as error:
         sys.exit(f"chunkcast-nxmx: {error}")
     marked = sum(map(len, exported.gaps))
