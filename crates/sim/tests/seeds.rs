@@ -336,3 +336,14 @@ fn a_full_cluster_refuses_early_but_a_moment_of_fullness_costs_no_frame() {
         assert!(long.refused_busy >= 40, "{long}");
     }
 }
+
+#[test]
+fn readers_of_one_chunk_at_a_quarter_of_the_ingest_rate_cost_no_frame() {
+    let workload = workload("hot-reads", &["duration_s=3", "warmup_s=1"]);
+    let report = run(&workload, Transport::Multicast).unwrap().0;
+    assert_eq!(
+        (report.violations, report.frames_lost, report.reads_refused),
+        (0, 0, 0),
+        "{report}"
+    );
+}
