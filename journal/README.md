@@ -57,6 +57,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A journal apart from the segments](store-journal.md)
 - [How the store writes](store-writes.md)
 - [Segments that belong to one run, against an allocator of extents](segments-or-extents.md)
+- [Freeing files without holding up syncs](freeing-files.md)
 - [Knowing which servers are full](fullness.md)
 - [Several disks in one server](several-disks.md)
 

@@ -14,7 +14,7 @@ cluster, so it then used up the fixed reserve of 128 MiB on all five voters at t
 **Choice.** The second and the last together, and seats move as well. The reserve is 192 MiB plus the table's size, so the table can double after the disk is full of chunks, or
 take a snapshot beside it. Writes stop when the voters that answer and have 128 MiB free are no majority. These were settled on paper. In the case above, with IDs of 200 bytes and before
 seats moved for want of space, the cluster took 260,000 more chunks, then said `busy` with 133 MiB free on the fullest voter, and `retire` worked.
-Now that seats move, the same case takes 1.5 million chunks without a refusal.
+Seats move once a voter has been short for 5 s. If all five become short together, as here, writes are told `busy` for some seconds until three have moved, and then go on.
 
 **What is left.** One or two voters that are short, with nowhere to move to, still fill their disks while the other three carry on.
 
