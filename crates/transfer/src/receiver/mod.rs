@@ -40,6 +40,9 @@ const MAX_TRANSFERS: usize = 32_768;
 /// The most transfers of one writer that may expect data at once. Each takes a part of the socket's
 /// buffer from the other writers. Our own writers stay far below this.
 const MAX_FLOWING_PER_WRITER: usize = 128;
+/// The part of the socket's buffer that is granted as credit. The rest is for what comes unasked:
+/// prefixes, repairs and control packets. The smaller this is, the more often credit must be renewed.
+const CREDIT_PART_OF_SOCKET: f64 = 0.75;
 /// A transfer that will be whole this soon is not dropped to make room for another writer.
 const NEARLY_WHOLE: Duration = Duration::from_secs(1);
 /// A disk that is this far behind takes no more.
@@ -54,7 +57,7 @@ pub struct ReceiverConfig {
     /// For chunks that are arriving, held as a spare, or waiting for the disk. A chunk larger than
     /// this is taken when nothing else is held.
     pub memory_bytes: usize,
-    /// The size of the socket's receive buffer. Half of it is granted as credit.
+    /// The size of the socket's receive buffer, which bounds the credit that is granted.
     pub socket_bytes: usize,
     /// The port's rate. It is learnt from the first queue if it is not given.
     pub link_bits: Option<u64>,
@@ -448,7 +451,8 @@ impl Host {
     }
 
     fn allowance(&self) -> Allowance {
-        let room = self.config.socket_bytes / 2 / self.flowing.max(2);
+        let room = (self.config.socket_bytes as f64 * CREDIT_PART_OF_SOCKET) as usize;
+        let room = room / self.flowing.max(2);
         Allowance { room, share: self.port.share() }
     }
 
