@@ -152,6 +152,12 @@ impl Leg {
         self.members.retain(|member| member.keep);
     }
 
+    /// Drops the members that fell silent before they had the chunk. One that has been replaced would
+    /// otherwise take up its old place when it woke, and use its port for a copy that nobody needs.
+    pub fn dismiss_silent(&mut self) {
+        self.members.retain(|member| !(member.silent && member.step == Step::Receiving));
+    }
+
     /// Polls, once in each `gap`, members that we had given up on but cannot replace.
     pub fn ask_the_silent(&mut self, now: Time, gap: Duration, shared: &Shared) {
         let gap = gap.max(self.least_gap(shared));

@@ -14,6 +14,7 @@ mod questions;
 mod repairs;
 mod route;
 mod shared;
+mod survey;
 mod timing;
 mod window;
 mod write;
@@ -466,6 +467,9 @@ impl Sender {
         let Some(write) = self.writes.get_mut(&number) else { return Ok(()) };
         if !self.shared.window.disks_have_room(now, write.payload.bytes.len(), self.queue.len()) {
             return Err(Time::NEVER);
+        }
+        if let Some(ends_at) = write.await_survey(now, &mut self.shared, net) {
+            return Err(ends_at);
         }
         if !write.open(now, &engaged, &mut self.shared, net) {
             self.tell_queue_why();

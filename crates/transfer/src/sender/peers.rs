@@ -28,6 +28,9 @@ const OVERUSED_LOAD: f64 = 1.5;
 const CROWDED_LOAD: f64 = 0.75;
 /// A server averages its load over about this long, so an older report says little about it.
 const LOAD_LIFE: Duration = Duration::from_millis(250);
+/// A writer's link has room for unicast if it carries this many shares: three for one write, and one
+/// for each of the others that may be sending.
+const SHARES_FOR_UNICAST: f64 = (REPLICAS + super::MAX_SENDING - 1) as f64;
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 /// The counts of copies are halved whenever their mean passes this, so that old choices fade.
@@ -242,6 +245,8 @@ pub struct Peers {
     pub load: f64,
     /// The same for their [`Peer::crowd`].
     pub crowd: f64,
+    /// The same for the seconds that a byte takes at our share.
+    seconds_per_byte: f64,
     pub log_relief: LogRelief,
     /// How many servers take writes.
     writable: usize,
@@ -318,6 +323,16 @@ impl Peers {
         self.copies / self.writable.max(1) as f64
     }
 
+    /// The share that a port usually grants us, in bytes a second.
+    pub fn usual_share(&self) -> f64 {
+        1.0 / self.seconds_per_byte
+    }
+
+    /// Whether the ports hold us so far under our own `bound` that unicasts would delay nothing else.
+    pub fn leaves_room_for_unicast(&self, bound: f64) -> bool {
+        SHARES_FOR_UNICAST * self.usual_share() < bound
+    }
+
     pub fn knows(&self, server: ServerId) -> bool {
         usize::from(server.0) < self.peers.len()
     }
@@ -359,6 +374,7 @@ impl Peers {
         }
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
         self.crowd += (self[report.server].crowd() - self.crowd) / 64.0;
+        self.seconds_per_byte += (1.0 / self[report.server].share - self.seconds_per_byte) / 64.0;
         took
     }
 

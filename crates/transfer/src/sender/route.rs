@@ -6,6 +6,7 @@
 //! part of its own copies that any one server gets, which bounds that server's part of all copies
 //! (Mirrokni, Thorup and Zadimoghaddam, "Consistent Hashing with Bounded Loads", 2018).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_wire::{Addr, ChunkId, ClusterMap, Digest, Lane, REPLICAS, ServerId, Time};
@@ -22,6 +23,10 @@ const SERVER_CHOICES: usize = 12;
 const FLAW_COST: f64 = 2.0;
 /// What a half must gain in idler ports to be worth a second copy on our own link.
 const STAND_IN_COST: f64 = 0.25;
+/// How much idler than a half three other ports must be to be worth three copies on our own link, and
+/// the same while some candidate is missing.
+const UNICAST_GAIN: f64 = 0.4;
+const UNICAST_GAIN_IF_MISSING: f64 = 0.2;
 /// A server starts to cost more at the first of these multiples of the mean load, and has the whole
 /// [`IMBALANCE_COST`] at the second.
 const LOAD_BOUNDS: (f64, f64) = (1.4, 1.9);
@@ -70,6 +75,8 @@ pub struct Outlook<'a> {
     pub bound: f64,
     /// The members of the transfers that we are sending now, once for each.
     pub engaged: &'a [ServerId],
+    /// After a survey, only the servers that have been heard since then are chosen.
+    pub heard_since: Option<Time>,
     pub rng: &'a mut SmallRng,
     /// Gathers the servers that were passed over as unusable, which are the ones worth a probe.
     pub passed_over: Vec<ServerId>,
@@ -107,11 +114,35 @@ impl Router {
         outlook.idlest(&first_few(hash, self.groups.iter()), narrow).or_else(|| {
             let usable = |group: &&Group| {
                 let members = group.members.iter();
-                members.filter(|&&id| outlook.peers[id].is_usable(outlook.now)).count() >= REPLICAS
+                members.filter(|&&id| outlook.is_usable(id)).count() >= REPLICAS
             };
             let groups = first_few(hash, self.groups.iter().filter(usable));
             outlook.idlest(&groups, narrow)
         })
+    }
+
+    /// Three servers whose ports are so much idler than those of the half in `route` that the chunk
+    /// should go to them by unicast. Halves cannot fill every port when a server is missing, because
+    /// its partners lose a third of theirs.
+    pub fn idler_singles(&self, route: &Route, outlook: &mut Outlook) -> Option<Vec<ServerId>> {
+        let own_link_has_room = outlook.peers.leaves_room_for_unicast(outlook.bound);
+        if !route.narrowed || outlook.heard_since.is_none() || !own_link_has_room {
+            return None;
+        }
+        let gain =
+            if outlook.passed_over.is_empty() { UNICAST_GAIN } else { UNICAST_GAIN_IF_MISSING };
+        let surveyed = self.servers.iter().copied().filter(|&server| outlook.is_usable(server));
+        let singles = outlook.best(surveyed.collect(), REPLICAS, &[], true);
+        let mean_cost = |servers: &[ServerId]| outlook.ports_cost(servers) / servers.len() as f64;
+        (singles.len() == REPLICAS && mean_cost(&singles) + gain < mean_cost(&route.servers))
+            .then_some(singles)
+    }
+
+    /// The members of the groups that `id` ranks first.
+    pub fn group_candidates(&self, id: &ChunkId) -> Vec<ServerId> {
+        let groups = first_few(hash_of(id), self.groups.iter());
+        let members = groups.into_iter().flat_map(|group| group.members.iter().copied());
+        BTreeSet::from_iter(members).into_iter().collect()
     }
 
     /// Up to `count` servers to send to by unicast, none of them in `taken`. With `proven`, it looks
@@ -128,7 +159,7 @@ impl Router {
         let (mut choices, mut unproven) = (Vec::new(), Vec::new());
         for &server in after.iter().chain(before).filter(|server| !taken.contains(server)) {
             let peer = &outlook.peers[server];
-            match (peer.is_usable(outlook.now), !proven || peer.is_fresh(outlook.now)) {
+            match (outlook.is_usable(server), !proven || peer.is_fresh(outlook.now)) {
                 (false, _) => outlook.passed_over.push(server),
                 (true, false) => unproven.push(server),
                 (true, true) => choices.push(server),
@@ -213,9 +244,10 @@ impl Outlook<'_> {
     }
 
     fn idlest(&mut self, groups: &[&Group], narrow: bool) -> Option<Route> {
-        for group in groups {
-            let members = group.members.iter().copied();
-            self.passed_over.extend(members.filter(|&id| !self.peers[id].is_usable(self.now)));
+        for &server in groups.iter().flat_map(|group| &group.members) {
+            if !self.is_usable(server) {
+                self.passed_over.push(server);
+            }
         }
         let halves = groups.iter().filter(|group| narrow && group.members.len() > REPLICAS);
         let (mut halves, mended): (Vec<_>, Vec<_>) = halves
@@ -231,7 +263,13 @@ impl Outlook<'_> {
     }
 
     fn usable(&self, members: &[ServerId]) -> Vec<ServerId> {
-        members.iter().copied().filter(|&id| self.peers[id].is_usable(self.now)).collect()
+        members.iter().copied().filter(|&id| self.is_usable(id)).collect()
+    }
+
+    fn is_usable(&self, server: ServerId) -> bool {
+        let peer = &self.peers[server];
+        peer.is_usable(self.now)
+            && self.heard_since.is_none_or(|since| peer.report_age(self.now) <= self.now - since)
     }
 
     fn ports_cost(&self, servers: &[ServerId]) -> f64 {

@@ -139,7 +139,8 @@ impl Shared {
         choice: impl FnOnce(&Router, &mut Outlook) -> T,
     ) -> T {
         let (peers, bound, rng) = (&self.peers, self.outlet.rate(), &mut self.rng);
-        let mut outlook = Outlook { now, peers, bound, engaged, rng, passed_over: Vec::new() };
+        let (heard_since, passed_over) = (None, Vec::new());
+        let mut outlook = Outlook { now, peers, bound, engaged, heard_since, rng, passed_over };
         let chosen = choice(&self.router, &mut outlook);
         self.probes_paid_at = self.probes_paid_at.max(now);
         let allowed = (now + PROBE_BURST - self.probes_paid_at).div_duration_f64(PROBE_GAP);
@@ -191,7 +192,7 @@ impl Shared {
     }
 
     /// A poll that asks only for the server's condition.
-    fn probe(&mut self, now: Time, server: ServerId, net: &mut NetOut) {
+    pub fn probe(&mut self, now: Time, server: ServerId, net: &mut NetOut) {
         self.poll_server(now, server, Vec::new(), net);
     }
 

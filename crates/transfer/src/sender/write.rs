@@ -13,6 +13,8 @@ use super::item::{Fate, Item};
 use super::leg::Leg;
 use super::member::{Member, Step};
 use super::payload::Payload;
+use super::route::{Outlook, Router};
+use super::survey::Survey;
 use super::window::Slot;
 use super::{Shared, Transport};
 
@@ -40,6 +42,7 @@ pub struct Write {
     strikes: u32,
     narrowed: bool,
     stays_wide: bool,
+    survey: Option<Survey>,
     first_tried_at: Option<Time>,
     progress_at: Time,
 }
@@ -67,6 +70,7 @@ impl Write {
             strikes: 0,
             narrowed: false,
             stays_wide: false,
+            survey: None,
             first_tried_at: None,
             progress_at: Time::ZERO,
         }
@@ -127,6 +131,24 @@ impl Write {
         !self.settled && self.legs.iter().any(Leg::has_unsent)
     }
 
+    /// Begins a survey of the candidates, if one is worth its time. Returns when it will end, unless
+    /// the write may be opened now.
+    pub fn await_survey(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> Option<Time> {
+        if self.survey.is_none() && self.may_multicast(shared) {
+            self.survey = Survey::begin(now, &self.payload, shared, net);
+        }
+        self.survey.map(|survey| survey.ends_at).filter(|&ends_at| ends_at > now)
+    }
+
+    fn may_multicast(&self, shared: &Shared) -> bool {
+        shared.transport != Transport::Fanout && self.strikes < STRIKES_FOR_UNICAST
+    }
+
     /// Offers the chunk to a group, or else to three servers. Returns false if too few are usable.
     pub fn open(
         &mut self,
@@ -135,16 +157,30 @@ impl Write {
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> bool {
-        let (transport, strikes) = (shared.transport, self.strikes);
-        let id = &self.payload.chunks[0].id;
+        let (id, proven) = (&self.payload.chunks[0].id, self.strikes > 0);
         let patient = now - *self.first_tried_at.get_or_insert(now) < WAIT_FOR_BUSY_GROUP;
+        let multicast = self.may_multicast(shared);
+        let may_narrow = shared.transport == Transport::Multicast && !self.stays_wide;
+        let route = |router: &Router, outlook: &mut Outlook| match multicast
+            .then(|| router.group(id, may_narrow, outlook))
+            .flatten()
+        {
+            Some(route) => match router.idler_singles(&route, outlook) {
+                Some(servers) => Err(servers),
+                None => Ok((outlook.keepers(&route.servers), route)),
+            },
+            None if multicast && patient && outlook.passed_over_busy() => Err(Vec::new()),
+            None => Err(router.singles(REPLICAS, &[], proven, outlook)),
+        };
+        let survey = self.survey.take();
         let routes = shared.choose(now, engaged, net, |router, outlook| {
-            let multicast = transport != Transport::Fanout && strikes < STRIKES_FOR_UNICAST;
-            let may_narrow = transport == Transport::Multicast && strikes == 0 && !self.stays_wide;
-            match multicast.then(|| router.group(id, may_narrow, outlook)).flatten() {
-                Some(route) => Ok((outlook.keepers(&route.servers), route)),
-                None if multicast && patient && outlook.passed_over_busy() => Err(Vec::new()),
-                None => Err(router.singles(REPLICAS, &[], strikes > 0, outlook)),
+            outlook.heard_since = survey.map(|survey| survey.heard_since);
+            match route(router, outlook) {
+                Err(too_few) if too_few.len() < REPLICAS && survey.is_some() => {
+                    (outlook.heard_since, outlook.passed_over) = (None, Vec::new());
+                    route(router, outlook)
+                }
+                routes => routes,
             }
         });
         self.narrowed = routes.as_ref().is_ok_and(|(_, route)| route.narrowed);
@@ -275,7 +311,7 @@ impl Write {
         }
         let mut wake = Time::NEVER;
         if !self.settled {
-            if self.is_hopeless(now) || self.should_widen(now, shared) {
+            if self.is_hopeless(now, shared) || self.should_widen(now, shared) {
                 self.close(now, shared, net);
                 return Time::NEVER;
             }
@@ -295,6 +331,10 @@ impl Write {
                 wake = wake.min(now + gap);
             }
             self.dismiss_spares(now);
+            let is_mended = self.members().filter(|member| member.counts()).count() >= REPLICAS;
+            if is_mended && self.legs.len() > 1 {
+                self.legs.iter_mut().for_each(Leg::dismiss_silent);
+            }
         }
         self.close_legs(now, shared, net, |leg| leg.members.is_empty());
         for leg in &mut self.legs {
@@ -307,7 +347,7 @@ impl Write {
     }
 
     /// Whether starting afresh is cheaper than mending, or all that is left to try.
-    fn is_hopeless(&mut self, now: Time) -> bool {
+    fn is_hopeless(&mut self, now: Time, shared: &Shared) -> bool {
         if self.legs.iter().any(Leg::has_credit) {
             self.progress_at = now;
         }
@@ -317,7 +357,13 @@ impl Write {
             return true;
         }
         let live = self.members().filter(|member| !member.silent).count();
-        let barely_begun = |leg: &Leg| leg.is_multicast() && leg.sent * 2 < leg.pieces;
+        // Starting afresh wastes what the other ports have received, and mending costs our own link a
+        // whole chunk for each member that is missing.
+        let ports_are_scarcer = self.narrowed
+            && live == REPLICAS - 1
+            && shared.peers.leaves_room_for_unicast(shared.outlet.rate());
+        let parts = if ports_are_scarcer { 8 } else { 2 };
+        let barely_begun = |leg: &Leg| leg.is_multicast() && leg.sent * parts < leg.pieces;
         self.members().all(|member| member.step == Step::Receiving)
             && (live == 0 || (live < REPLICAS && self.legs.iter().all(barely_begun)))
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use chunkcast_fabric::{FabricConfig, Fault};
 use chunkcast_transfer::Transport::{Fanout, Multicast, Wide};
 use chunkcast_wire::plant::{Flaw, plant};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use crate::outcome::Outcome;
 use crate::seeds::for_each_seed;
@@ -69,6 +71,26 @@ fn collapse_runs_near_its_ceilings() {
             assert!(wide >= 80.0 && fanout >= 150.0 && default >= 0.95 * fanout);
             outcomes.iter().for_each(assert_no_collapse);
         }
+    });
+}
+
+#[test]
+fn freezes_cost_a_narrowed_cluster_little_more_than_the_frozen_ports() {
+    for_each_seed(|| {
+        let [calm, frozen] = [0, 3].map(|count| {
+            let mut world = World::new(Setup::collapse());
+            let mut rng = SmallRng::seed_from_u64(world.setup.seed);
+            world.run(ms(4000));
+            for _ in 0..5 {
+                for server in rand::seq::index::sample(&mut rng, 48, count) {
+                    world.freeze(server, ms(1000));
+                }
+                world.run(ms(2000));
+            }
+            world.finish().goodput_mb_s()
+        });
+        // The frozen ports alone are 3% of the capacity.
+        assert!(frozen >= 0.95 * calm, "{frozen} against {calm}");
     });
 }
 
