@@ -26,7 +26,7 @@ const STAND_IN_COST: f64 = 0.25;
 /// How much idler than a half three other ports must be to be worth three copies on our own link, and
 /// the same while some candidate is missing.
 const UNICAST_GAIN: f64 = 0.4;
-const UNICAST_GAIN_IF_MISSING: f64 = 0.2;
+const UNICAST_GAIN_IF_MISSING: f64 = 0.1;
 /// A server starts to cost more at the first of these multiples of the mean load, and has the whole
 /// [`IMBALANCE_COST`] at the second.
 const LOAD_BOUNDS: (f64, f64) = (1.4, 1.9);
