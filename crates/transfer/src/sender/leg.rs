@@ -146,6 +146,12 @@ impl Leg {
         }
     }
 
+    /// A write that is settled sends no more data. Repairs that stayed in the queue would make it
+    /// seem busy, and put off the polls for verdicts that were lost.
+    pub fn drop_repairs(&mut self) {
+        self.repairs = Repairs::default();
+    }
+
     pub fn dismiss_spares(&mut self) {
         // The few bytes of a small transfer are not worth an offer. They go when it expires.
         self.spares_dismissed |= !self.small && self.members.iter().any(|member| !member.keep);

@@ -310,7 +310,9 @@ impl Write {
             shared.sweep(now, net);
         }
         let mut wake = Time::NEVER;
-        if !self.settled {
+        if self.settled {
+            self.legs.iter_mut().for_each(Leg::drop_repairs);
+        } else {
             if self.is_hopeless(now, shared) || self.should_widen(now, shared) {
                 self.close(now, shared, net);
                 return Time::NEVER;
