@@ -243,7 +243,10 @@ impl RateLimit {
         self.smoothed_rate += gain * (signal.rate - self.smoothed_rate);
         // The smoothed rate lags behind a sudden load, which two intervals in a row confirm.
         let rate = self.smoothed_rate.max(signal.rate.min(self.previous_rate));
-        let is_used = self.value < USED_WITHIN * rate;
+        // What the path loses by itself was sent too. Only a limit that is far down counts it, since
+        // overflow that is mistaken for such loss would otherwise raise the limit further.
+        let lost = if self.value < INITIAL_RATE { signal.random_loss } else { 0.0 };
+        let is_used = self.value * (1.0 - lost) < USED_WITHIN * rate;
         let lost_too_many = signal.excess_losses > 0.0;
 
         if standing_intervals >= STANDING_INTERVALS {

@@ -88,6 +88,8 @@ pub struct CongestionSignal {
     pub busy: bool,
     /// The packets lost beyond what is tolerated. It is negative if fewer were lost.
     pub excess_losses: f64,
+    /// The fraction of packets that the path loses whatever the rate.
+    pub random_loss: f64,
 }
 
 /// What one transfer has delivered in the present interval.
@@ -321,6 +323,7 @@ impl PathMonitor {
             standing_queue: self.standing_queue(&interval, seconds, rate),
             busy,
             excess_losses: self.excess_losses(&interval, packets, busy),
+            random_loss: self.random_loss.value,
         }
     }
 

@@ -97,6 +97,7 @@ fn busy_interval(limit: &RateLimit, excess_losses: f64) -> CongestionSignal {
         standing_queue: 0.0,
         busy: true,
         excess_losses,
+        random_loss: 0.0,
     }
 }
 
@@ -160,5 +161,16 @@ fn a_limit_that_is_far_down_grows_through_light_excess_loss_only_with_no_queue()
         let signal = CongestionSignal { seconds: 0.1, busy, ..busy_interval(&limit, 1.0) };
         limit.update(&signal, 0, 1.0);
         assert_eq!(limit.value > 1e6, !busy, "{}", limit.value);
+    }
+}
+
+#[test]
+fn what_the_path_loses_counts_as_use_of_a_limit_that_is_far_down() {
+    for (value, grows) in [(1e6, true), (100e6, false)] {
+        let rate = 0.6 * value;
+        let mut limit = RateLimit { value, seconds_since_congestion: 0.0, ..settled_at(rate) };
+        let idle = CongestionSignal { rate, busy: false, ..busy_interval(&limit, 0.0) };
+        limit.update(&CongestionSignal { random_loss: 0.2, ..idle }, 0, 1.0);
+        assert_eq!(limit.value > 1.1 * value, grows, "{}", limit.value);
     }
 }
