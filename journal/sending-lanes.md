@@ -73,8 +73,8 @@ Lanes leave all of that alone. Their cost is 300 lines, about 6% more CPU in a b
 After a burst, a client's four lanes did not wake once in 3 s. With 0.5% loss behind the relay, a writer sent 1.028 bytes for each byte with lanes and without.
 Writes of 8 kB ran at 125 / 131 MB/s with lanes and gathered sends, and at 119 / 123 without, on a busy machine.
 
-**A writer with a rate limit never uses lanes.** Its bucket holds 192 KiB, so no turn is large enough. That keeps the promise about the limit,
-which a lane's backlog could break, and leaves such a writer at one thread's speed.
+**A writer whose rate limit is below about 60 Gb/s never uses lanes.** Its bucket holds 192 KiB, so no turn is large enough. That keeps the promise about the limit,
+which a lane's backlog could break, and leaves such a writer at one thread's speed. Above that, the bucket is [deeper](receive-path.md#forty-gigabytes-a-second-on-60-servers).
 
 ## Sending from the chunk
 

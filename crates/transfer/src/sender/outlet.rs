@@ -11,6 +11,10 @@ use crate::{LEAST_BURST_BYTES, MOST_STAMP_LEAD};
 
 /// Depth and debt together stay under the promised 256 KiB.
 const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
+/// The rate bound is promised over windows of this length.
+const WINDOW_SECONDS: f64 = 0.1;
+/// A driver has this many sending threads at most. Each may hold this many bytes and one bucketful.
+const SENDING_THREADS: (f64, f64) = (4.0, 1024.0 * 1024.0);
 /// Control packets borrow this much, so that they do not wait behind data.
 const MOST_DEBT_BYTES: f64 = 16.0 * 1024.0;
 /// The bucket makes up for a process that wakes this late.
@@ -33,13 +37,23 @@ pub struct Outlet {
     scratch: Vec<u8>,
 }
 
+/// At 100 Gb/s the usual bucket lasts 15 µs, which is less than a turn of the event loop, and too
+/// little to be handed to a sending thread. But at such rates the margin that [`PART_OF_BOUND`]
+/// leaves in each window is megabytes. Half of it pays for a deeper bucket, and for all that the
+/// sending threads could let go at once. Below about 55 Gb/s this gives less than the usual depth.
+fn depth_within_margin(rate: f64) -> f64 {
+    let margin = rate * (1.0 - PART_OF_BOUND) * WINDOW_SECONDS;
+    let (threads, held_by_each) = SENDING_THREADS;
+    (margin / 2.0 - threads * held_by_each) / (threads + 1.0)
+}
+
 impl Outlet {
     pub fn new(bound_bits: Option<u64>, mtu: usize) -> Outlet {
         let rate =
             bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
         let depth = (rate * DEPTH_SECONDS)
             .max(2.0 * LEAST_BURST_BYTES.max(mtu as f64))
-            .min(MOST_DEPTH_BYTES);
+            .min(MOST_DEPTH_BYTES.max(depth_within_margin(rate)));
         let (waiting, scratch) = (VecDeque::new(), Vec::new());
         Outlet {
             rate,
