@@ -152,11 +152,16 @@ impl<I> Driver<I> {
                 _ => streams.on_ready(event),
             }
         }
+        let receiving_since = now();
         if let Some(datagrams) = datagrams {
             receiving.receive(&datagrams.reader)?;
             datagrams.collect(&mut self.counters);
         }
-        let Hosted { core, out, .. } = &mut *receiving.hosted();
+        let Hosted { core, out, delivered_at } = &mut *receiving.hosted();
+        if *delivered_at >= receiving_since {
+            let moment = now();
+            core.on_receive_time(moment, moment - receiving_since);
+        }
         streams.poll(now(), poll.registry());
         self.serve_streams(Direction::Read, core, out);
 

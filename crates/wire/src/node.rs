@@ -32,6 +32,10 @@ pub trait Core {
     /// Takes one or more pieces of one transfer, in the order in which they arrived.
     fn on_data(&mut self, _now: Time, _from: Source, _pieces: &[Data<'_>], _net: &mut NetOut) {}
 
+    /// The event loop has just spent `busy` on receiving datagrams. A core reads no clock, so this is
+    /// how it learns that its thread is near its limit.
+    fn on_receive_time(&mut self, _now: Time, _busy: Duration) {}
+
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
 

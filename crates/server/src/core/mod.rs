@@ -519,6 +519,10 @@ impl Core for ServerCore {
         self.receiver.on_pieces(now, from, pieces);
     }
 
+    fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        self.receiver.on_receive_time(now, busy);
+    }
+
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
         if now >= self.tick_at {
             self.tick(now, out);

@@ -76,6 +76,10 @@ impl Core for Monitored {
         self.core.on_data(now, from, pieces, net);
     }
 
+    fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        self.core.on_receive_time(now, busy);
+    }
+
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
         let wake = self.core.poll(now, out);
         if now >= self.pin_at

@@ -3,12 +3,12 @@
 mod arrival;
 mod backlog;
 mod congestion;
+mod cpu_load;
 mod gaps;
 mod inbound;
 mod kept;
 mod replies;
 mod shares;
-mod strain;
 mod strays;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,11 +27,11 @@ use self::arrival::ArrivalQueue;
 pub use self::arrival::{Arrival, ArrivalId};
 use self::backlog::Backlog;
 use self::congestion::CongestionController;
+use self::cpu_load::CpuLoad;
 use self::inbound::{Allowance, Inbound, State};
 use self::kept::KeptChunks;
 use self::replies::Replies;
 use self::shares::MemoryShares;
-use self::strain::Strain;
 use self::strays::{Arrivals, Early, Ended};
 use crate::timers::Timers;
 use crate::{MIN_PIECE_BYTES, to_kb_s};
@@ -98,7 +98,7 @@ struct Host {
     config: ReceiverConfig,
     refusal: Option<Refusal>,
     port: CongestionController,
-    strain: Strain,
+    cpu_load: CpuLoad,
     arrivals: Arrivals,
     backlog: Backlog,
     memory: MemoryShares,
@@ -126,7 +126,7 @@ impl Receiver {
             config,
             refusal: None,
             port: CongestionController::new(config.link_bits),
-            strain: Strain::default(),
+            cpu_load: CpuLoad::default(),
             arrivals: Arrivals::default(),
             backlog: Backlog::default(),
             memory: MemoryShares::new(config.memory_bytes, MAX_TRANSFERS),
@@ -188,7 +188,7 @@ impl Receiver {
         let (Some(first), Some(last)) = (pieces.first(), pieces.last()) else { return };
         let (key, host) = ((from, first.transfer), &mut self.host);
         debug_assert!(pieces.iter().all(|data| data.transfer == first.transfer));
-        host.strain.on_packet(now, Duration::from_micros(first.held.in_socket_us.into()));
+        host.cpu_load.on_packet(now, Duration::from_micros(first.held.in_socket_us.into()));
         host.arrivals.note(now, from, last.stamp);
         let Some(inbound) = self.transfers.get_mut(&key) else {
             return pieces.iter().for_each(|&data| self.on_stray_piece(now, key, data));
@@ -208,6 +208,11 @@ impl Receiver {
         }
         inbound.assemble(&new);
         host.follow_up(now, key, inbound, false);
+    }
+
+    /// See [`chunkcast_wire::Core::on_receive_time`].
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        self.host.cpu_load.on_receive_time(now, busy);
     }
 
     /// Takes a piece of a transfer that has ended, or whose offer has not come yet.
@@ -481,7 +486,7 @@ impl Host {
             refusal: self.refusal_for(now, writer),
             share_kb_s: to_kb_s(self.port.share()),
             capacity_kb_s: to_kb_s(self.port.capacity()),
-            load_percent: (self.port.load().max(self.strain.level(now)) * 100.0) as u8,
+            load_percent: (self.port.load().max(self.cpu_load.level(now)) * 100.0) as u8,
             disk_us: self.backlog.expected_wait(now).as_micros().try_into().unwrap_or(u32::MAX),
         }
     }
