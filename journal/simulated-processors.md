@@ -36,6 +36,27 @@ store's costs by hand, and split the cost of a call by hand into a part that cal
 
 With no profiler, two real runs at 12,000 a second cost 830 and 1,030 µs a write, and with it 1,400. The simulator says 1,180.
 
+## Fitted again to the new data path
+
+After the [receive path](receive-path.md) and the writer's were rewritten, we recorded each turn of every real event loop: its thread's processor time, and how much of each
+kind of work it did. There were four loads (flat out at both MTUs, 8 kB at 12,000 a second, and 4 MiB at 200), on the same busy machine, with lanes and the second
+receiving thread off. A non-negative least-squares fit matched seven of the eight totals within 6%, and the last was 18% low.
+
+| Work | Fitted now | The model |
+|---|---|---|
+| A run of data packets in; each packet; each byte | 8.1 µs; 0.26 µs; 0.10 ns | 8 µs; 0.28 µs; **0.11 ns, which was 0.18** |
+| A byte of a control datagram | 92 ns at a writer, and 71 ns and 2.8 µs a datagram at a server | 110 ns, and 8 µs a datagram |
+| A full run of data packets out, less its packets | 29 µs, with the bridge and six sockets | 22 µs |
+| A control datagram out | 31 to 35 µs, with the waking of its receivers on the same machine | 6.7 µs, and the receiver pays for its waking |
+| A sleep | 21 µs | 27 µs, with its turn |
+| Making and hashing a byte (from a profile) | 0.42 ns | **0.42 ns, which was 0.58** |
+| Hashing a byte and writing it to tmpfs (from a profile) | 0.87 ns | 0.8 ns |
+
+Only the two costs in bold were changed. We had expected the cost of a status at the writer to be several times too high, and it is not.
+
+The model now has a writer's lanes, by the real ones' rules, so transfers overtake each other as they really do. A server that is behind with data receives in 0.7 of the
+time, and pays for a second core meanwhile. That figure is reckoned from the two stages' shares of a profile, and was not measured on its own.
+
 ## It shows the collapse
 
 These runs are of the protocol as it was before writers had a window, with 8 kB chunks.

@@ -102,6 +102,8 @@ pub struct Processors {
     pub nodes_per_machine: u16,
     /// All work takes so many times as long as on the machine to which the costs were fitted.
     pub slowdown: f64,
+    /// The receive buffer that the kernel grants each datagram socket. Nodes ask for 16 MiB.
+    pub socket_kib: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -232,7 +234,7 @@ impl Default for Disk {
 
 impl Default for Processors {
     fn default() -> Processors {
-        Processors { cores: 8, nodes_per_machine: 1, slowdown: 1.0 }
+        Processors { cores: 8, nodes_per_machine: 1, slowdown: 1.0, socket_kib: 4096 }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{Message, Reply};
+use chunkcast_wire::{Body, Message, Reply, Transmit};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Cost {
@@ -55,7 +55,7 @@ impl Cost {
             Cost::DatagramOut => 6700.0,
             Cost::ControlByte => 110.0,
             Cost::Packet => 280.0,
-            Cost::DataByteIn => 0.18,
+            Cost::DataByteIn => 0.11,
             Cost::DataByteOut => 0.25,
             Cost::StreamRead => 5500.0,
             Cost::StreamWrite => 12_000.0,
@@ -65,7 +65,7 @@ impl Cost {
             Cost::Handshake => 430_000.0,
             Cost::CallBatch => 100_000.0,
             Cost::Call => 30_000.0,
-            Cost::PayloadByte => 0.58,
+            Cost::PayloadByte => 0.42,
             Cost::DiskBatch => 15_000.0,
             Cost::DiskJob => 30_000.0,
             Cost::DiskByte => 0.8,
@@ -84,11 +84,27 @@ impl Bill {
         self.nanoseconds += cost.nanoseconds() * count as f64;
     }
 
+    pub fn add_transmit(&mut self, transmit: &Transmit) {
+        self.add(Cost::DatagramOut, 1);
+        if let Body::Burst(burst) = &transmit.body {
+            self.add(Cost::Packet, burst.payload.len().div_ceil(burst.piece_bytes.max(1).into()));
+            self.add(Cost::DataByteOut, burst.payload.len());
+        }
+    }
+
     /// For sending or receiving a message that takes `bytes` on its stream.
     pub fn add_message(&mut self, message: &Message, bytes: usize) {
         let is_chunk = matches!(message, Message::Reply { reply: Reply::Bytes(_), .. });
         self.add(Cost::Message, 1);
         self.add(if is_chunk { Cost::ChunkByte } else { Cost::MessageByte }, bytes);
+    }
+
+    pub fn add_bill(&mut self, other: Bill) {
+        self.nanoseconds += other.nanoseconds;
+    }
+
+    pub fn scaled(self, factor: f64) -> Bill {
+        Bill { nanoseconds: self.nanoseconds * factor }
     }
 
     pub fn time(&self, slowdown: f64) -> Duration {

@@ -3,12 +3,10 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use chunkcast_fabric::Delivery;
-use chunkcast_wire::{StreamId, Time};
+use chunkcast_wire::{Body, StreamId, Time};
 
 use crate::network::{Incoming, Sent};
 
-/// The receive buffer of every datagram socket.
-pub const SOCKET_BYTES: usize = 4 << 20;
 /// What the kernel charges a socket for a datagram, beyond its bytes.
 const DATAGRAM_OVERHEAD_BYTES: usize = 768;
 
@@ -24,6 +22,8 @@ const BYTES_PER_STREAM: usize = 16 << 10;
 pub struct Inbox {
     /// With the time at which each arrived.
     datagrams: VecDeque<(Time, Delivery<Sent>)>,
+    /// Whether the last turn spent its budget mostly on chunk data, and left more.
+    behind_with_data: bool,
     /// What is taken of the unicast socket's buffer, and of the multicast socket's.
     socket_bytes: [usize; 2],
     stream_events: Vec<Incoming>,
@@ -53,14 +53,14 @@ fn stream_and_bytes(event: &Incoming) -> (Option<StreamId>, usize) {
 }
 
 impl Inbox {
-    /// Returns how many packets were dropped because their socket's buffer was full.
-    pub fn push(&mut self, now: Time, incoming: Incoming) -> usize {
+    /// Returns how many packets were dropped because their socket held `capacity` bytes already.
+    pub fn push(&mut self, now: Time, incoming: Incoming, capacity: usize) -> usize {
         let Incoming::Datagrams(delivery) = incoming else {
             self.stream_events.push(incoming);
             return 0;
         };
         let (socket, bytes) = socket_and_bytes(&delivery);
-        if self.socket_bytes[socket] >= SOCKET_BYTES {
+        if self.socket_bytes[socket] >= capacity {
             return delivery.packets.len();
         }
         self.socket_bytes[socket] += bytes;
@@ -72,15 +72,24 @@ impl Inbox {
         self.datagrams.is_empty() && self.stream_events.is_empty()
     }
 
+    pub fn is_behind_with_data(&self) -> bool {
+        self.behind_with_data
+    }
+
     /// Moves what so many turns' budgets allow into `batch`.
     pub fn read(&mut self, budgets: usize, batch: &mut Batch) {
-        let mut left = DATAGRAM_BYTES_PER_TURN * budgets;
+        let budget = DATAGRAM_BYTES_PER_TURN * budgets;
+        let (mut left, mut data_bytes) = (budget, 0);
         while let Some((arrived, delivery)) = self.datagrams.pop_front_if(|_| left > 0) {
             let (socket, bytes) = socket_and_bytes(&delivery);
             self.socket_bytes[socket] -= bytes;
             left = left.saturating_sub(bytes.max(LEAST_DATAGRAM_BYTES));
+            if matches!(delivery.payload().transmit.body, Body::Burst(_)) {
+                data_bytes += bytes;
+            }
             batch.datagrams.push((arrived, delivery));
         }
+        self.behind_with_data = !self.datagrams.is_empty() && 2 * data_bytes > budget;
         let mut left = STREAM_BYTES_PER_TURN * budgets;
         if self.stream_events.iter().map(|event| stream_and_bytes(event).1).sum::<usize>() <= left {
             return batch.stream_events.append(&mut self.stream_events);

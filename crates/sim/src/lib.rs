@@ -23,6 +23,7 @@ mod network;
 mod process;
 mod processors;
 mod seeds;
+mod send_lanes;
 mod trial;
 mod world;
 

@@ -17,7 +17,6 @@ use rand::Rng;
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
 use crate::disk_work::{Queues, Task};
 use crate::hazards::Ailments;
-use crate::inbox::SOCKET_BYTES;
 use crate::network::Socket;
 use crate::process::{Pid, Program, running};
 use crate::world::World;
@@ -165,7 +164,7 @@ impl World {
         let (at, clock) = (location(&self.workload, number), self.new_clock());
         let link_bits = (self.workload.fabric.server_link_mbit * 1e6) as u64;
         let config = ServerConfig {
-            socket_bytes: SOCKET_BYTES,
+            socket_bytes: self.processors.socket_bytes(),
             link_bits: (link_bits > 0).then_some(link_bits),
             ..ServerConfig::new(at, SimulatedAdmin.verifier(CLUSTER), self.rng.random())
         };

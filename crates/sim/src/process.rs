@@ -16,6 +16,7 @@ use chunkcast_wire::{
 use crate::costs::{Bill, Cost};
 use crate::inbox::Inbox;
 use crate::network::{Sent, message_bytes};
+use crate::send_lanes::SendLanes;
 
 /// As in the real event loop, a thread naps between turns once so much data has come with no lull.
 const DENSE_BYTES: usize = 256 << 10;
@@ -37,6 +38,8 @@ pub enum Due {
     Timer,
     /// The work in this lane of its disk is finished.
     Disk(usize),
+    /// This sending lane has sent its first job.
+    Sent(usize),
     /// These two free a core of the machine, even if the process has ended meanwhile.
     TurnEnd {
         machine: usize,
@@ -127,9 +130,12 @@ pub struct Process {
     pub bill: Bill,
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
+    pub send_lanes: SendLanes,
     /// The processor time that the present turn needs beyond its present slice.
     pub turn_left: Duration,
     pub last_turn_at: Time,
+    /// What that turn spent on receiving datagrams.
+    receive_time: Duration,
     /// Until then only a timer wakes it.
     pub nap_until: Time,
     /// When data last came, and how much has come since there was a lull.
@@ -144,7 +150,13 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(host: Host, machine: usize, program: Program, clock: Clock) -> Process {
+    pub fn new(
+        host: Host,
+        machine: usize,
+        cores: usize,
+        program: Program,
+        clock: Clock,
+    ) -> Process {
         Process {
             host,
             machine,
@@ -156,8 +168,10 @@ impl Process {
             has_backlog: false,
             bill: Bill::default(),
             outgoing: NetOut::default(),
+            send_lanes: SendLanes::new(cores),
             turn_left: Duration::ZERO,
             last_turn_at: Time::ZERO,
+            receive_time: Duration::ZERO,
             nap_until: Time::ZERO,
             dense_data: (Time::ZERO, 0),
             wants_at: Time::NEVER,
@@ -199,6 +213,15 @@ impl Process {
         }
     }
 
+    /// A simulated turn does all its work at its start, so the core hears of one turn's time at the
+    /// next, when that time has passed.
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        let (now, busy) = (self.clock.read(now), std::mem::replace(&mut self.receive_time, busy));
+        if !busy.is_zero() {
+            with_core!(&mut self.program, core, _out => core.on_receive_time(now, busy));
+        }
+    }
+
     pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) {
         if self.closed.contains(&stream) {
             return;
@@ -226,23 +249,17 @@ impl Process {
 
     /// Polls the core, and moves what it wants sent to `outgoing`.
     pub fn poll(&mut self, now: Time) {
-        let now = self.clock.read(now);
         let wake = with_core!(&mut self.program, core, out => {
-            let wake = core.poll(now, out);
+            out.net.backlogged = self.send_lanes.backlogged();
+            let wake = core.poll(self.clock.read(now), out);
             self.outgoing.transmits.append(&mut out.net.transmits);
             self.outgoing.stream_ops.append(&mut out.net.stream_ops);
             self.outgoing.joins = out.net.joins.take();
             wake
         });
-        self.wants_at = self.clock.world_time(wake);
-        for transmit in &self.outgoing.transmits {
-            self.bill.add(Cost::DatagramOut, 1);
-            if let Body::Burst(burst) = &transmit.body {
-                let packets = burst.payload.len().div_ceil(burst.piece_bytes.max(1).into());
-                self.bill.add(Cost::Packet, packets);
-                self.bill.add(Cost::DataByteOut, burst.payload.len());
-            }
-        }
+        self.send_lanes.take_from(now, &mut self.outgoing.transmits);
+        self.wants_at = self.send_lanes.next_poll(now, self.clock.world_time(wake));
+        self.outgoing.transmits.iter().for_each(|transmit| self.bill.add_transmit(transmit));
         let mut streams_written = BTreeSet::new();
         for (stream, op) in &self.outgoing.stream_ops {
             match op {

@@ -27,6 +27,9 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 /// `CATCH_UP_BUDGETS` turns' worth before it runs any timer.
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_BUDGETS: usize = 32;
+/// Two threads that take turns at receiving are each busy for this part of the time that one would
+/// need. The longer of their two stages is 0.6 of the work, and the rest allows for the hand-overs.
+const TWO_THREAD_RECEIVE_TIME: f64 = 0.7;
 
 pub struct Processors {
     settings: lab::Processors,
@@ -65,6 +68,15 @@ impl Processors {
         }
     }
 
+    /// Of each machine.
+    pub fn cores(&self) -> usize {
+        self.settings.cores.into()
+    }
+
+    pub fn socket_bytes(&self) -> usize {
+        self.settings.socket_kib as usize * 1024
+    }
+
     pub fn are_free(&self) -> bool {
         self.settings.cores == 0
     }
@@ -86,8 +98,12 @@ impl Processors {
         })
     }
 
+    fn slowdown(&self) -> f64 {
+        if self.are_free() { 0.0 } else { self.settings.slowdown }
+    }
+
     fn charge(&mut self, host: Host, bill: &Bill) -> Duration {
-        let time = bill.time(if self.are_free() { 0.0 } else { self.settings.slowdown });
+        let time = bill.time(self.slowdown());
         if matches!(host, Host::Server(_) | Host::Writer(_)) {
             self.used += time;
         }
@@ -189,18 +205,30 @@ impl World {
     fn begin_turn(&mut self, pid: Pid) -> Duration {
         let now = self.now;
         let _span = self.span(pid);
-        let mut batch = std::mem::take(&mut self.processors.batch);
         let process = self.processes[pid.0].as_mut().expect("only a live process has a turn");
+        if process.send_lanes.lag(now) {
+            process.has_backlog = true;
+            return WAKE_LATENCY;
+        }
+        let mut batch = std::mem::take(&mut self.processors.batch);
         let host = process.host;
         let catching_up = now - process.last_turn_at > HICCUP;
-        process.inbox.read(if catching_up { CATCH_UP_BUDGETS } else { 1 }, &mut batch);
+        let has_idle_core = self.processors.machines[process.machine].idle > 0;
+        let is_helped = process.inbox.is_behind_with_data() && has_idle_core;
+        let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + usize::from(is_helped) };
+        process.inbox.read(budgets, &mut batch);
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();
         process.last_turn_at = now;
         process.bill.add(Cost::Turn, 1);
+        let other_work = std::mem::take(&mut process.bill);
         for (arrived, delivery) in batch.datagrams.drain(..) {
             process.on_datagrams(now, arrived, &delivery);
         }
+        let second_thread = is_helped.then(|| process.bill.scaled(TWO_THREAD_RECEIVE_TIME));
+        process.bill = second_thread.unwrap_or(process.bill);
+        process.on_receive_time(now, process.bill.time(self.processors.slowdown()));
+        process.bill.add_bill(other_work);
         let mut streams_read = BTreeSet::new();
         for event in batch.stream_events.drain(..) {
             match event {
@@ -220,6 +248,9 @@ impl World {
         }
         process.bill.add(Cost::StreamRead, streams_read.len());
         self.processors.batch = batch;
+        if let Some(bill) = second_thread {
+            self.start_worker(pid, &bill, None);
+        }
         if host.server().is_none() {
             self.offer_load(host);
         }
@@ -240,6 +271,7 @@ impl World {
         let computing = now - process.last_turn_at;
         self.network.flush(now, pid, &mut process.outgoing, computing);
         let wants_at = process.wants_at.min(self.carry_out_effects(pid));
+        self.start_send_lanes(pid);
         self.set_timer(pid, wants_at.max(now + WAKE_LATENCY));
         let Some(process) = &mut self.processes[pid.0] else { return };
         process.nap_until = now + process.nap(now);

@@ -137,7 +137,13 @@ impl World {
     pub fn spawn(&mut self, host: Host, program: Program, clock: Clock, socket: Socket) -> Pid {
         let pid = Pid(self.processes.len());
         let machine = self.processors.machine_of(host);
-        self.processes.push(Some(Process::new(host, machine, program, clock)));
+        self.processes.push(Some(Process::new(
+            host,
+            machine,
+            self.processors.cores(),
+            program,
+            clock,
+        )));
         self.network.bind(pid, socket);
         self.stir(pid);
         pid
@@ -167,6 +173,7 @@ impl World {
         for lane in frozen.unwrap_or_default() {
             self.on_due(pid, Due::Disk(lane));
         }
+        self.start_send_lanes(pid);
         self.stir(pid);
     }
 
@@ -214,7 +221,8 @@ impl World {
 
     fn deliver(&mut self, pid: Pid, incoming: Incoming) {
         let Some(process) = &mut self.processes[pid.0] else { return };
-        self.socket_drops += process.inbox.push(self.now, incoming) as u64;
+        self.socket_drops +=
+            process.inbox.push(self.now, incoming, self.processors.socket_bytes()) as u64;
         self.stir(pid);
     }
 
@@ -242,7 +250,8 @@ impl World {
                 self.finish_disk_work(pid, lane);
                 self.stir(pid);
             }
-            (Due::Wake | Due::Timer | Due::Disk(_), _) => {}
+            (Due::Sent(lane), Some(_)) => self.finish_sending(pid, lane),
+            (Due::Wake | Due::Timer | Due::Disk(_) | Due::Sent(_), _) => {}
         }
     }
 

@@ -49,6 +49,7 @@ impl Workload {
             ("disk.write_mb_s", disk.write_mb_s, 0.1..=1e9),
             ("disk.fsync_us", disk.fsync_us as f64, 0.0..=1e7),
             ("processors.slowdown", self.processors.slowdown, 0.01..=1000.0),
+            ("processors.socket_kib", self.processors.socket_kib.into(), 128.0..=16_384.0),
             ("writers.count", writers.count.into(), 1.0..=4096.0),
             ("writers.chunks_per_s", writers.chunks_per_s, 0.0..=1e7),
             ("writers.in_flight", writers.in_flight.into(), 1.0..=65_536.0),

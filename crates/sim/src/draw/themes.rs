@@ -73,7 +73,8 @@ impl Dice {
 
     fn overload(&mut self, workload: &mut Workload) {
         let (cores, nodes_per_machine) = self.one_of(&[(1, 1), (2, 3), (4, 6)]);
-        workload.processors = Processors { cores, nodes_per_machine, slowdown: 10.0 };
+        workload.processors =
+            Processors { cores, nodes_per_machine, slowdown: 10.0, ..Processors::default() };
         // All writes come in the first seconds, at several times the rate that can be served.
         workload.writers.on_ms = self.one_of(&[200.0, 1000.0]);
         workload.writers.off_ms = workload.duration_s * 1e3;
