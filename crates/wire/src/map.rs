@@ -47,28 +47,10 @@ pub struct GroupId(pub u16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lane {
     All,
-    /// Every member but 4 and 5.
-    FirstFour,
-    /// Every member but 0 and 1.
-    SecondFour,
-    /// Every member but 2 and 3.
-    ThirdFour,
-}
-
-impl Lane {
-    pub const EVERY: [Lane; 4] = [Lane::All, Lane::FirstFour, Lane::SecondFour, Lane::ThirdFour];
-
-    /// Those of a group's `members` that this lane reaches.
-    pub fn of(self, members: &[ServerId]) -> Vec<ServerId> {
-        let left_out = match self {
-            Lane::All => 0..0,
-            Lane::FirstFour => 4..6,
-            Lane::SecondFour => 0..2,
-            Lane::ThirdFour => 2..4,
-        };
-        let places = (0..members.len()).filter(|place| !left_out.contains(place));
-        places.map(|place| members[place]).collect()
-    }
+    /// Members 0 to 2.
+    FirstHalf,
+    /// Members 3 to 5.
+    SecondHalf,
 }
 
 /// Up to six candidates, in as many racks as the cluster allows.
@@ -183,12 +165,14 @@ impl ClusterMap {
         Addr::new(ip, self.multicast.port())
     }
 
-    /// The multicast addresses that `server` listens to: each of its groups, and two fours of it.
+    /// The multicast addresses that `server` listens to: each of its groups, and its half of it.
     pub fn joins(&self, server: ServerId) -> Vec<Addr> {
         let mut joins = Vec::new();
         for (&id, group) in &self.groups {
-            let reaches = |lane: &Lane| lane.of(&group.members).contains(&server);
-            joins.extend(Lane::EVERY.into_iter().filter(reaches).map(|it| self.group_addr(id, it)));
+            if let Some(place) = group.members.iter().position(|&member| member == server) {
+                let half = if place < crate::REPLICAS { Lane::FirstHalf } else { Lane::SecondHalf };
+                joins.extend([self.group_addr(id, Lane::All), self.group_addr(id, half)]);
+            }
         }
         joins
     }
@@ -221,7 +205,7 @@ mod tests {
         assert!(!map.apply(update(1, 2, &[0])));
         assert!(map.apply(update(0, 2, &[0, 1, 2, 3])));
         assert!(!map.apply(update(0, 1, &[9])));
-        let joins = [4, 5, 6].map(|last| Addr::new(Ipv4Addr::new(239, 1, 0, last), 7000));
+        let joins = ["239.1.0.4:7000".parse().unwrap(), "239.1.0.6:7000".parse().unwrap()];
         assert_eq!(map.joins(ServerId(3)), joins);
         assert!(map.apply(update(2, 3, &[])));
         assert!(map.groups.is_empty());

@@ -70,10 +70,13 @@ fn servers_of(map: &ClusterMap) -> Vec<Target> {
 
 fn groups(map: &ClusterMap) -> Vec<Target> {
     let lanes = map.groups.iter().flat_map(|(&id, group)| {
-        Lane::EVERY.map(|lane| {
-            let members = lane.of(&group.members).into_iter().filter(|it| !map.members[it].fenced);
-            Target { to: map.group_addr(id, lane), members: members.collect() }
-        })
+        let (first, second) = group.members.split_at(group.members.len().min(REPLICAS));
+        [(Lane::All, &group.members[..]), (Lane::FirstHalf, first), (Lane::SecondHalf, second)].map(
+            |(lane, members)| {
+                let members = members.iter().filter(|it| !map.members[it].fenced);
+                Target { to: map.group_addr(id, lane), members: members.copied().collect() }
+            },
+        )
     });
     lanes.collect()
 }

@@ -21,6 +21,8 @@ const GROUP_CHOICES: usize = 8;
 const SERVER_CHOICES: usize = 12;
 /// What a member that is slow or unusable adds to its group's cost, in [`Outlook::port_cost`]'s units.
 const FLAW_COST: f64 = 2.0;
+/// What a half must gain in idler ports to be worth a second copy on our own link.
+const STAND_IN_COST: f64 = 0.25;
 /// How much idler than a half three other ports must be to be worth three copies on our own link, and
 /// the same while some candidate is missing.
 const UNICAST_GAIN: f64 = 0.4;
@@ -55,8 +57,8 @@ pub struct Route {
 struct Group {
     number: u64,
     members: Vec<ServerId>,
-    /// In the order of [`Lane::EVERY`].
-    lanes: [Addr; 4],
+    /// All members, the first half, the second half.
+    lanes: [Addr; 3],
 }
 
 #[derive(Default)]
@@ -82,7 +84,7 @@ pub struct Outlook<'a> {
 
 impl Router {
     pub fn new(map: &ClusterMap) -> Router {
-        let lanes = Lane::EVERY;
+        let lanes = [Lane::All, Lane::FirstHalf, Lane::SecondHalf];
         let known = |members: &[ServerId]| members.iter().all(|id| map.members.contains_key(id));
         let groups = map.groups.iter().filter(|(_, group)| known(&group.members));
         let groups = groups.map(|(&id, group)| Group {
@@ -124,7 +126,7 @@ impl Router {
     /// its partners lose a third of theirs.
     pub fn idler_singles(&self, route: &Route, outlook: &mut Outlook) -> Option<Vec<ServerId>> {
         let own_link_has_room = outlook.peers.leaves_room_for_unicast(outlook.bound);
-        if route.servers.len() > REPLICAS || outlook.heard_since.is_none() || !own_link_has_room {
+        if !route.narrowed || outlook.heard_since.is_none() || !own_link_has_room {
             return None;
         }
         let gain =
@@ -307,15 +309,27 @@ impl Outlook<'_> {
         if !group.members.iter().any(|id| !slow.contains(id) && held_back(id)) {
             return Vec::new();
         }
-        let four = |(lane, to): (Lane, Addr)| {
-            let members = lane.of(&group.members);
-            let servers = self.usable(&members);
-            let fit = servers.iter().filter(|id| !slow.contains(id)).count();
-            let cost = self.ports_cost(&servers) / servers.len() as f64 + self.disks_cost(&servers);
-            (fit >= REPLICAS)
-                .then_some((cost, Route { to, servers, narrowed: true, replaced: None }))
+        // A half has no spare, so a disk that crawls there costs a late unicast.
+        let slow_disks = self.peers.slow_disks_among(self.now, &group.members);
+        let (first, second) = group.members.split_at(REPLICAS);
+        let half = |to, members: &[ServerId]| {
+            let servers = self.usable(members);
+            if servers.len() < REPLICAS || servers.iter().any(|id| slow_disks.contains(id)) {
+                return None;
+            }
+            let (fit, unfit): (Vec<_>, Vec<_>) = servers.iter().partition(|id| !slow.contains(id));
+            let cost = match unfit[..] {
+                [] => self.ports_cost(&fit) / members.len() as f64,
+                [_] => {
+                    (self.ports_cost(&fit) + self.peers.crowd) / members.len() as f64
+                        + STAND_IN_COST
+                }
+                _ => return None,
+            };
+            let cost = cost + self.disks_cost(&servers);
+            Some((cost, Route { to, servers, narrowed: true, replaced: unfit.first().copied() }))
         };
-        Lane::EVERY.into_iter().zip(group.lanes).skip(1).filter_map(four).collect()
+        [half(group.lanes[1], first), half(group.lanes[2], second)].into_iter().flatten().collect()
     }
 }
 
