@@ -64,6 +64,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## Speed and scale
 
 - [Following the bottleneck of flat-out ingest](ingest-bottlenecks.md)
+- [Writing a chunk while it arrives](writing-while-arriving.md), with the timeline of one write
 - [Where the slowest requests came from](slow-requests.md)
 - [Overload that fed itself, and the window that ended it](overload.md), with oldest first against newest first
 - [Large chunks at and above the disks' peak](disks-at-their-peak.md)

@@ -19,6 +19,7 @@ Four is the least of these that costs no wait, and unlike an open window it make
 slows. The window is one constant, `MAX_SMALL_ENTRIES_IN_FLIGHT`, so there is no losing code to keep. The 1 ms step of
 this test hides how small the entries of an open window would be on a real network.
 
+A large chunk's first two claims now [wait for the third](writing-while-arriving.md#one-log-entry-for-three-claims), which delays no decision.
 Batches have since been cut to 48 KiB, and [servers judge overload too](log-overload.md).
 
 **Overload** is judged in bytes waiting, not in time, and reaches servers in the `Pulse`. It sets at 2 MiB and clears
