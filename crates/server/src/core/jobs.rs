@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::Job;
-use chunkcast_transfer::ArrivalId;
 use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source, StreamId};
 
 use super::reads::Read;
@@ -11,7 +10,7 @@ use super::reads::Read;
 pub enum Purpose {
     /// A step in the life of a copy.
     Copy(Chunk),
-    WriteAhead(ArrivalId),
+    WriteAhead,
     Read(Read),
     /// One of the IDs in a reader's `Lookup`.
     Lookup(Requester),

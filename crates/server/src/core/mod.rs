@@ -353,7 +353,7 @@ impl ServerCore {
             (Purpose::Copy(chunk), result) => {
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
-            (Purpose::WriteAhead(id), _) => self.write_ahead.on_job_done(id),
+            (Purpose::WriteAhead, _) => self.write_ahead.on_job_done(),
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
             (Purpose::Lookup(from), result) => {
                 let found = if let Ok(Done::Found(found)) = result { found } else { None };

@@ -18,9 +18,11 @@ use super::jobs::{Jobs, Purpose};
 const MAX_PARTIAL_RECORDS: usize = 4;
 /// The disk has a queue when it has been given this much that it has not yet written.
 const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
-/// The first part is small, so that the disk starts early. Each later one is at least as large as
-/// all before it, up to this size, so that there are few.
-const FULL_PART_BYTES: usize = 1 << 20;
+/// One part is hashed while the one before it is written. The store's other threads stay free for
+/// whole chunks. What arrives while both jobs are open makes the next part larger.
+const MAX_OPEN_JOBS: usize = 2;
+/// Only a chunk's first part may be smaller, so that the disk starts early.
+const MIN_PART_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub struct WriteAhead {
@@ -28,12 +30,12 @@ pub struct WriteAhead {
     /// Transfers that have stalled are not begun again, which could write a slow chunk many times.
     /// The receiver's bound on transfers bounds these.
     stalled: BTreeSet<ArrivalId>,
+    open_jobs: usize,
 }
 
 struct Progress {
     partial: PartialRecord,
     grew_at: Time,
-    has_open_job: bool,
 }
 
 impl WriteAhead {
@@ -45,30 +47,27 @@ impl WriteAhead {
     }
 
     fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
-        let disk_keeps_up = jobs.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
+        let disk_keeps_up =
+            self.open_jobs < MAX_OPEN_JOBS && jobs.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
         if disk_keeps_up && self.arrivals.len() < MAX_PARTIAL_RECORDS && !self.stalled.contains(&id)
         {
-            self.arrivals.entry(id).or_insert_with(|| Progress {
-                partial: PartialRecord::default(),
-                grew_at: now,
-                has_open_job: false,
-            });
+            self.arrivals
+                .entry(id)
+                .or_insert_with(|| Progress { partial: PartialRecord::default(), grew_at: now });
         }
         let Some(progress) = self.arrivals.get_mut(&id) else { return };
         progress.grew_at = now;
         let submitted = progress.partial.submitted_bytes();
-        let is_long_enough = bytes.len() >= submitted + submitted.min(FULL_PART_BYTES);
-        if disk_keeps_up && is_long_enough && !progress.has_open_job {
-            progress.has_open_job = true;
-            jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead(id));
+        let is_long_enough = submitted == 0 || bytes.len() >= submitted + MIN_PART_BYTES;
+        if disk_keeps_up && is_long_enough {
+            self.open_jobs += 1;
+            jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead);
         }
     }
 
     /// A failure needs no handling here, because the chunk's `Keep` meets it too.
-    pub fn on_job_done(&mut self, id: ArrivalId) {
-        if let Some(progress) = self.arrivals.get_mut(&id) {
-            progress.has_open_job = false;
-        }
+    pub fn on_job_done(&mut self) {
+        self.open_jobs -= 1;
     }
 
     /// Ends an arrival. Dropping the result gives its space back.
@@ -106,16 +105,28 @@ mod tests {
             self.write_ahead.on_arrival(self.now, ArrivalId(id), prefix, &mut self.jobs);
             let (tag, _, job) = self.jobs.drain_new().next()?;
             self.jobs.finish(tag);
-            self.write_ahead.on_job_done(ArrivalId(id));
+            self.write_ahead.on_job_done();
             Some(job.new_bytes())
         }
     }
 
     #[test]
-    fn parts_start_small_and_grow() {
+    fn only_the_first_part_is_small() {
         let mut rig = Rig::default();
-        let parts = (1..16).filter_map(|step| rig.prefix(1, step * 256 * KIB));
-        assert_eq!(Vec::from_iter(parts), [256, 256, 512, 1024, 1024].map(|it| it * KIB));
+        let parts = (1..7).filter_map(|step| rig.prefix(1, step * 256 * KIB));
+        assert_eq!(Vec::from_iter(parts), [256, 512, 512].map(|it| it * KIB));
+    }
+
+    #[test]
+    fn what_arrives_while_the_disk_works_makes_a_larger_part() {
+        let mut rig = Rig::default();
+        for len in [512 * KIB, 1024 * KIB, 1536 * KIB] {
+            let prefix = Arrival::Prefix { chunk: chunk(1), bytes: vec![0; len].into() };
+            rig.write_ahead.on_arrival(rig.now, ArrivalId(1), prefix, &mut rig.jobs);
+        }
+        assert_eq!(rig.jobs.drain_new().count(), MAX_OPEN_JOBS);
+        rig.write_ahead.on_job_done();
+        assert_eq!(rig.prefix(1, 2048 * KIB), Some(1024 * KIB));
     }
 
     #[test]
