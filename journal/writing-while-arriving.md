@@ -25,7 +25,11 @@ same binary with this page's changes switched off. The EPYC machine was idle and
 
 The Xeon's two runs were minutes apart, and the later was the quieter. Another run beside the first gave 14.1, so judge by the EPYC.
 There, in turn and without the timestamps, commit fcad07b gave 16.3 / 14.3 ms and this code 12.4 / 12.7. With two parts in the store at once,
-as it is now, it gave 11.1 / 11.9. Ceph was not run beside these.
+as it is now, it gave 11.1 / 11.9.
+
+On the busy Xeon, in three alternating pairs of 2 s, the final code gave 9.8 / 10.2 / 9.9 ms against fcad07b's 12.3 / 11.5 / 11.7, and cost more CPU for a lone write:
+5.8 / 6.1 / 6.3 s/GB against 5.2 / 5.2 / 5.3. Both figures include changes to sending and receiving. One run of `rados bench` there had a mean of 17.9 ms, between
+two of ours at 12.7 and 9.8. That is 0.55 to 0.71 of Ceph's wait, so **the aim of a half is missed**.
 
 **What bounds it now.** On the Xeon it is the one disk, which needs 5.4 ms for the three copies. On the EPYC it is the transfer's 4.2 ms, and the disk's tail behind it.
 On both, 3 ms go to four fsyncs and the hops between them, and 1.3 to 2 ms pass before the offer has come.
@@ -95,4 +99,6 @@ With 16 writes in flight on the idle EPYC, in two rounds of 4 s on disk and 2 s 
 
 Writing ahead neither helps nor clearly harms here, and **the aim for CPU, about 4.1 s/GB, is missed**. A profile on the busy Xeon, at 6.1 s/GB, had 2.9 in receiving at six servers,
 1.5 at the writers, 0.75 in the keepers' hashing, 0.5 in the store's writes and journal, and 0.5 at the voters. Neither the store nor the voters have a hot function left.
+Small chunks kept their figures, in one run each on the busy Xeon: `catch-up.toml` on multicast caught up in 0.82 s, and `six-hundred.toml` lost no frame, with a p99 of 139 ms.
+
 An earlier profile showed that [the allocator had turned huge pages off](bugs-found.md#the-allocator-took-huge-pages-away-from-chunk-buffers). Pinning pages for direct writes has since fallen from 2.5% of all CPU to 0.1%.
