@@ -625,11 +625,12 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   after 2.6 million chunks in runs of 0.25 s they had 43 to 49, with over 500,000 records not yet retired. The filters of the tables follow those records,
   at under 2 bytes each, up to their caches' bounds. `scripts/memory-drift` prints a run's resident memory over time.
 
-## Open: a backlog still outlasts its faults at 20% loss, in one case of 6,000
+## A backlog still outlasted its faults at 20% loss, in one case of 6,000
 
 - **Showed:** seed 72, case 4277, of `every_write_ends_after_any_mix_of_faults` at commit 417ee69. The oldest write was 2.016 s old, against a limit of 2 s.
 - **Likely cause:** its ports took about a second to climb from under 1 MB/s. A limit is judged unused by what arrives, although a fifth of what is sent is lost.
-- **Not mended yet.** The path's own loss should count as use. Doing so at any rate cost 8% behind shallow buffers, so it should apply only to a limit that is far down.
+- **Fix:** the path's own loss counts as use of a limit that is under 12.5 MB/s; `what_the_path_loses_counts_as_use_of_a_limit_that_is_far_down`. Doing so at any rate had cost 8% behind
+  shallow buffers. All 6,000 cases of seeds 1 to 100 now pass. Other changes have moved every case's timing too, so that alone does not prove the cause.
 
 ## `retire` answered `not-found`, and deleted the run all the same
 
@@ -818,3 +819,16 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Showed:** in the same run, server 11 held 48 MB when the other six held 129 to 156 MB and were full. With only one server left that had room, no write could be placed.
 - **Cause, from the placements and by reading:** the ports were busy, and a writer narrows only to a half whose three members are all usable. With five of twelve servers full, nearly all narrowed
   transfers went to two such halves, and server 11 was in neither. No promise covers the balance, but such a cluster is full sooner than it need be.
+
+## A lost verdict cost 500 ms if a repair was waiting
+
+- **Showed:** seed 18 of `first_light_repairs_little_at_one_percent_loss`, in which one write took 673 ms against a limit of 300.
+- **Cause:** a fourth keeper asked for a piece after the write had settled. A settled write sends no data, so the repair stayed in its queue, and a transfer with repairs to send
+  polls only to keep alive. One holder's verdict was lost at that moment.
+- **Fix:** a settled write drops its repairs. That seed's longest wait is now 210 ms.
+
+## Open: two figures of the three failures are worse than at commit fcad07b
+
+- **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../docs/three-failures.md)).
+- **Cause:** not known for the first; the simulator gives 187 to 192. In the second, random loss on a busy port passes for overflow.
+- **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed.

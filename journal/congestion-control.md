@@ -95,3 +95,26 @@ already bad, as [bugs-found.md](bugs-found.md) records. Nothing here helps the b
 
 **A wrong guess.** After these changes, two seeds of the burst at 204 receivers overflowed a port, and we blamed the quicker growth. The trace showed a
 port whose shares were at their floor while it was flooded: writers had left it out. That is an older fault, also in [bugs-found.md](bugs-found.md).
+
+## Measuring the port's rate did not help
+
+A port of unknown rate cannot tell the wait at its own link from a queue upstream. We estimated the rate from the closest 5% of arrivals, and used it
+where a configured rate is used. At 3% random loss the collapse workload then gave 53 to 60 MB/s on four seeds, far from the old controller's 140, and with no
+loss it fell from 182 to 176. We removed it, and did not find out why it failed.
+
+## Credit bounded a fast writer
+
+`larkspur-outage.toml` caught up in 7.16 s, against an aim of 7. A trace showed 74 statuses for each chunk: 38 renewals of credit, 20 changes of the share, and the rest
+first answers and steps. We tried these on 300 servers and 32 writers with a backlog, on one seed.
+
+| | GB/s |
+|---|---|
+| Before | 29.2 |
+| Hold news of the share back if a renewal is near | 29.8 to 30.4 |
+| Renew when a fifth is left, not a third | 27.9 |
+| **Grant three quarters of the socket's buffer, not half** | **32.5** |
+| Grant all of it | 31.6 |
+| Three quarters, and news held back | 32.2 to 33.2, with over ten times the overflow drops |
+
+Renewing later saved statuses and still lost, so the writer was waiting for credit as well as reading it. The buffer's size already leaves out the kernel's own records, so half was
+cautious twice over. At full size, seeds 11, 12 and 13 now catch up in 5.78, 5.81 and 5.90 s, with the same processor costs as the 7.16 s.

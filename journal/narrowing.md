@@ -31,6 +31,55 @@ freezes expecting wide to win their tail, at least at a load that it can carry. 
 the traffic delays a write more than starting again does. Wide is ahead only on lightly loaded networks, by
 about as much as the seeds differ.
 
+## Three with no spare, against a width of four
+
+The problem was the price above. On `collapse-with-freezes.toml`, the frozen ports are 3.1% of the capacity, but goodput fell by 17%. The aim was
+under 5%, with 95% of `fanout` when nothing fails. A width of four keeps one spare. We built it with three overlapping fours for each group
+(commit `a585033`, which the next removes). These are simulator runs on seeds 1 to 3, or 1 and 2.
+
+| | Three, before | **Three, now** | Four | Six (`wide`) |
+|---|---|---|---|---|
+| collapse, MB/s (`fanout`: 181 to 183) | 176 to 177 | **181 to 182** | 133 | 89 to 90, before |
+| With freezes, MB/s | 146 to 148 | **175 to 176** | 138 | 89 to 90 |
+| What the freezes cost | 17% | **2.9 to 3.4%** | nothing | nothing |
+| p99 with freezes, ms | 1,869 to 2,084 | 1,309 to 1,812 | 1,554 to 1,593 | 2,491 to 2,573 |
+| Writer bytes per byte, calm and with freezes | 1.01, 1.06 | 1.07, **1.74** | 1.02, 1.29 | 1.01, 1.02 |
+| With freezes at 120 MB/s: p50 and p99, ms | | 196 to 204, 550 to 724 | 272 to 281, **415 to 463** | |
+| slow-receiver with four writers, MB/s | | 184 to 186 | 121 | |
+
+**Three stays.** A spare takes a quarter of the ports all the time, to save 3% now and then. Four wins only the tail at a load that both can carry. It seems
+to gain from freezes because a four that lacks a member may be given up for three unicasts.
+
+### What made three cheap
+
+We had blamed the missing spare, but most of the cost came from what writers did after a freeze. Each row has one to three seeds, and the first three rows add up.
+
+| Step | MB/s with freezes | Kept |
+|---|---|---|
+| Before | 147 | |
+| Start again to another half. Each of 64 writers had found the frozen server by itself, and then sent that write six wide. | 156 | yes |
+| Never start again, and add a unicast instead | 162 | once an eighth is sent, if the writer's link has room |
+| Three times as many groups, with the second row | 158 | no |
+| Distrust the first report of a server that has woken. Traces showed 40 writers piling onto its idle port. | 160 | no |
+| Move a write whose first answers show a crowd | 161 | no |
+| Send every such second try by unicast | 168 | no: 1.6 writer bytes per byte with no fault |
+| Probe the candidates before choosing (`sender/survey.rs`) | 164 to 166 | yes |
+| And use unicast when three ports are much idler than the best half | 175 | yes |
+| Drop a silent member once it is replaced | 3 less before the probes, and 0.2% more after them | yes |
+
+The probes are sent only when the ports are crowded and a transfer lasts fifty times as long as asking does. In the transport's own tests the freezes cost 3.4% on average
+over 20 seeds, and 4.0% at worst.
+
+**The price is writer bytes**, spent only while the writer's link has room. They rise to 1.7 per byte under freezes. They also rise to 1.6 at 1% random loss, because a lost probe
+looks like a missing server, to 1.3 on full-uplink.toml, and to 1.4 on collapse with no link rates configured.
+
+**`fanout` does not probe, and would gain if it did.** We tried it: 189 MB/s on collapse.toml, and 48.4 against 45.0 behind full uplinks in the transport's tests. The default transport
+then has 96% of it on average, but just under 95% on one seed in twenty of each test. We left `fanout` as it was, so the 100% above is against a baseline that can be
+improved by 4 to 8%. A cluster without multicast forgoes that gain.
+
+With real processes on a busy machine, in shortened runs on multicast and tmpfs, flat-out.toml gave 2,323 and 2,370 MB/s by default and 1,580 and 1,785 with `wide`.
+peak-with-faults.toml gave 2,278 and 2,801 against 2,002 and 2,414.
+
 ## One slow port of six
 
 With four writers on slow-receiver.toml, the fault took the simulator from 237 to 118.4 MB/s, exactly one port's worth. We took

@@ -8,6 +8,8 @@
 | Resend, or parity? | Resend | Parity saves 1.5% of the bytes, for a fifth more processor time | `5d9bba6` | [parity.md](parity.md) |
 | Narrow, or always six wide? | Narrow | Twice the goodput on full ports | `--transport wide` | [narrowing.md](narrowing.md) |
 
+A later question, narrowing to three or to four, is settled in [narrowing.md](narrowing.md#three-with-no-spare-against-a-width-of-four). Three stays, and `a585033` has the other side.
+
 ## How they were measured
 
 Each of those commits is `420a8eb` plus one change, and the next commit removes it. Both sides have the same
