@@ -52,5 +52,9 @@ The relay is far slower than a writer with [sending lanes](sending-lanes.md), so
 | MB/s | Rust | Python, `bytes` | Python, NumPy | `ingest dectris` |
 |---|---|---|---|---|
 | 4 MB, 16 in flight | 1795, 1602, 1514 | 1830, 1823, 1656 (114%) | 1802, 1461, 1394 (91%) | 1623, 1511, 1496 (94%) |
+| The same on six servers, 800 frames | 1997, 2033, 2068 | 1973, 2047, 1968 (97%) | 1890, 2015, 1983 (98%) | 1601, 1727, 1669 (82%) |
+| 16 kB, 256 in flight, six servers | 295, 288, 286 | 274, 297, 295 (102%) | 281, 284, 303 (99%) | 483, 412, 426 (148%) |
+
+The detector's receiver keeps more small writes in flight than the Rust writer does. With large frames it has little margin over the target of 80%.
 
 Two single threads will bound them on a faster cluster. By their profiles on a busy Xeon, NumPy's copy stops near 5 GB/s, and ZeroMQ's receiving thread near 2.2 to 3 GB/s.

@@ -60,16 +60,33 @@ On an otherwise idle virtual machine with 32 EPYC cores, with 18 servers, in MB/
 The lanes' runs in the first and third rows began each round, and scatter widely. We suspect memory that the host had taken back, since the second row
 does not scatter. The host also kept our processors waiting for 43 to 91 s in each round of 143 s. Near 2.5 GB/s the cluster used 25 of the 32 cores, so that is this machine's limit and not a writer's.
 
+A second session had a calm host of the same kind, six servers, and memory that was warmed before each round. The code was that of commit b6a3944.
+
+| | fcad07b | One thread | Lanes | Shards |
+|---|---|---|---|---|
+| One writer, MTU 9000 | 1356 / 1476 / 1211 | | 2413 / 2338 / 2287 | 2438 / 2483 / 2363 |
+| Its p99, ms | 66 / 60 / 72 | | 32 / 35 / 37 | 53 / 57 / 50 |
+| With the old generator | | | 2298 / 2248 / 2276 | |
+| One writer, MTU 1500 | 1188 / 1063 / 987 | | 1983 / 1949 / 1784 | |
+| Four writers | 2240 / 2164 / 2189 | 2522 / 2477 / 2312 | 2318 / 2324 / 2371 | |
+| Their own CPU, s/GB | 1.91 / 1.89 / 1.93 | 1.85 / 1.86 / 1.84 | 2.02 / 2.04 / 2.03 | |
+
+The aim was twice the goodput of fcad07b at MTU 9000. With six servers the medians gave 2.1 times in the first session and **1.7 times in the second, which misses it**. One writer now gets as much
+as four do, so the servers or the machine bound it, and its own limit has not been seen. At MTU 1500 the aim was 1.5 times, and the medians gave 1.9 and 1.8.
+
+**Open.** Four writers on six saturated servers were 6% slower with lanes than without, and on 18 servers 3% faster. The slower case came first in each round, so
+it may be an effect of the order. The same writers used 6 to 10% more CPU with lanes.
+
 ## The choice
 
-Lanes, although shards were faster for a lone writer. They were no faster with four writers, and they cost more than their few lines suggest:
+Lanes, although shards were 4% faster for a lone writer on six servers, and 13% or more on 18. They were no faster with four writers, and they cost more than their few lines suggest:
 
 - The rule of one token bucket for each sender cannot hold across shards.
 - Servers share a port and a disk equally among writers, so a sharded writer would take four shares. Its window of writes, which keeps a backlog from feeding on itself, would be four times as large.
 - Each shard finds a dead server by itself, and keeps its own stream to a voter, busy or not.
 - The simulator would run one core where the product runs four that compete.
 
-Lanes leave all of that alone. Their cost is 300 lines, about 6% more CPU in a busy writer, and that one lane without a processor holds up the others after 4 ms.
+Lanes leave all of that alone. Their cost is 300 lines, 6 to 10% more CPU in a busy writer, and that one lane without a processor holds up the others after 4 ms.
 After a burst, a client's four lanes did not wake once in 3 s. With 0.5% loss behind the relay, a writer sent 1.028 bytes for each byte with lanes and without.
 Writes of 8 kB ran at 125 / 131 MB/s with lanes and gathered sends, and at 119 / 123 without, on a busy machine.
 
@@ -91,8 +108,14 @@ Bursts of 32 KiB or more are no longer copied. The MAC reads the chunk, and the 
 
 ## The load generator
 
-It now fills huge pages with a cipher's key stream, where it ran xorshift into small pages. That saves about 0.15 CPU s/GB of a writer's 2. Its bytes are as new and as
-incompressible as before. It runs on other threads than the sending, so **none of one writer's gain is due to it**: the table's second row has the old generator.
+It now fills huge pages with a cipher's key stream, where it ran xorshift into small pages. That saves 0.15 to 0.25 CPU s/GB of a writer's 2. Its bytes are as new and as
+incompressible as before. It runs on other threads than the sending, so little of one writer's gain is due to it: **about 60 of the 980 MB/s** in the second session.
+
+## Hashing a lone write on four threads: no gain
+
+No byte leaves until the digest is known, which takes 1.2 ms for 4 MiB. We let `put` hash BLAKE3's subtrees on three more threads when no other write was under way.
+In six runs each, a lone write's median was 10.8 to 11.9 ms that way, and 10.3 to 11.6 ms without, and the writer used 9% more CPU. Starting the threads and
+moving the bytes to their caches probably cost what they saved. It was not kept.
 
 ## Not tried
 
