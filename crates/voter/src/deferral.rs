@@ -1,22 +1,21 @@
-//! Letting a large chunk's first two claims wait for the third.
+//! Letting a chunk's first two claims wait for the third.
 //!
-//! The three keepers of a large chunk finish milliseconds apart. On a log that is not busy, each
+//! The three keepers of a chunk never finish at quite the same time. On a log that is not busy, each
 //! claim would get an entry of its own, and five fsyncs, although only the third decides anything.
 //! The third would often wait for the fsync of the second, too. So the leader holds back a batch that
 //! has only such early claims, until a command comes that somebody waits for.
 //!
 //! This is a guess that affects only timing. A wrong guess, as for a rebuilt copy's single claim,
-//! costs [`MAX_DEFERRAL`].
+//! costs [`CLAIM_DEFERRAL`] or less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_placement::Command;
+use chunkcast_wire::timeouts::{CLAIM_DEFERRAL, SMALL_CLAIM_DEFERRAL};
 use chunkcast_wire::{Claim, ClaimKind, Digest, REPLICAS, Time};
 
-const MAX_DEFERRAL: Duration = Duration::from_millis(10);
-/// A smaller chunk is stored so quickly that a wrong guess would be most of its wait.
-const MIN_CHUNK_BYTES: u32 = 1 << 20;
+const LARGE_CHUNK_BYTES: u32 = 1 << 20;
 /// A larger batch shows a busy log, and is proposed without being decoded.
 const MAX_BATCH_BYTES: usize = 2 << 10;
 const MAX_REMEMBERED_CLAIMS: usize = 256;
@@ -33,19 +32,22 @@ pub(crate) struct Deferral {
 impl Deferral {
     /// When to propose `batch`, which is that of the last call with perhaps more commands appended.
     pub fn propose_at(&mut self, now: Time, batch: &[u8]) -> Time {
-        let mut can_wait = batch.len() <= MAX_BATCH_BYTES;
-        if can_wait {
+        let mut wait = if batch.len() <= MAX_BATCH_BYTES { CLAIM_DEFERRAL } else { Duration::ZERO };
+        if !wait.is_zero() {
             for command in Command::read_batch(&batch[self.inspected_bytes..]) {
                 match command {
                     Ok(Command::Claims(batch)) => {
-                        batch.claims.iter().for_each(|claim| can_wait &= self.count_claim(claim));
+                        batch
+                            .claims
+                            .iter()
+                            .for_each(|claim| wait = wait.min(self.count_claim(claim)));
                     }
-                    _ => can_wait = false,
+                    _ => wait = Duration::ZERO,
                 }
             }
         }
         self.inspected_bytes = batch.len();
-        let latest = if can_wait { now + MAX_DEFERRAL } else { now };
+        let latest = now + wait;
         *self.propose_at.insert(self.propose_at.map_or(latest, |at| at.min(latest)))
     }
 
@@ -59,17 +61,18 @@ impl Deferral {
         self.propose_at = None;
     }
 
-    /// Returns whether the claim is too early to decide anything.
-    fn count_claim(&mut self, claim: &Claim) -> bool {
-        if claim.chunk.size < MIN_CHUNK_BYTES {
-            return false;
-        }
+    /// Returns how long the claim may wait, which is not at all unless it is too early to decide anything.
+    fn count_claim(&mut self, claim: &Claim) -> Duration {
         if self.recent_claims.len() == MAX_REMEMBERED_CLAIMS {
             self.recent_claims.pop_front();
         }
         self.recent_claims.push_back(claim.chunk.digest);
         let claims = self.recent_claims.iter().filter(|&&digest| digest == claim.chunk.digest);
-        claim.kind == ClaimKind::Holds && claims.count() < REPLICAS
+        match claim.kind == ClaimKind::Holds && claims.count() < REPLICAS {
+            true if claim.chunk.size >= LARGE_CHUNK_BYTES => CLAIM_DEFERRAL,
+            true => SMALL_CLAIM_DEFERRAL,
+            false => Duration::ZERO,
+        }
     }
 }
 
@@ -108,9 +111,10 @@ mod tests {
     }
 
     #[test]
-    fn small_chunks_and_other_commands_never_wait() {
-        for urgent in [claim(2, 8000), Command::Expire { through: 1 }] {
-            assert_eq!(waits_ms(&mut Deferral::default(), &[claim(1, 4 << 20), urgent]), [10, 0]);
+    fn small_chunks_wait_less_and_other_commands_never() {
+        for (next, wait_ms) in [(claim(2, 8000), 1), (Command::Expire { through: 1 }, 0)] {
+            let waits = waits_ms(&mut Deferral::default(), &[claim(1, 4 << 20), next]);
+            assert_eq!(waits, [10, wait_ms]);
         }
     }
 }

@@ -132,7 +132,8 @@ mod tests {
     #[test]
     fn a_small_batch_waits_only_for_a_busy_log() {
         let mut intake = Intake::default();
-        intake.push_claims(claims(1));
+        // The third claim on a chunk may decide it, so it is not deferred.
+        intake.push_claims(claims(3));
         assert!(intake.due(Time::ZERO, 0).is_some());
         assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
         intake.push_claims(claims(1000));

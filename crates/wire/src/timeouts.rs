@@ -49,6 +49,10 @@ pub const PEER_UNUSED: Duration = ms(5000);
 pub const LEADER_STATUS: Duration = ms(500);
 /// How long a voter waits for an admin's order to take effect before it says `busy`.
 pub const ADMIN_ORDER: Duration = ms(2000);
+/// How long the leader lets a chunk's first two claims wait for the third, to share its log entry.
+pub const CLAIM_DEFERRAL: Duration = ms(10);
+/// The same for a chunk under 1 MiB, which is stored so quickly that 10 ms would be most of its wait.
+pub const SMALL_CLAIM_DEFERRAL: Duration = ms(1);
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
 pub const HOLD_COMMANDS: Duration = ms(1000);
 
