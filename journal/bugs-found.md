@@ -678,9 +678,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** [a window of questions for each server](questions-per-server.md), and a silent server gets no new transfers until it has caught up with them;
   `repeated_offers_do_not_bury_the_proofs_of_a_slow_majority`, `offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority`.
 
-## Open: `no-majority` when dozens of writers share voters' links of 2 Mb/s
+## Open: `no-majority` when a dozen writers or more share voters' links of 2 Mb/s
 
-- **Showed:** the scenario of the entry above with more writers: in one run of eight with 16, and in 12 of 16 with 32 or 64.
+- **Showed:** the scenario of the entry above with more writers: in 5 runs of 20 with 12, and in 12 of 16 with 32 or 64.
 - **Cause:** each writer bounds what it sends to a server, but the sum of 32 such bounds takes over a second at 2 Mb/s.
 - **Not mended yet.** [The journal](questions-per-server.md#what-remains) has what was tried.
 
@@ -716,7 +716,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   the core, as did each batch behind it. Only 64 chunks of 4 MB fit in that memory, so a backlog of them was refused at 160 a second, with no bound on the wait.
 - **Fix:** [a writer's proof is fresher](slow-is-not-dead.md#refusing-in-time-on-a-busy-host), so it refuses after 1.4 s; a stall no longer restarts the wait; and a call's earlier wait counts.
   `a_writer_knows_of_a_lost_majority_within_1400_ms`, `stalls_of_a_writer_do_not_restart_its_wait_for_a_majority`,
-  `a_write_that_has_waited_for_its_turn_in_a_minority_is_refused_at_once`.
+  `a_write_that_has_waited_for_its_turn_in_a_minority_is_refused_at_once`. Both scenarios then passed with the same seed, in one run at a load average of 59.
 
 ## A retry waited if its suspect died between its claim and its verdict
 
@@ -832,3 +832,11 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../docs/three-failures.md)).
 - **Cause:** not known for the first; the simulator gives 187 to 192. In the second, random loss on a busy port passes for overflow.
 - **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed.
+
+## Open: five reads were `unavailable` on a starved host
+
+- **Showed:** `six-hundred.toml --no-faults` for 10 s on the relay, held to 8 cores that other work also used, at a load average of about 100. All 99,995 writes were
+  acknowledged, with no `no-majority` and no election. Five reads ran out of time, and should have said `busy`.
+- **Likely cause, not confirmed:** a reader takes a holder for slow only once it has accepted a stream. Here the handshakes themselves may have taken over the 1.5 s after
+  which the reader opens another. The reader was starved too: it noticed its deadlines 0.3 s late.
+- **Not mended yet.**

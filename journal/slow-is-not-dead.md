@@ -99,6 +99,14 @@ On a quiet machine of 32 cores, on tmpfs, three runs each. The newer commit also
 So the log is no faster, and its one thread is still the limit. A lone write may have become 0.4 ms slower. The ranges overlap, but runs on the busy machine leaned
 the same way. We counted about as many wake-ups for each write as before, and have not found a cause.
 
+We looked again later, with `lone-write.toml`. The protocol is not the cause. In the simulator with free processors, a write takes 0.734 ms at fcad07b and 0.736 ms
+at 23c7720, with 48 and 49 messages. On the relay its time goes to waking threads: about 110 to 130 wake-ups for each write in either version, which use 3 to 4 ms of processor
+time. The voters and the relay's streams take over half of that. Two runs of each on a busy machine gave medians of 1.31 and 1.67 ms against 1.55 and 1.64, so one binary
+varies by as much as the two differ. Profiles showed no function that had grown; the allocator changed in between, and costs about the same.
+
+What can be removed is messages. Each of the three claims had a log entry of its own, although only the third decides anything. The first two now wait up to 1 ms for it, as those
+of large chunks do. In the simulator a write then takes 30 messages for 50, and 1.41 ms for 1.46. On the busy machine the noise hid any gain in time.
+
 ## One of each
 
 `wire` has one backoff with jitter, one estimator of timeouts (RFC 6298), one failure detector, and one table of timeouts with their reasons. The old estimator for pings followed
