@@ -314,7 +314,8 @@ impl Leg {
 
     fn leave_out_slow(&mut self, now: Time, shared: &Shared) {
         let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
-        let slow = shared.peers.slow_among(now, &paced, shared.outlet.rate());
+        let bytes = self.pieces as usize * usize::from(shared.piece_bytes);
+        let slow = shared.peers.slow_among(now, &paced, shared.outlet.rate(), bytes);
         self.leave_out(|member| slow.contains(&member.server));
     }
 

@@ -22,6 +22,10 @@ const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
+/// A port that has room is never slow for a transfer that it carries in this time.
+const NEGLIGIBLE_SECONDS: f64 = 0.01;
+/// But under this many bytes a second, even a few small transfers at once would make a queue.
+const LEAST_FIT_CAPACITY: f64 = 12.5e6;
 /// A server with this multiple of the mean number of our copies makes no other server slow.
 const OVERUSED_LOAD: f64 = 1.5;
 /// From this load on, data queues at a port.
@@ -387,16 +391,27 @@ impl Peers {
         known().filter(|&server| self[server].disk > SLOW_DISK.0 * third + SLOW_DISK.1).collect()
     }
 
-    /// Those of `servers` that would hold the best three back. `bound` is our own highest rate.
+    /// Those of `servers` that would hold the best three back in a transfer of `bytes`. `bound` is our
+    /// own highest rate.
     ///
     /// Capacities are estimates, and one that nobody tests does not improve. If the best three were
     /// always the measure, they could take every copy. So a server that already has far more than its
     /// part of our copies is no measure for the others, except for those whose ports are full.
-    pub fn slow_among(&self, now: Time, servers: &[ServerId], bound: f64) -> Vec<ServerId> {
+    ///
+    /// A queue on a writer's side also lowers the estimates, of whichever servers it happens to reach.
+    /// Avoiding those would gain a small transfer nothing, and would crowd the others.
+    pub fn slow_among(
+        &self,
+        now: Time,
+        servers: &[ServerId],
+        bound: f64,
+        bytes: usize,
+    ) -> Vec<ServerId> {
         let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
         let with_room = known().filter(|&server| self.relative_load(server) < OVERUSED_LOAD);
         let least_if_full = self.least_fit_capacity(known(), bound);
-        let least = self.least_fit_capacity(with_room, bound);
+        let quick_enough = (bytes as f64 / NEGLIGIBLE_SECONDS).max(LEAST_FIT_CAPACITY);
+        let least = self.least_fit_capacity(with_room, bound).min(quick_enough);
         let is_slow = |peer: &Peer| {
             peer.capacity < least || (peer.capacity < least_if_full && peer.is_full(now))
         };
@@ -449,6 +464,18 @@ mod tests {
         assert_eq!(peers[at.server].refusal(), Some(Refusal::NoSpace));
         peers.set_full(later, &[]);
         assert!(peers[at.server].is_usable(later));
+    }
+
+    #[test]
+    fn a_port_with_room_is_slow_only_for_a_transfer_that_it_would_delay() {
+        let (mut peers, servers) = (Peers::default(), [0, 1, 2, 3].map(ServerId));
+        peers.grow_to(servers.len());
+        servers.iter().for_each(|&server| peers[server].heard_at = Some(Time::ZERO));
+        (peers[servers[0]].capacity, peers[servers[0]].load) = (50e6, 0.4);
+        let slow = |peers: &Peers, bytes| peers.slow_among(Time::ZERO, &servers, 1e9, bytes).len();
+        assert_eq!([slow(&peers, 200_000), slow(&peers, 4_000_000)], [0, 1]);
+        peers[servers[0]].load = 0.9;
+        assert_eq!(slow(&peers, 200_000), 1);
     }
 
     #[test]

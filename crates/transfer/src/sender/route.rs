@@ -73,6 +73,8 @@ pub struct Outlook<'a> {
     pub peers: &'a Peers,
     /// Our own highest rate.
     pub bound: f64,
+    /// The size of the transfer that is being routed.
+    pub bytes: usize,
     /// The members of the transfers that we are sending now, once for each.
     pub engaged: &'a [ServerId],
     /// After a survey, only the servers that have been heard since then are chosen.
@@ -194,7 +196,7 @@ impl Outlook<'_> {
         beside: &[ServerId],
         ports_count: bool,
     ) -> Vec<ServerId> {
-        let slow = self.peers.slow_among(self.now, &choices, self.bound);
+        let slow = self.peers.slow_among(self.now, &choices, self.bound, self.bytes);
         let mut costs = Vec::with_capacity(choices.len());
         for server in choices {
             // Chance decides between disks within a factor of about two, which balances them.
@@ -293,7 +295,7 @@ impl Outlook<'_> {
 
     fn whole(&self, group: &Group) -> Option<(f64, Route)> {
         let servers = self.usable(&group.members);
-        let slow = self.peers.slow_among(self.now, &servers, self.bound).len();
+        let slow = self.peers.slow_among(self.now, &servers, self.bound, self.bytes).len();
         let flaws = FLAW_COST * (group.members.len() - servers.len() + slow) as f64;
         let cost = (self.ports_cost(&servers) + flaws) / group.members.len() as f64
             + self.disks_cost(&servers);
@@ -303,7 +305,7 @@ impl Outlook<'_> {
 
     /// The halves of `group` that are worth narrowing to, with their costs.
     fn halves(&self, group: &Group) -> Vec<(f64, Route)> {
-        let slow = self.peers.slow_among(self.now, &group.members, self.bound);
+        let slow = self.peers.slow_among(self.now, &group.members, self.bound, self.bytes);
         // Narrowing gains nothing unless the ports are what holds us back.
         let held_back = |id: &ServerId| self.peers[*id].share < 0.75 * self.bound;
         if !group.members.iter().any(|id| !slow.contains(id) && held_back(id)) {

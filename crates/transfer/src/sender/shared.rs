@@ -134,13 +134,15 @@ impl Shared {
     pub fn choose<T>(
         &mut self,
         now: Time,
+        bytes: usize,
         engaged: &[ServerId],
         net: &mut NetOut,
         choice: impl FnOnce(&Router, &mut Outlook) -> T,
     ) -> T {
         let (peers, bound, rng) = (&self.peers, self.outlet.rate(), &mut self.rng);
         let (heard_since, passed_over) = (None, Vec::new());
-        let mut outlook = Outlook { now, peers, bound, engaged, heard_since, rng, passed_over };
+        let mut outlook =
+            Outlook { now, peers, bound, bytes, engaged, heard_since, rng, passed_over };
         let chosen = choice(&self.router, &mut outlook);
         self.probes_paid_at = self.probes_paid_at.max(now);
         let allowed = (now + PROBE_BURST - self.probes_paid_at).div_duration_f64(PROBE_GAP);

@@ -173,16 +173,17 @@ impl Write {
             None => Err(router.singles(REPLICAS, &[], proven, outlook)),
         };
         let survey = self.survey.take();
-        let routes = shared.choose(now, engaged, net, |router, outlook| {
-            outlook.heard_since = survey.map(|survey| survey.heard_since);
-            match route(router, outlook) {
-                Err(too_few) if too_few.len() < REPLICAS && survey.is_some() => {
-                    (outlook.heard_since, outlook.passed_over) = (None, Vec::new());
-                    route(router, outlook)
+        let routes =
+            shared.choose(now, self.payload.bytes.len(), engaged, net, |router, outlook| {
+                outlook.heard_since = survey.map(|survey| survey.heard_since);
+                match route(router, outlook) {
+                    Err(too_few) if too_few.len() < REPLICAS && survey.is_some() => {
+                        (outlook.heard_since, outlook.passed_over) = (None, Vec::new());
+                        route(router, outlook)
+                    }
+                    routes => routes,
                 }
-                routes => routes,
-            }
-        });
+            });
         self.narrowed = routes.as_ref().is_ok_and(|(_, route)| route.narrowed);
         match routes {
             Ok((mut keepers, route)) => {
@@ -524,9 +525,10 @@ impl Write {
                 && shared.peers[server].is_usable(now)
         });
         let found = suspect.or_else(|| {
-            let singles = shared.choose(now, engaged, net, |router, outlook| {
-                router.singles(1, &taken, proven, outlook)
-            });
+            let singles =
+                shared.choose(now, self.payload.bytes.len(), engaged, net, |router, outlook| {
+                    router.singles(1, &taken, proven, outlook)
+                });
             singles.first().copied()
         });
         let (Some(server), true) = (found, self.legs.len() < MAX_LEGS) else {
