@@ -70,7 +70,7 @@ impl Datagrams {
         cluster: &ClusterFile,
         keys: &DatagramKeys,
         (listen, ip): (Addr, std::net::Ipv4Addr),
-        (place, lot): (Place, u16),
+        place: Place,
         registry: &Registry,
     ) -> Result<Datagrams, NetError> {
         let mut sockets = Sockets::bind(listen, registry).map_err(NetError::binding(listen))?;
@@ -87,7 +87,7 @@ impl Datagrams {
                 sockets.use_multicast(device, cluster.multicast.port(), *ttl)?;
                 Route::Multicast
             }
-            Fabric::Relay { addresses } => Route::Relay(Relays::new(place, lot, addresses, stamp)),
+            Fabric::Relay { addresses } => Route::Relay(Relays::new(place, addresses, stamp)),
             Fabric::Unicast {} => Route::Unicast,
         };
         let (socket, socket_bytes) = (sockets.own().try_clone()?, sockets.receive_bytes()?);

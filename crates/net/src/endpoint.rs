@@ -90,15 +90,14 @@ impl Endpoint {
             (_, Some(place)) => (place.parse().map_err(NetError::Place)?, None),
             (_, None) => (Place::Anonymous, None),
         };
-        let lot = u16::from_le_bytes(crate::keys::random());
-        let relay = match &cluster.fabric {
-            Fabric::Relay { addresses } => Some(addresses[place.home(addresses.len(), lot)]),
+        let relays = match &cluster.fabric {
+            Fabric::Relay { addresses } => Some(addresses.clone()),
             _ => None,
         };
         let ip = match (config.listen, listed) {
             (Some(listen), _) if !listen.ip().is_unspecified() => *listen.ip(),
             (Some(_), Some(listed)) => *listed.addr.ip(),
-            _ => address_toward(relay.unwrap_or(cluster.servers[0].addr))?,
+            _ => address_toward(relays.as_ref().map_or(cluster.servers[0].addr, |all| all[0]))?,
         };
 
         let poll = Poll::new()?;
@@ -106,15 +105,15 @@ impl Endpoint {
             EndpointConfig { listen: Some(_), datagrams: false, .. } => Urgent::All,
             _ => Urgent::To(cluster.servers.iter().map(Location::voter_addr).collect()),
         };
-        let relay = relay.map(|relay| (relay, place));
-        let mut streams = Streams::new(credential.clone(), relay, urgent);
+        let relays = relays.map(|relays| (relays, place));
+        let mut streams = Streams::new(credential.clone(), relays, urgent);
         let mut local = config.listen.unwrap_or(Addr::new(ip, 0));
         if config.listen.is_some() {
             let port = streams.listen(local, poll.registry()).map_err(NetError::binding(local))?;
             local.set_port(port);
         }
         let keys = &credential.datagrams;
-        let bind = || Datagrams::bind(cluster, keys, (local, ip), (place, lot), poll.registry());
+        let bind = || Datagrams::bind(cluster, keys, (local, ip), place, poll.registry());
         let endpoint = Endpoint {
             waker: Some(Waker::new(poll.registry(), WAKER)?),
             datagrams: config.datagrams.then(bind).transpose()?,

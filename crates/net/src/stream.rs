@@ -42,8 +42,8 @@ const HANDSHAKE_COST: usize = 128 << 10;
 
 pub struct Streams {
     credential: Credential,
-    /// The relay that carries this node's streams.
-    relay: Option<(Addr, Place)>,
+    /// The cluster's relays, if it has any, and where this node sits among them.
+    relays: Option<(Vec<Addr>, Place)>,
     urgent: Urgent,
     listener: Option<TcpListener>,
     /// When to look for new connections.
@@ -108,11 +108,15 @@ fn stream_of(token: Token) -> StreamId {
 }
 
 impl Streams {
-    pub fn new(credential: Credential, relay: Option<(Addr, Place)>, urgent: Urgent) -> Streams {
+    pub fn new(
+        credential: Credential,
+        relays: Option<(Vec<Addr>, Place)>,
+        urgent: Urgent,
+    ) -> Streams {
         sys::allow_open_files(2 * STREAMS_MAX as u64);
         Streams {
             credential,
-            relay,
+            relays,
             urgent,
             listener: None,
             accept_at: Time::NEVER,
@@ -163,8 +167,12 @@ impl Streams {
     pub fn apply(&mut self, id: StreamId, op: StreamOp, registry: &Registry) {
         match op {
             StreamOp::Open(to) => {
-                let hop = self.relay.map_or(to, |(relay, _)| relay);
-                let preamble = self.relay.map(|(_, from)| Preamble { from, to });
+                // Each stream draws anew, so that readers who drew the same relay do not share it.
+                let lot = u16::from_le_bytes(crate::keys::random());
+                let relays = self.relays.as_ref();
+                let hop =
+                    relays.map_or(to, |(relays, place)| relays[place.home(relays.len(), lot)]);
+                let preamble = relays.map(|&(_, from)| Preamble { from, to });
                 let opened = Connection::open(&self.credential, hop, preamble).and_then(|opened| {
                     if !matches!(&self.urgent, Urgent::To(voters) if !voters.contains(&to)) {
                         SockRef::from(&opened.socket).set_tos_v4(CONTROL_TOS.into())?;

@@ -6,7 +6,7 @@
 //! more slowly where there are many relays). Notices
 //! stand for cabling and switch configuration: the modelled network never drops or delays them.
 //!
-//! All that a node sends, datagrams and streams alike, goes to its one [`Place::home`] relay. It
+//! All that a node sends, datagrams and streams alike, goes to its [`Place::home`] relay. It
 //! receives from all of them. A relay takes datagrams and streams on the same port number.
 
 use std::fmt;
@@ -43,7 +43,8 @@ impl Place {
     /// The index of the relay, of `relays` in all, that carries what this place sends.
     ///
     /// Dividing by sender keeps each sender's packets in order and its link in one model. Anonymous
-    /// clients have no number, so each draws a random `lot` once, and they spread over the relays.
+    /// clients have no number, and their links no limit. So each draws a random `lot` for its
+    /// datagrams, and another for each stream, which spreads them over the relays.
     pub fn home(self, relays: usize, lot: u16) -> usize {
         let number = match self {
             Place::Server { server, .. } => server.0,

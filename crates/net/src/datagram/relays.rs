@@ -30,12 +30,12 @@ struct Link {
 
 impl Relays {
     /// `revision` must differ from those of earlier processes at this address.
-    pub fn new(place: Place, lot: u16, relays: &[Addr], revision: u64) -> Relays {
+    pub fn new(place: Place, relays: &[Addr], revision: u64) -> Relays {
         let link = |&relay| Link { relay, next_hello: Time::ZERO, unanswered: Some(0) };
         let links = relays.iter().map(link).collect();
         let slowdown = relays.len().div_ceil(RELAYS_AT_FULL_PACE).min(SLOWEST_PACE) as u32;
         let (retry, refresh) = (HELLO_RETRY * slowdown, HELLO_REFRESH * slowdown);
-        let home = place.home(relays.len(), lot);
+        let home = place.home(relays.len(), u16::from_le_bytes(crate::keys::random()));
         Relays { place, home, joins: Vec::new(), revision, links, retry, refresh }
     }
 
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn hellos_repeat_quickly_until_the_newest_is_welcomed() {
         let relay = "10.0.0.1:1".parse().unwrap();
-        let mut relays = Relays::new(Place::Anonymous, 0, &[relay], 7);
+        let mut relays = Relays::new(Place::Anonymous, &[relay], 7);
         let welcome = |revision| Notice::Welcome { revision };
         let next = |relays: &mut Relays| relays.poll(Time::ZERO, |_, _| {}) - Time::ZERO;
         assert_eq!(next(&mut relays), HELLO_RETRY);
@@ -103,7 +103,7 @@ mod tests {
     fn more_relays_do_not_mean_more_hellos() {
         let hellos_in_a_minute = |count: u16| {
             let at: Vec<_> = (0..count).map(|port| Addr::new([10, 0, 0, 1].into(), port)).collect();
-            let mut relays = Relays::new(Place::Anonymous, 0, &at, 7);
+            let mut relays = Relays::new(Place::Anonymous, &at, 7);
             let (mut now, mut hellos) = (Time::ZERO, 0);
             while now < Time::ZERO + Duration::from_secs(64) {
                 relays.poll(now, |_, _| hellos += 1);

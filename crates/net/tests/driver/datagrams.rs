@@ -77,15 +77,15 @@ fn everything_goes_by_the_relay_and_replays_go_nowhere() {
 }
 
 #[test]
-fn anonymous_clients_spread_over_the_relays() {
+fn an_anonymous_client_spreads_its_streams_over_the_relays() {
     let proxies = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let address = |proxy: &TcpListener| proxy.local_addr().unwrap().to_string().parse().unwrap();
     let addresses: Vec<Addr> = proxies.iter().map(address).collect();
     let to = addresses[0];
     let cluster = Cluster::new(Fabric::Relay { addresses });
+    let client = cluster.client(Role::Reader);
     // All of them draw the same relay once in eight million runs.
-    let clients = [(); 24].map(|()| cluster.client(Role::Reader));
-    for client in &clients {
+    for _ in 0..24 {
         client.order(move |net| net.open(to));
     }
     for proxy in &proxies {
