@@ -14,7 +14,7 @@ from pathlib import Path
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Each server's copies are counted in spans of this many seconds. Every stage is a whole number of them.
 COPIES_SPAN_S = 5
-# The writers have a backlog while they are behind by more than the cluster takes in this time.
+# A writers' machine has a backlog while it is behind by its part of what the cluster takes in this time.
 BACKLOG_S = 0.5
 
 
@@ -161,7 +161,7 @@ def describe_probe(run):
 def describe_overload(run):
     capacity, fault = run["capacity"], run["machines"][0]["fault"]
     outage = range(round(fault["start_ns"] / 1e9), round(fault["end_ns"] / 1e9))
-    due, acked = series(run, "due"), series(run, "acked")
+    acked = series(run, "acked")
     print(f"Acknowledged in each second, in thousands: {[round(it / 1e3) for it in acked]}")
     print("Seconds, load; goodput's mean and worst 2 s against the lesser of load and capacity; busiest server")
     begin = 0
@@ -173,13 +173,20 @@ def describe_overload(run):
             print(f"{first:4} to {last:3} {multiple:4} {shares} {busiest_against_mean(run, first, last):5.2f}")
         begin = end
 
-    behind = [sum(due[:second]) - sum(acked[:second]) > BACKLOG_S * capacity for second in range(len(acked) + 1)]
+    # A machine with no backlog offers only its part of the load, so the others cannot make up the capacity.
+    writers = [machine["writes"] for machine in writers_of(run)]
+    least_backlog = BACKLOG_S * capacity / len(writers)
+    behind = [
+        sum(sum(writes["due"][:second]) - sum(writes["acked"][:second]) > least_backlog for writes in writers)
+        for second in range(len(acked) + 1)
+    ]
     for name, seconds in ("overload", range(outage.start)), ("outage", range(outage.stop, len(acked))):
-        busy = [second for second in seconds if behind[second] and behind[second + 1]]
-        if len(busy) >= 2:
-            rates = [acked[second] for second in busy]
-            shares = f"mean {statistics.mean(rates) / capacity:.0%}, worst 2 s {worst_two_seconds(rates) / capacity:.0%}"
-            print(f"The backlog of the {name} lasted from {busy[0]} s to {busy[-1] + 2} s. Of capacity: {shares}")
+        rates = [acked[second] for second in seconds if behind[second] == behind[second + 1] == len(writers)]
+        if len(rates) >= 2:
+            end = max(second for second in seconds if behind[second]) + 1
+            print(f"The backlog of the {name} {'outlasted' if behind[end] else 'was gone at'} {end} s.", end=" ")
+            print(f"For {len(rates)} s every writers' machine had one. Goodput against capacity then:", end=" ")
+            print(f"mean {statistics.mean(rates) / capacity:.0%}, worst 2 s {worst_two_seconds(rates) / capacity:.0%}")
     describe_usage(run, 20, 50)
     return describe_soundness(run)
 
