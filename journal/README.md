@@ -24,6 +24,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Narrowing against always six wide](narrowing.md)
 - [Receivers nap while data is dense](napping-receivers.md)
 - [One writer on many cores: sending lanes against shards](sending-lanes.md)
+- [A server's receive path: streaming stores, and two threads that take turns](receive-path.md)
 - [Sealing datagrams, and refusing replays without trusting clocks](datagram-replays.md)
 
 ## Deciding who holds it

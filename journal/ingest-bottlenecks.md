@@ -66,6 +66,6 @@ where a hand-over need not wait for a core, and it may win there.
 ## Not tried
 
 - Sealing only headers and leaving payloads to the digest: one flipped bit would cost a whole chunk.
-- Receiving straight into the chunk: the kernel delivers runs with headers in between, for a transfer that is not known until they are read.
+- Receiving straight into the chunk: the kernel delivers runs with headers in between, for a transfer that is not known until they are read. ([Measured since](receive-path.md), and no cheaper.)
 - Sending different transfers from different threads. Receivers and the writer's `Egress` rely on one order for all of a writer's data. ([Built since](sending-lanes.md).)
 - Hashing and writing a chunk while it arrives, which [came later](writing-while-arriving.md).
