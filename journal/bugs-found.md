@@ -840,3 +840,13 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Likely cause, not confirmed:** a reader takes a holder for slow only once it has accepted a stream. Here the handshakes themselves may have taken over the 1.5 s after
   which the reader opens another. The reader was starved too: it noticed its deadlines 0.3 s late.
 - **Not mended yet.**
+
+## A server that crashed under load verified its whole disk when it came back
+
+- **Showed:** `larkspur-dense.toml` with seed 2 in the simulator, just before commit b8f0867: "not over after 120s: server:2 has not settled". The server had been
+  away for 4.7 s, and was never fenced. That it had been the leader did not matter.
+- **Cause:** retries had replaced three of its copies while it was away, and the log counted each as a lapse. So it verified and claimed all of its 12 GB
+  at 100 MB/s. Four of the six other servers that lost power did the same, but they held half as much and finished in time.
+- **Fix:** a replaced copy is no longer a lapse. The log remembers it until the server claims that it is absent; [the options](retries.md) are in the journal.
+  The tests are `a_replaced_copy_never_makes_a_restarted_server_claim_everything_again` and `a_replaced_copy_is_reported_absent_with_a_mark_that_covers_its_freeing`.
+  The workload and its limits are unchanged.

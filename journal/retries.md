@@ -39,6 +39,21 @@ suspects were servers that were up and slow, and after an outage thousands of wr
 17 times. Each time voided the server's pending claims and started a pass over its whole disk, which made it slower still. The log now keeps up to
 4,096 replaced copies for each server, and a voter names 64 of them in answer to each ping until the server has claimed them. The session stays open.
 
+**Half of the wrong guess remained.** The log forgot a replaced copy at the server's claim, which comes before the freeing. To cover a crash between the two, it
+still counted a lapse, which took effect at the server's next start. But the usual reason for a replacement is that the server has just died, so
+most servers that crashed under load then verified their whole disks: five of seven in one run of `larkspur-dense.toml`. One of them had 12 GB, and was not done after
+120 s. A shift's 5.8 TB would take 16 hours, or four times as long beside ingest.
+
+| Option | Verdict |
+|---|---|
+| Verify faster after a lapse | It hides the cost in a short test, and takes it from ingest on a real disk. |
+| Count the lapse only when the server claims the copy | The pass is only put off until the restart after the next. |
+| The server marks its disk before it claims | A new format, and a full disk may refuse the mark. |
+| **The log reminds the server until it claims that the copy is absent** | Chosen. It costs one more claim for each replaced copy, and one more round of pings. |
+
+The lapse had also covered a disk that is rolled back to before the freeing. Now a freeing raises the disk's mark, and the marks of all disks go with a claim of absence,
+so the log knows such a disk as old.
+
 ## What the draws needed
 
 The simulator never destroyed three holders, and its retries came straight after the first acknowledgement. Draws now delay retries

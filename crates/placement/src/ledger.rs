@@ -54,7 +54,7 @@ pub struct Ledger {
     custody: Custody,
     /// For how long each silent server that is not yet fenced has been silent, in milliseconds.
     silences: BTreeMap<ServerId, u64>,
-    /// The copies that retries have replaced, and that their servers have not claimed since.
+    /// The copies that retries have replaced, until their servers confirm that they are freed.
     replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
     /// Suspects that have answered a suspicion with a fresh claim, and the index of that claim.
     /// They expire as pending claims do.
@@ -140,7 +140,7 @@ impl Ledger {
         self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
     }
 
-    /// The copies of `server` that retries have replaced, and that it has yet to claim and free.
+    /// The copies of `server` that retries have replaced, and that it has yet to report as freed.
     pub fn replaced_copies(&self, server: ServerId) -> impl Iterator<Item = &Chunk> {
         self.replaced.get(&server).into_iter().flatten()
     }
@@ -308,13 +308,9 @@ impl Ledger {
         let holder = Holder { server, incarnation };
         account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
-        if let Some(replaced) = self.replaced.get_mut(&server) {
-            claims.iter().for_each(|claim| _ = replaced.remove(&claim.chunk));
-            if replaced.is_empty() {
-                self.replaced.remove(&server);
-            }
-        }
-        for Claim { number, chunk: Chunk { id, digest, size }, kind } in claims {
+        for Claim { number, chunk, kind } in claims {
+            let replaced_copy = self.take_replaced(server, &chunk);
+            let Chunk { id, digest, size } = chunk;
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
             // An ID with pending claims is neither retired nor committed, which spares two lookups
@@ -333,7 +329,7 @@ impl Ledger {
                 }
                 // A server that has not reported may hold other bytes under this ID.
                 (None, _) if self.recovery_stage() != RecoveryStage::Complete => Outcome::Expired,
-                (None, ClaimKind::Damaged) => {
+                (None, ClaimKind::Damaged | ClaimKind::Absent) => {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired
                 }
@@ -348,9 +344,36 @@ impl Ledger {
                     }
                 }
             };
+            if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
+                self.follow_replaced_copy(server, chunk, outcome);
+            }
             notices.push(tell(&claim, outcome));
         }
         Ok(())
+    }
+
+    fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {
+        let replaced = self.replaced.get_mut(&server)?;
+        let taken = replaced.take(chunk);
+        if replaced.is_empty() {
+            self.replaced.remove(&server);
+        }
+        taken
+    }
+
+    /// Makes sure that a replaced copy which is still on its disk is freed even if its server stops.
+    fn follow_replaced_copy(&mut self, server: ServerId, chunk: Chunk, outcome: Outcome) {
+        match outcome {
+            // The server is reminded until it answers that the copy is absent.
+            Outcome::Surplus { .. } => _ = self.replaced.entry(server).or_default().insert(chunk),
+            // The copy must stay while its chunk is short of holders, which may be for ever. Only the
+            // server's memory follows it from here, so after a restart it claims all copies again.
+            Outcome::Pending => {
+                let account = self.accounts.get_mut(&server).expect("its session is open");
+                account.lapses = account.lapses.wrapping_add(1);
+            }
+            Outcome::Holder { .. } | Outcome::Conflict | Outcome::Expired | Outcome::Retired => {}
+        }
     }
 
     /// Makes the first placement of an ID from the claims that agree with `third`.
@@ -436,6 +459,8 @@ impl Ledger {
                 Outcome::Holder { placement, whole, existing: true }
             }
             _ if whole => Outcome::Surplus { placement },
+            // The server has no copy to keep and no place to fill.
+            ClaimKind::Absent if own.is_none() => Outcome::Expired,
             _ => Outcome::Pending,
         }
     }
@@ -487,9 +512,6 @@ impl Ledger {
                 return self.lapse(server, notices);
             }
             replaced.insert(chunk.clone());
-            // If it stops between its claim and freeing the copy, nothing else would ever free that.
-            let account = self.accounts.get_mut(&server).expect("its session is open");
-            account.lapses = account.lapses.wrapping_add(1);
         }
         notices.push(Notice::Replaced { server, chunk });
     }

@@ -117,8 +117,9 @@ impl HollowStore {
             Job::Free(chunk) => {
                 if self.copies.remove(&chunk).is_some() {
                     self.used_bytes -= record_bytes(&chunk);
+                    self.writes += 1;
                 }
-                Ok(Done::Saved)
+                Ok(Done::Freed { mark: self.mark() })
             }
             Job::Retire(run) => {
                 let first = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };

@@ -24,8 +24,7 @@ pub enum Job {
     Verify(Chunk),
     /// Durably notes that the copy is committed. Ends in [`Done::Saved`].
     Note(Record),
-    /// Forgets the copy and gives its space back. Ends in [`Done::Saved`]. A crash may bring the
-    /// copy back, but it never undoes a later `Keep`.
+    /// Durably forgets the copy, and gives its space back. Ends in [`Done::Freed`].
     Free(Chunk),
     /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
     /// back in the background. A copy that is stored later may be freed too, or may stay.
@@ -75,6 +74,10 @@ impl Job {
 pub enum Done {
     /// The copy is verified and durable, and so is `mark`, which covers it.
     Kept {
+        mark: Mark,
+    },
+    /// The copy is durably gone, and `mark` covers that.
+    Freed {
         mark: Mark,
     },
     Saved,

@@ -67,6 +67,10 @@ impl Intake {
 
     pub fn push_claims(&mut self, mut all: Claims) {
         let most = if unbatched() { 1 } else { MAX_CLAIMS_PER_COMMAND };
+        if all.claims.is_empty() {
+            // It carries only the disk's mark.
+            return self.push(&Command::Claims(all));
+        }
         let mut claims = std::mem::take(&mut all.claims).into_iter().peekable();
         while claims.peek().is_some() {
             let claims = claims.by_ref().take(most).collect();

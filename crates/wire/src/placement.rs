@@ -189,11 +189,15 @@ pub enum ClaimKind {
     /// `Holds`, or `Damaged`, for a copy from before a recovery. If the log has no record of the ID,
     /// this one claim makes one. `marked` names the holders with which it is marked committed.
     Inherited { marked: Option<[ServerId; REPLICAS]>, damaged: bool },
+    /// "I have no such copy." From a holder it means the same as `Damaged`. From a server whose
+    /// copy was replaced, it confirms that the copy is durably freed.
+    Absent,
 }
 
 impl ClaimKind {
     pub fn is_damaged(self) -> bool {
-        matches!(self, ClaimKind::Damaged | ClaimKind::Inherited { damaged: true, .. })
+        use ClaimKind::{Absent, Damaged, Inherited};
+        matches!(self, Damaged | Absent | Inherited { damaged: true, .. })
     }
 }
 

@@ -214,7 +214,7 @@ fn each_fresh_copy_of_a_retry_replaces_one_suspect_and_no_other_holder() {
 }
 
 #[test]
-fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims_the_copy() {
+fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_the_copy_is_absent() {
     let mut log = Log::with_chunk();
     log.claim(
         3,
@@ -225,7 +225,45 @@ fn a_suspect_that_was_replaced_keeps_its_session_and_is_reminded_until_it_claims
     assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 1);
     let released = log.claim(0, 1, ClaimKind::Holds);
     assert_eq!(released, [(0, Outcome::Surplus { placement: log.placement() })]);
+    assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 1, "it may stop before it frees");
+    log.claim(0, 1, ClaimKind::Absent);
     assert_eq!(log.ledger.replaced_copies(ServerId(0)).count(), 0);
+}
+
+/// With a chunk whose copy on server 0 a retry has replaced.
+fn with_replaced_copy() -> Log {
+    let mut log = Log::with_chunk();
+    let suspects = Suspects([Some(ServerId(0)), None, None], Default::default());
+    log.claim(3, 1, ClaimKind::Replaces(suspects));
+    log
+}
+
+#[test]
+fn a_replaced_copy_never_makes_a_restarted_server_claim_everything_again() {
+    let mut log = with_replaced_copy();
+    let restart = |log: &mut Log| {
+        let mark = Mark { session: log.ledger.session(ServerId(0)).0, writes: 10 };
+        let (_, lapses) = log.register(0, 1, mark);
+        (lapses, log.ledger.replaced_copies(ServerId(0)).count())
+    };
+    assert_eq!(restart(&mut log), (0, 1), "before it has heard");
+    log.claim(0, 1, Holds);
+    assert_eq!(restart(&mut log), (0, 1), "between the release and the freeing");
+    log.claim(0, 1, ClaimKind::Absent);
+    assert_eq!(restart(&mut log), (0, 0), "after the freeing");
+}
+
+#[test]
+fn while_a_chunk_is_short_a_replaced_copy_is_kept_if_damaged_and_forgotten_if_absent() {
+    for (kind, outcome, lapses) in
+        [(Damaged, Outcome::Pending, 1), (ClaimKind::Absent, Outcome::Expired, 0)]
+    {
+        let mut log = with_replaced_copy();
+        log.fence(1);
+        assert_eq!(log.claim(0, 1, kind), [(0, outcome)]);
+        assert_eq!(log.ledger.pending_claims(), 0);
+        assert_eq!(log.register(0, 1, Mark { session: 1, writes: 10 }), (1, lapses));
+    }
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl OpenClaims {
         let pause = match open.kind {
             ClaimKind::Holds | ClaimKind::Replaces(_) => timeouts::PENDING_CLAIM,
             // The log sends no later outcome for these.
-            ClaimKind::Damaged | ClaimKind::Inherited { .. } => {
+            ClaimKind::Damaged | ClaimKind::Absent | ClaimKind::Inherited { .. } => {
                 timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
             }
         };

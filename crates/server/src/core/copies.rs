@@ -83,6 +83,8 @@ struct Copy {
     /// Whether a transfer brought the chunk again after the copy was claimed. Such a writer is told
     /// `Found`, because the commit may be older than its write.
     sent_again: bool,
+    /// Whether the last check found no such copy on any disk.
+    is_absent: bool,
     inherited: Option<Inherited>,
     /// Came while a job was open. Each source of wants bounds its own.
     deferred: VecDeque<Want>,
@@ -134,6 +136,7 @@ impl Copy {
             }
             (Some(Inherited::Unmarked), false) => ClaimKind::Inherited { marked: None, damaged },
             (None, false) => self.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces),
+            (_, true) if self.is_absent => ClaimKind::Absent,
             (_, true) => ClaimKind::Damaged,
         }
     }
@@ -236,7 +239,8 @@ impl Copies {
         }
     }
 
-    /// The log has given this copy's place to another. Claiming it again gets it released.
+    /// The log has given this copy's place to another. Claiming it again gets it released. The log
+    /// repeats this word until a claim says that the copy is absent.
     pub fn on_replaced(&mut self, chunk: Chunk, jobs: &mut Jobs) {
         if let Some(copy @ Copy { phase: Phase::Damaged { .. }, .. }) = self.table.get_mut(&chunk) {
             copy.claim_again(chunk, &mut self.claims);
@@ -279,6 +283,7 @@ impl Copies {
                 tickets,
                 suspects,
                 sent_again: false,
+                is_absent: false,
                 inherited,
                 deferred: VecDeque::new(),
             },
@@ -327,6 +332,7 @@ impl Copies {
                     tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
                     self.damage_found += 1;
                 }
+                copy.is_absent = failure == Failure::Missing;
                 self.claims.open(chunk.clone(), copy.claim_kind(true), disk);
                 Some(Phase::Damaged { counted: false })
             }

@@ -33,9 +33,9 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_store::{Done, Failure, Job, Recovered};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig};
 use chunkcast_wire::{
-    Assembler, Bustle, Chunk, Claims, ClusterMap, Control, Core, Data, DiskNumber, Founding,
-    Holding, Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier, SeatId,
-    Session, Source, StreamEvent, StreamId, Time, timeouts,
+    Assembler, Bustle, Chunk, ClaimKind, Claims, ClusterMap, Control, Core, Data, DiskNumber,
+    Founding, Holding, Location, Message, NetOut, Outbox, Refusal, Reply, RetirementVerifier,
+    SeatId, Session, Source, StreamEvent, StreamId, Time, timeouts,
 };
 
 use self::copies::{Copies, Want};
@@ -320,13 +320,26 @@ impl ServerCore {
         }
         let Some(session) = session else { return };
         self.send_custody_messages(now, route, net);
-        while let Some((disk, claims)) = self.copies.claims.take_batch(now) {
-            let (server, mark) = (self.config.location.server, self.registrar.mark(disk));
+        let server = self.config.location.server;
+        let mut send = |disk, claims| {
+            let mark = self.registrar.mark(disk);
             net.send(route, Message::Claims(Claims { server, session, disk, mark, claims }));
+        };
+        while let Some((disk, claims)) = self.copies.claims.take_batch(now) {
+            // That a copy is absent rests on every disk. With all their marks, the log can tell an
+            // old image of any of them, in which the copy would be back.
+            if claims.iter().any(|claim| claim.kind == ClaimKind::Absent) {
+                let others = self.standings.disks().into_iter().filter(|&other| other != disk);
+                others.for_each(|other| send(other, Vec::new()));
+            }
+            send(disk, claims);
         }
     }
 
     fn take_disk_news(&mut self, now: Time, net: &mut NetOut) {
+        for (disk, mark) in self.disks.freed_marks.drain(..) {
+            self.registrar.raise_mark(disk, mark);
+        }
         for (tag, disk, result) in std::mem::take(&mut self.disks.finished) {
             if let Ok(Done::Kept { mark }) = result {
                 self.registrar.raise_mark(disk, mark);

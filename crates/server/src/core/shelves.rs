@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_store::{Done, Failure, Job};
-use chunkcast_wire::{Chunk, DiskNumber, Space, Time};
+use chunkcast_wire::{Chunk, DiskNumber, Mark, Space, Time};
 
 use super::health::DiskHealth;
 
@@ -33,6 +33,8 @@ pub struct Shelves {
     /// For the server, with the disk that gave the outcome.
     pub finished: Vec<(u64, DiskNumber, Outcome)>,
     pub dropped: Vec<DiskNumber>,
+    /// The marks that disks have reached by freeing copies.
+    pub freed_marks: Vec<(DiskNumber, Mark)>,
 }
 
 struct Errand {
@@ -55,6 +57,7 @@ impl Shelves {
             to_run: Vec::new(),
             finished: Vec::new(),
             dropped: Vec::new(),
+            freed_marks: Vec::new(),
         }
     }
 
@@ -117,6 +120,7 @@ impl Shelves {
         match (self.disks.get_mut(&disk), &outcome) {
             (Some(health), Err(failure)) => health.on_failure(failure),
             (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
+            (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
         self.drop_broken();

@@ -1,7 +1,7 @@
 //! A whole server against a scripted voter and disk.
 
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claim, ClaimKind, ClusterId, Holder, LeaderStatus, Outcome,
+    Admission, Chunk, ChunkId, Claim, ClaimKind, ClusterId, Holder, LeaderStatus, Mark, Outcome,
     Placement, Record, Request, ServerId, SimulatedAdmin, StreamOp,
 };
 
@@ -26,6 +26,8 @@ struct Rig {
     heard_at: Time,
     jobs: Vec<(u64, Job)>,
     claims: Vec<Claim>,
+    /// Of the last batch of claims.
+    mark: Mark,
 }
 
 fn empty_disk(job: &Job) -> Option<Result<Done, Failure>> {
@@ -52,6 +54,7 @@ impl Rig {
             heard_at: now,
             jobs: Vec::new(),
             claims: Vec::new(),
+            mark: Mark::default(),
         };
         rig.run(1, empty_disk);
         assert_eq!(rig.core.refusal(rig.now), None);
@@ -68,6 +71,7 @@ impl Rig {
                     self.heard_at = self.now;
                     if let Message::Claims(batch) = &message {
                         self.claims.extend(batch.claims.clone());
+                        self.mark = batch.mark;
                     }
                     let answer = StreamEvent::Message(voter(message));
                     self.core.on_stream(self.now, stream, answer, &mut self.out);
@@ -168,5 +172,27 @@ fn a_missing_copy_is_reported_to_the_log_only_if_the_log_names_this_server() {
     assert_eq!(rig.claims, []);
     rig.read(0);
     rig.run(1, empty_disk);
-    assert_eq!((&rig.claims[0].chunk, rig.claims[0].kind), (&chunk(0), ClaimKind::Damaged));
+    assert_eq!((&rig.claims[0].chunk, rig.claims[0].kind), (&chunk(0), ClaimKind::Absent));
+}
+
+#[test]
+fn a_replaced_copy_is_reported_absent_with_a_mark_that_covers_its_freeing() {
+    let mut rig = Rig::registered();
+    let [kept, freed] = [5, 6].map(|writes| Mark { session: 1, writes });
+    let remind = |rig: &mut Rig| rig.core.on_voter(rig.now, Message::Replaced(vec![chunk(0)]));
+    remind(&mut rig);
+    rig.run(1, |job| match job {
+        Job::Verify(_) => Some(Ok(Done::Kept { mark: kept })),
+        job => empty_disk(job),
+    });
+    let outcomes = vec![(rig.claims[0].number, Outcome::Surplus { placement: placement() })];
+    rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+    remind(&mut rig);
+    rig.run(1, |job| if let Job::Free(_) = job { None } else { empty_disk(job) });
+    assert_eq!((rig.claims.len(), rig.mark), (1, kept), "not before the freeing is durable");
+    rig.run(1, |job| match job {
+        Job::Free(_) => Some(Ok(Done::Freed { mark: freed })),
+        job => empty_disk(job),
+    });
+    assert_eq!((rig.claims[1].kind, rig.mark), (ClaimKind::Absent, freed));
 }

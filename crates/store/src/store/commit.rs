@@ -180,6 +180,7 @@ impl Store {
             added.and_then(|()| saved.clone()),
         ) {
             (Change::Stored { .. }, Ok(())) => Ok(Done::Kept { mark }),
+            (Change::Free(_), Ok(())) => Ok(Done::Freed { mark }),
             (_, Ok(())) => Ok(Done::Saved),
             (_, Err(failure)) => Err(failure),
         };

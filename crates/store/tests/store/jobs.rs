@@ -13,7 +13,8 @@ fn jobs_keep_their_contract() {
 
     let wrong = Job::keep(frame.chunk.clone(), rival.bytes.slice(1000..));
     let outcomes = store.run(vec![wrong, frame.note(1), frame.free()]);
-    assert_eq!(outcomes, [Err(Failure::WrongBytes), Err(Failure::Missing), Ok(Done::Saved)]);
+    assert_eq!(outcomes[..2], [Err(Failure::WrongBytes), Err(Failure::Missing)]);
+    assert!(matches!(outcomes[2..], [Ok(Done::Freed { .. })]));
 
     assert!(store.run(vec![frame.keep(), rival.keep()]).iter().all(Result::is_ok));
     assert_eq!(lookup(), Ok(Done::Found(None)));
