@@ -1,6 +1,6 @@
 //! The operator who makes room: reads back a share of each old run, and then retires it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use chunkcast_check::Outcome;
 use chunkcast_wire::ChunkId;
@@ -22,6 +22,9 @@ pub(super) struct Order {
     series: u16,
     /// Whose chunk is read.
     writer: Option<u16>,
+    run: u64,
+    /// Whether it repeats a retirement that found no chunks. The series has moved on meanwhile.
+    is_repeat: bool,
 }
 
 #[derive(Debug)]
@@ -29,6 +32,9 @@ pub(super) struct Operator {
     plan: Plan,
     pub load_end: Nanos,
     series: Vec<Series>,
+    /// The runs that had no chunks when they were to be retired, as (next try, series, run). Their
+    /// writers may only be late. Each run of the load is here at most once.
+    empty_runs: BTreeSet<(Nanos, u16, u64)>,
 }
 
 /// The work on the oldest run of a series that is not yet retired.
@@ -57,21 +63,23 @@ impl Operator {
     pub fn new(workload: &Workload) -> Operator {
         let plan = Plan::new(workload);
         let series = (0..plan.runs.count).map(|series| Series::new(&plan, series, 0)).collect();
-        Operator { plan, load_end: workload.load_end_ns(), series }
+        Operator { plan, load_end: workload.load_end_ns(), series, empty_runs: BTreeSet::new() }
     }
 
     pub fn next_due(&self) -> Option<Nanos> {
-        self.earliest().map(|(due, _)| due)
+        self.earliest().map(|(due, _)| due).into_iter().chain(self.next_repeat()).min()
     }
 
     pub fn next(&mut self, now: Nanos) -> Option<Order> {
+        if self.next_repeat().is_some_and(|due| due <= now) {
+            let (due, series, run) = self.empty_runs.pop_first()?;
+            return Some(Order { is_repeat: true, ..retirement(&self.plan, due, series, run) });
+        }
         let (due, number) = self.earliest().filter(|&(due, _)| due <= now)?;
         let series = &mut self.series[usize::from(number)];
         series.open_calls += 1;
         let Some(mut sample) = series.samples.pop_front() else {
-            let prefix = self.plan.run_prefix(number, series.run);
-            let id = ChunkId::new(&prefix).expect("a short, plain name");
-            return Some(Order { id, action: Action::Retire, due, series: number, writer: None });
+            return Some(retirement(&self.plan, due, number, series.run));
         };
         let id = self.plan.id(sample.writer, sample.first_frame + sample.position as u64);
         let writer = Some(sample.writer);
@@ -79,14 +87,28 @@ impl Operator {
         if sample.position < sample.frames {
             series.samples.push_back(sample);
         }
-        Some(Order { id, action: Action::Get, due, series: number, writer })
+        let run = series.run;
+        Some(Order { id, action: Action::Get, due, series: number, writer, run, is_repeat: false })
     }
 
     pub fn answered(&mut self, now: Nanos, order: &Order, outcome: &Outcome) {
+        let try_later = match outcome {
+            Outcome::Retired | Outcome::Failed(_) => false,
+            Outcome::NotFound => order.action == Action::Retire,
+            _ => order.is_repeat,
+        };
+        if try_later {
+            // The waits double, since the run may stay empty for ever.
+            let wait = RETRY_AFTER.max(now - retirement_due(&self.plan, order.run));
+            self.empty_runs.insert((now + wait, order.series, order.run));
+        }
+        if order.is_repeat {
+            return;
+        }
         let series = &mut self.series[usize::from(order.series)];
         series.open_calls -= 1;
         match (order.action, outcome) {
-            // A run that has no chunk is not found, and needs no retiring.
+            // A run that has no chunks must not hold up the later ones.
             (Action::Retire, Outcome::Retired | Outcome::NotFound | Outcome::Failed(_)) => {
                 *series = Series::new(&self.plan, order.series, series.run + 1);
             }
@@ -95,6 +117,10 @@ impl Operator {
             _ if self.plan.is_open_loop() => {}
             _ => series.samples.retain(|sample| Some(sample.writer) != order.writer),
         }
+    }
+
+    fn next_repeat(&self) -> Option<Nanos> {
+        self.empty_runs.first().map(|&(due, ..)| due).filter(|&due| due < self.load_end)
     }
 
     /// The series that can make a call soonest. A run is retired only once all its reads have ended.
@@ -121,6 +147,11 @@ impl Series {
         let samples = writers.filter_map(sample).collect();
         Series { run, due: retirement_due(plan, run), samples, open_calls: 0 }
     }
+}
+
+fn retirement(plan: &Plan, due: Nanos, series: u16, run: u64) -> Order {
+    let id = ChunkId::new(&plan.run_prefix(series, run)).expect("a short, plain name");
+    Order { id, action: Action::Retire, due, series, writer: None, run, is_repeat: false }
 }
 
 /// A run is retired when `keep` newer ones have finished.

@@ -22,6 +22,7 @@ fn run(workload: &Workload, opens: Nanos) -> History {
         while let Some(call) = calls.first_entry().filter(|call| call.key().0 <= now) {
             let ((_, host, token), Request { id, action, .. }) = call.remove_entry();
             let outcome = match (action, stored.get(&id).copied()) {
+                (Action::Retire, _) if stored.is_empty() => Outcome::NotFound,
                 (Action::Retire, _) => {
                     retired.push(id);
                     Outcome::Retired
@@ -200,4 +201,17 @@ fn old_runs_are_sampled_and_then_retired() {
         assert!((0.09..0.11).contains(&checked), "{report}");
         assert!(report.reads_not_found < report.reads / 5, "{report}");
     }
+}
+
+#[test]
+fn a_run_that_was_still_empty_when_it_was_due_is_retired_later() {
+    let workload =
+        workload(&["writers.chunks_per_s=100", "runs.count=1", "runs.length_s=1", "runs.keep=1"]);
+    let history = run(&workload, 3500 * MILLISECOND);
+    let runs = |outcome: Outcome| {
+        let ops = history.ops.iter().filter(|op| op.call == Call::Retire && op.outcome == outcome);
+        ops.map(|op| &*op.id).collect::<BTreeSet<_>>()
+    };
+    let (empty, retired) = (runs(Outcome::NotFound), runs(Outcome::Retired));
+    assert!(empty.len() == 2 && empty.is_subset(&retired), "{empty:?} and {retired:?}");
 }
