@@ -151,7 +151,7 @@ impl World {
             self.voters().map(|(_, core)| core.ledger()).max_by_key(|ledger| ledger.index());
         newest
             .map(|ledger| ledger.counters())
-            .map_or([0; 3], |it| [it.chunks, it.batches, it.leaders])
+            .map_or([0; 3], |it| [it.commits, it.batches, it.leaders])
     }
 
     fn disk_bytes(&self) -> u64 {
@@ -184,7 +184,7 @@ impl World {
                 Some(Sample { at_ns: tick * TICK_NS, nack_packets, injected_drops, overflow_drops })
             });
         let log = self.log_counters();
-        let [chunks, batches, leaders] =
+        let [commits, batches, leaders] =
             std::array::from_fn(|at| log[at].saturating_sub(log_before[at]));
         let sent = self.clients.values().map(|client| client.counters);
         let (narrowed, transfers) =
@@ -207,8 +207,8 @@ impl World {
             cpu_s: (!self.processors.are_free()).then_some(self.processors.used.as_secs_f64()),
             told_busy: self.clients.values().map(|client| client.counters.told_busy).sum(),
             narrowed_share: ratio(narrowed, transfers),
-            decisions_per_batch: ratio(chunks, batches),
-            messages_per_decision: ratio(self.network.messages, chunks),
+            decisions_per_batch: ratio(commits, batches),
+            messages_per_decision: ratio(self.network.messages, commits),
             elections: Some(leaders),
             samples: samples.collect(),
             notes: self.hollow.then(|| hollow.into()).into_iter().collect(),

@@ -257,7 +257,8 @@ pub struct ClusterStatus {
     pub groups: u32,
     pub chunks: u64,
     pub bytes: u64,
-    /// Claims that wait for others.
+    /// Rises by one with each chunk that is committed. Unlike `chunks`, it never falls.
+    pub commits: u64,
     /// The claims that wait for others, and those that servers owe for their replaced copies.
     pub pending_claims: u64,
     /// Log entries that placed at least one chunk.

@@ -157,8 +157,8 @@ impl Meter {
                 writers().map(|it| it.narrowed).sum(),
                 writers().map(|it| it.transfers).sum(),
             ),
-            decisions_per_batch: (grown(|log| log.chunks).zip(grown(|log| log.batches)))
-                .and_then(|(chunks, batches)| ratio(chunks, batches)),
+            decisions_per_batch: (grown(|log| log.commits).zip(grown(|log| log.batches)))
+                .and_then(|(commits, batches)| ratio(commits, batches)),
             elections: grown(|log| log.leaders),
             cpu_s: Some(cpu.as_secs_f64()),
             server_rss_mib_max: rss_bytes.map(|bytes| bytes as f64 / f64::from(1 << 20)),

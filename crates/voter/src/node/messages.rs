@@ -315,6 +315,7 @@ impl VoterCore {
             groups: ledger.map().groups.len() as u32,
             chunks: counters.chunks,
             bytes: counters.bytes,
+            commits: counters.commits,
             pending_claims: ledger.pending_claims() as u64,
             batches: counters.batches,
             leaders: counters.leaders,
