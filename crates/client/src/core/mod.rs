@@ -380,6 +380,7 @@ impl Core for ClientCore {
         let mut attachment = self.attachment.poll(now, was_waiting, &mut out.net);
         if let Some(map) = self.attachment.take_new_map() {
             self.sender.set_map(map);
+            self.retired_runs.set_founding(map.founding);
         }
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();

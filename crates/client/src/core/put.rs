@@ -229,7 +229,9 @@ mod tests {
     use std::time::Duration;
 
     use chunkcast_transfer::{SenderConfig, Transport};
-    use chunkcast_wire::{ChunkId, ClusterMap, Core, NetOut, Outbox, Record, timeouts};
+    use chunkcast_wire::{
+        ChunkId, ClusterMap, Core, Founding, MapUpdate, NetOut, Outbox, Record, timeouts,
+    };
 
     use super::*;
     use crate::core::{Call, ClientConfig, ClientCore, Command, Finished};
@@ -302,6 +304,32 @@ mod tests {
         core.poll(now, out);
         let refused = &out.effects[..];
         assert!(matches!(refused, [Finished { token: 2, result: Err(Error::NoMajority), .. }]));
+    }
+
+    #[test]
+    fn a_run_is_taken_for_retired_only_until_a_successor_replaces_the_log() {
+        let follow = |core: &mut ClientCore, version, recoveries| {
+            let founding = Some(Founding { recoveries, ..Founding::first(1) });
+            let (members, groups, seats) = Default::default();
+            let update = MapUpdate { since: 0, version, members, groups, seats, founding };
+            core.attachment.offer_map(Time::ZERO, update, &mut NetOut::default());
+            core.poll(Time::ZERO, &mut Outbox::default());
+        };
+        let is_refused_as_retired = |core: &mut ClientCore, token| {
+            let call = Call::Put { chunk: sending().chunk, bytes: Bytes::new() };
+            let (waited, timeout) = (Duration::ZERO, Duration::from_secs(9));
+            let out = &mut Outbox::default();
+            core.on_input(Time::ZERO, Command::Start { token, call, waited, timeout }, out);
+            core.poll(Time::ZERO, out);
+            matches!(out.effects[..], [Finished { result: Err(Error::Retired), .. }])
+        };
+        let core = &mut lone_client();
+        follow(core, 1, 0);
+        core.end_writes_to_run_of(&ChunkId::new("run/0").unwrap());
+        follow(core, 2, 0);
+        assert!(is_refused_as_retired(core, 1));
+        follow(core, 1, 1);
+        assert!(!is_refused_as_retired(core, 2));
     }
 
     #[test]

@@ -3,11 +3,12 @@
 //! A write learns that its run is retired only at its very end, from the log, when its bytes are on
 //! three disks already. A writer that has fallen behind may hold many more chunks of that run. If it
 //! sent them too, they would take the disks' time from the chunks that can still be stored, and the
-//! writer would be just as late for its next run. A retirement is for ever, so one answer is enough.
+//! writer would be just as late for its next run. A log never undoes a retirement, so one answer is
+//! enough. Only its successor after `recover` may know nothing of it.
 
 use std::collections::VecDeque;
 
-use chunkcast_wire::{ChunkId, Run};
+use chunkcast_wire::{ChunkId, Founding, Run};
 
 /// A writer has few runs open at once. Forgetting one costs only a wasted write.
 const MAX_REMEMBERED: usize = 64;
@@ -16,9 +17,18 @@ const MAX_REMEMBERED: usize = 64;
 pub struct RetiredRuns {
     /// Oldest first.
     runs: VecDeque<Run>,
+    /// The log in which they are retired.
+    founding: Option<Founding>,
 }
 
 impl RetiredRuns {
+    /// Forgets the runs if `founding` is that of another log.
+    pub fn set_founding(&mut self, founding: Option<Founding>) {
+        if std::mem::replace(&mut self.founding, founding) != founding {
+            self.runs.clear();
+        }
+    }
+
     pub fn covers(&self, id: &ChunkId) -> bool {
         self.runs.iter().any(|run| id.as_str().starts_with(run.prefix()))
     }
