@@ -30,15 +30,16 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
         let replaced = (u64::from(seen.generation) + 1..).zip(later).any(|(next, placement)| {
             u64::from(placement.generation) > next || !placement.holders.contains(&seen.server)
         });
-        let replaced = replaced
-            || seen.committed.as_ref().is_some_and(|then| {
-                then.generation > seen.generation && !then.holders.contains(&seen.server)
-            });
+        let replaced_by_then = seen.committed.as_ref().is_some_and(|then| {
+            then.generation > seen.generation && !then.holders.contains(&seen.server)
+        });
+        let replaced = replaced || replaced_by_then;
         let span = crate::story::Span { from: story.first_sent, to: seen.at_ns };
         let was_away = || faults.felt(span).any(|blow| blow.disturbs(Host::Server(seen.server)));
         // Or another put of the same chunk ran at the same time, found the server too slow, and
         // replaced it. Any answer can be overtaken on its way. A put that was refused may still take
-        // effect at any later time, so it never stops running.
+        // effect at any later time. Nearly every retry follows one, so it counts only if the log had
+        // replaced the holder by the time of the acknowledgement.
         let open_then = |op: &&Timed| {
             let this = story.ops.iter().filter(|it| it.return_ns == seen.at_ns);
             let began = this.map(|it| it.invoke_ns).min().unwrap_or(seen.at_ns);
@@ -46,7 +47,7 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
                 matches!(op.outcome, Outcome::NoMajority | Outcome::Unavailable | Outcome::Busy);
             Some(op.call) == winning_put
                 && op.invoke_ns < seen.at_ns
-                && (op.return_ns > began || was_refused)
+                && (op.return_ns > began || was_refused && replaced_by_then)
         };
         let was_raced = || story.ops.iter().filter(open_then).count() > 1;
         if !(replaced && (was_away() || was_raced())

@@ -554,6 +554,16 @@ fn an_unsynced_holder_needs_both_a_later_record_and_a_reason_for_it() {
 }
 
 #[test]
+fn a_refused_put_does_not_excuse_an_unsynced_holder_that_was_replaced_only_later() {
+    let retry = put(A, (30_000, 31_000), Acked(at(1, [5, 6, 7])));
+    let ops = [put(A, (0, 1000), Busy), retry, locate((40_000, 40_001), at(2, [5, 8, 7]), true)];
+    let (at_ns, committed) = (31 * SECOND, Some(at(1, [5, 6, 7])));
+    let seen = Unsynced { at_ns, id: "run/1".into(), generation: 1, server: 6, committed };
+    let history = History { unsynced: vec![seen], ..history(&ops, &[]) };
+    assert!(rules(&history).contains(&Rule::SyncedWhenAcked));
+}
+
+#[test]
 fn a_learner_cannot_vouch_for_a_restarted_voter() {
     let judge = |learners: &[u16]| {
         let faults =
