@@ -30,7 +30,7 @@ impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
         self.restart_servers_whose_disks_hung();
-        if self.hazards.operator {
+        if self.hazards.operator && self.voters_that_lost_disks() >= 2 {
             self.vouch_for_disks_if_leaderless();
         }
         self.history.healed_ns = Some(self.elapsed());
@@ -74,6 +74,17 @@ impl World {
                 self.run_to(self.now + OPERATOR_WAITS);
             }
         }
+    }
+
+    /// How many servers had their disks wiped or rolled back while they had seats. With fewer than two,
+    /// the cluster must elect a leader without help.
+    fn voters_that_lost_disks(&self) -> usize {
+        let faults = self.history.faults.iter();
+        let losses = faults.filter(|it| matches!(it.kind, FaultKind::Wipe | FaultKind::Rollback));
+        let voters = losses.flat_map(|fault| {
+            fault.voters.iter().filter(|&&voter| fault.targets.contains(&Host::Server(voter)))
+        });
+        BTreeSet::from_iter(voters).len()
     }
 
     fn vouch_for_disks_if_leaderless(&mut self) {
