@@ -119,7 +119,8 @@ mod tests {
             for served in [0.0, 0.6, 1.0, 1.3, 100.0].map(|share| share * capacity) {
                 let (found, probes) = search(75.0, f64::INFINITY, capacity, served);
                 assert!((capacity / CLOSE_ENOUGH..=capacity).contains(&found.unwrap()));
-                assert!(probes <= 14, "{probes} for {capacity} and {served}");
+                let most_probes = if served == capacity { 9 } else { 12 };
+                assert!(probes <= most_probes, "{probes} for {capacity} and {served}");
             }
         }
     }

@@ -10,14 +10,15 @@ const SIZE: u32 = 2_000_000;
 #[test]
 fn a_full_cluster_says_so_reads_retires_and_takes_writes_again() {
     let lab = Lab::up("--servers 3 --disk-gb 0.3");
-    let began = Instant::now();
-    // The refusal must come long before this timeout.
-    let put = |n| lab.feed(&format!("put old/{n} - --timeout 300"), &frame(n, SIZE));
+    let put = |n| lab.feed(&format!("put old/{n} - --timeout 3"), &frame(n, SIZE));
     let refused = (0..200).map(put).find(|ran| ran.code != 0).expect("the space is limited");
     refused.fails(6, "disks are full");
-    assert!(began.elapsed() < Duration::from_secs(300));
 
     lab.await_status("it is full", |it| it["health"] == "full" && it["space"]["full"] == true);
+    // A patient writer is refused too, without waiting for its timeout.
+    let began = Instant::now();
+    lab.feed("put old/patient - --timeout 60", &frame(0, SIZE)).fails(6, "disks are full");
+    assert!(began.elapsed() < Duration::from_secs(60));
     assert!(lab.run("status").ok().text().contains("so writes are refused"));
     assert!(lab.run("doctor").exits(1).text().contains("FAILED   space"));
     lab.assert_holds("old/0", &frame(0, SIZE));
