@@ -60,7 +60,7 @@ On an otherwise idle virtual machine with 32 EPYC cores, with 18 servers, in MB/
 The lanes' runs in the first and third rows began each round, and scatter widely. We suspect memory that the host had taken back, since the second row
 does not scatter. The host also kept our processors waiting for 43 to 91 s in each round of 143 s. Near 2.5 GB/s the cluster used 25 of the 32 cores, so that is this machine's limit and not a writer's.
 
-A second session had a calm host of the same kind, six servers, and memory that was warmed before each round. The code was that of commit b6a3944.
+A second series of runs had a calm host of the same kind, six servers, and memory that was warmed before each round. The code was that of commit b6a3944.
 
 | | fcad07b | One thread | Lanes | Shards |
 |---|---|---|---|---|
@@ -71,7 +71,7 @@ A second session had a calm host of the same kind, six servers, and memory that 
 | Four writers | 2240 / 2164 / 2189 | 2522 / 2477 / 2312 | 2318 / 2324 / 2371 | |
 | Their own CPU, s/GB | 1.91 / 1.89 / 1.93 | 1.85 / 1.86 / 1.84 | 2.02 / 2.04 / 2.03 | |
 
-The aim was twice the goodput of fcad07b at MTU 9000. With six servers the medians gave 2.1 times in the first session and **1.7 times in the second, which misses it**. One writer now gets as much
+The aim was twice the goodput of fcad07b at MTU 9000. With six servers the medians gave 2.1 times in the first series and **1.7 times in the second, which misses it**. One writer now gets as much
 as four do, so the servers or the machine bound it, and its own limit has not been seen. At MTU 1500 the aim was 1.5 times, and the medians gave 1.9 and 1.8.
 
 **Open.** Four writers on six saturated servers were 6% slower with lanes than without, and on 18 servers 3% faster. The slower case came first in each round, so
@@ -109,7 +109,7 @@ Bursts of 32 KiB or more are no longer copied. The MAC reads the chunk, and the 
 ## The load generator
 
 It now fills huge pages with a cipher's key stream, where it ran xorshift into small pages. That saves 0.15 to 0.25 CPU s/GB of a writer's 2. Its bytes are as new and as
-incompressible as before. It runs on other threads than the sending, so little of one writer's gain is due to it: **about 60 of the 980 MB/s** in the second session.
+incompressible as before. It runs on other threads than the sending, so little of one writer's gain is due to it: **about 60 of the 980 MB/s** in the second series.
 
 ## Hashing a lone write on four threads: no gain
 
