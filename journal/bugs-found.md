@@ -678,9 +678,9 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 - **Fix:** [a window of questions for each server](questions-per-server.md), and a silent server gets no new transfers until it has caught up with them;
   `repeated_offers_do_not_bury_the_proofs_of_a_slow_majority`, `offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority`.
 
-## Open: `no-majority` when a dozen writers or more share voters' links of 2 Mb/s
+## Open: `no-majority` when dozens of writers share voters' links of 2 Mb/s
 
-- **Showed:** the scenario of the entry above with more writers: in 5 runs of 20 with 12, and in 12 of 16 with 32 or 64.
+- **Showed:** the scenario of the entry above with more writers. At commit b6e2517, 11 runs of 20 with 32 writers, and none of 20 with 12. An earlier commit had 5 of 20 with 12.
 - **Cause:** each writer bounds what it sends to a server, but the sum of 32 such bounds takes over a second at 2 Mb/s.
 - **Not mended yet.** [The journal](questions-per-server.md#what-remains) has what was tried.
 

@@ -52,3 +52,6 @@ So a member that lacks data, with no repair on its way, is asked only through th
 The bound is for each writer. With 16 writers one run of eight still said `no-majority`, and with 32 or 64 writers 12 of 16 did. Each then has about 60 kbit/s
 of the slow link, or less. We tried a window of a single offer for a server whose answers take over 100 ms, and 16 of those 24 runs failed where 13 had. The queue is built in the first
 half-second, before any answer is late, and by first offers, which the window does not hold back.
+
+At commit b6e2517, no run of 20 with 12 writers said it, and 11 of 20 with 32 did. Spacing a transfer's repeats by the last delay of any member whose window is full made that 10 of 20, so we
+left it out. No bound that each writer keeps by itself seems able to hold for any number of writers. The next thing to try is a class of their own for the voters' streams, or the data's class for repeated offers.
