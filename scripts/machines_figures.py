@@ -180,12 +180,19 @@ def describe_overload(run):
         sum(sum(writes["due"][:second]) - sum(writes["acked"][:second]) > least_backlog for writes in writers)
         for second in range(len(acked) + 1)
     ]
+    due = series(run, "due")
+    cluster_behind = [sum(due[:second]) - sum(acked[:second]) > BACKLOG_S * capacity for second in range(len(acked) + 1)]
     for name, seconds in ("overload", range(outage.start)), ("outage", range(outage.stop, len(acked))):
         rates = [acked[second] for second in seconds if behind[second] == behind[second + 1] == len(writers)]
         if len(rates) >= 2:
             end = max(second for second in seconds if behind[second]) + 1
             print(f"The backlog of the {name} {'outlasted' if behind[end] else 'was gone at'} {end} s.", end=" ")
             print(f"For {len(rates)} s every writers' machine had one. Goodput against capacity then:", end=" ")
+            print(f"mean {statistics.mean(rates) / capacity:.0%}, worst 2 s {worst_two_seconds(rates) / capacity:.0%}")
+        # This also has the seconds in which some machines had caught up, and so is the stricter figure.
+        rates = [acked[second] for second in seconds if cluster_behind[second] and cluster_behind[second + 1]]
+        if len(rates) >= 2:
+            print(f"For {len(rates)} s of the {name}'s backlog the writers together were behind:", end=" ")
             print(f"mean {statistics.mean(rates) / capacity:.0%}, worst 2 s {worst_two_seconds(rates) / capacity:.0%}")
     describe_usage(run, 20, 50)
     return describe_soundness(run)
