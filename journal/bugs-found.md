@@ -850,3 +850,17 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Fix:** a replaced copy is no longer a lapse. The log remembers it until the server claims that it is absent; [the options](retries.md) are in the journal.
   The tests are `a_replaced_copy_never_makes_a_restarted_server_claim_everything_again` and `a_replaced_copy_is_reported_absent_with_a_mark_that_covers_its_freeing`.
   The workload and its limits are unchanged.
+
+## After `recover`, a client went on calling a run retired
+
+- **Showed:** by reading the code.
+- **Cause:** clients remember the runs that they have found retired. A successor log may have forgotten a retirement, and then takes writes to that run. A client
+  that had outlived the old log refused them without asking.
+- **Fix:** it forgets those runs when it meets another log; `a_run_is_taken_for_retired_only_until_a_successor_replaces_the_log`.
+
+## Messages changed, and their versions did not
+
+- **Showed:** by reading the code. The runbook allows a rolling upgrade between releases whose packets have the same version.
+- **Cause:** control packets had changed since commit fcad07b and still had its version. The voters' echo had changed since the streams' version was last raised. Old and new
+  nodes would have misread each other.
+- **Fix:** datagrams have version 4 and streams `chunkcast/3`, so such nodes refuse each other. No test notices an encoding that changes without its version.

@@ -122,3 +122,49 @@ The same reviewer read two changes to the system for safety.
 |---|---|
 | The second survey starts after 200 ms (f851507) | Safe. Each floor still needs a cover, and standing sooner skips no check of a vote. One old disk depends on no timer. With two, a third voter may now be silent for 0.8 s, not 1.6 s, which is still above the documented 600 ms. |
 | A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](bugs-found.md). 3db0d0e mends the case that was reproduced: twelve runs then took at most 0.6 s. The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables from earlier in this round no longer open. Those of fcad07b are still upgraded. |
+
+## The third round
+
+A reviewer who had made none of them read every change since 23c7720 to an existing test, the checker, the simulator, the load generator, the report and the search.
+The verdicts come from the diffs, except where a run is named. No workload that existed at 23c7720 changed, and no limit of an existing network or simulator test did.
+
+**Weaker than before.**
+
+| Change | Verdict |
+|---|---|
+| *synced-when-acked* takes a refused put as open for ever (6e39d3f) | The alarm was false, as promise 3 lets such a put take effect later. But nearly every retry follows a refusal, so any later replacement of the holder excused a retry that was acknowledged without its copy. **Narrowed** to a replacement that the log had made by then; `a_refused_put_does_not_excuse_an_unsynced_holder_that_was_replaced_only_later`. |
+| Seeds that wipe three servers have an operator (c86e42a) | Needed by promise 11 if two of them had seats, but the operator also rescued all the other such seeds. **Narrowed:** in every theme it now acts only after two servers have lost their disks while they had seats. |
+| `a_full_cluster_says_so…` gave each put 300 s, not 3 s (e77bd39) | It showed that the refusal comes before the timeout, but no longer that it comes soon. **Restored**, with one more put for the new demand. |
+| The search's test allowed 14 probes, not 9 (b995b1c) | The accuracy that it demands is the same, and the new cases mislead the search on purpose. **Tightened** to 9 when a failure shows the true capacity, and 12 otherwise, which is the most that it takes. So a misled search does need more probes than plain bisection did. |
+| `scripts/machines` judges a backlog only while every writers' machine has one (7c96110) | That leaves out the backlog's tail, where goodput is lowest. **The earlier figure is printed again** beside it. |
+
+**As strict, or needed.**
+
+| Change | Verdict |
+|---|---|
+| A holder whose disk failed may have been replaced, and the log's placement is recorded with a missing copy (6e39d3f) | Sound. Each still needs both a later placement without that holder and a fault at it. |
+| The audit waits for the load's last writes (6e39d3f) | Sound, and a write that never ends is now a complaint. |
+| A simulated server remembers its seat (f749f4b) | Sound. `SeatHost` keeps its seat across a failed read in the same way. |
+| The hand-over from a hung leader is tested in the simulator (611d26f) | Stricter. With the fix taken out, the new test fails, though on only some of its ten seeds (first on seed 8). The old one passed without the fix. |
+| `freed_space_comes_back…` (7cbbbd9) | It has the workload and limit of fcad07b again, and two more demands. |
+| The two tests of the voter's quota (e748b92) | The margin moved from the voter to the store, and their figures moved with it. The voter's test gained a step for its hysteresis. Both were written in this round. |
+| A frame that is refused as `retired` stops waiting (d88c5f4) | It is still lost, so no verdict on lost frames changes. The percentiles of runs with such frames are lower than before, and cannot be compared with older ones. |
+| A probe of the search stops at its first lost frame (b995b1c) | As strict. It stops only for a frame that the report counts as lost, so such a probe cannot hold. Its other figures are those of a shorter run. |
+| Payloads come from a cipher's key stream, and the read-back keeps more reads open (896afb9, 5caa5df) | As strict. The bytes are still new and incompressible. |
+| The load's operator retries the retirement of an empty run (f70b7fa) | Stricter: more retirements race with late writes. |
+| Two unit tests expect `Absent` and `Freed`, and two allow for deferred small claims (834ac93, b4082a2) | They follow the changed protocol, with no looser limit beyond the intended millisecond. |
+| The simulator lowers two costs and models more threads (b8f0867) | The two costs follow a fit to the rewritten code. **The evidence is partial:** three costs that the fit found higher than the model were left alone, as were two that it found lower; the second thread's 0.7 was not measured; and no whole simulated run was compared with a real one afterwards. So `fast_links.rs` and `larkspur-dense.toml` are a model's results. The overload tests did not need the change: all six pass with the old costs and one thread, and with the new model, and in both their undefended runs still collapse. |
+
+The same reviewer read the riskiest changes to the system.
+
+| Change | Verdict |
+|---|---|
+| Clients remember retired runs (d88c5f4) | **A wrong answer after `recover`, now mended;** see [bugs-found.md](bugs-found.md). |
+| The voters' echo carries a floor (66c11f6) | Safe. It decides only between `busy` and `no-majority`, and no vote or read rests on it. **But its encoding changed under the same version**, which is mended too. |
+| Writing ahead | Safe. The bytes that are hashed are frozen and are the ones written, and the last block, the sync and the journal all follow the digest's match. A dropped reservation leaves no gap. The locks are taken in one order. |
+| `PrefixBuffer`, streaming copies and gathered sends | No unsoundness found by reading. They were not run under Miri. |
+| Receiving on two threads | The reader's lock is never asked for under the core's, and the loop cannot sleep over a late delivery. |
+| Sending lanes | Only the event loop gives out counts, a range at a time, so no nonce repeats. A packet that falls behind the replay window counts as lost. |
+| Freeing files gradually | Safe. The name's removal is synced before the file shrinks, a file with another link is spared, and a read that meets a shrunken segment looks at the index again. |
+| Deferred claims, and the log in pages | Safe. The first changes only when a batch is proposed, and the second is tested against a plain queue. |
+| Claims of absence (834ac93) | Safe. The rule treats them as damage wherever a place could be given, and the mark that they carry follows the journal's sync. |
