@@ -849,6 +849,7 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
   at 100 MB/s. Four of the six other servers that lost power did the same, but they held half as much and finished in time.
 - **Fix:** a replaced copy is no longer a lapse. The log remembers it until the server claims that it is absent; [the options](retries.md) are in the journal.
   The tests are `a_replaced_copy_never_makes_a_restarted_server_claim_everything_again` and `a_replaced_copy_is_reported_absent_with_a_mark_that_covers_its_freeing`.
+  Later commits reshuffled the seed, so the proof was made on b8f0867. It fails there in the same way, with lapses on all seven servers, and passes with only this fix added, with none.
   The workload and its limits are unchanged.
 
 ## After `recover`, a client went on calling a run retired

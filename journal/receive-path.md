@@ -84,4 +84,11 @@ The simulator, [fitted again](simulated-processors.md#fitted-again-to-the-new-da
 3. **Saturated servers reported a load of 33%**, so nobody narrowed, and goodput stayed at 80%. The only sign had been data that waits in the socket, and writers now keep too few chunks open to build such a queue.
    The event loop now tells the core how long it spends on receiving. Counting a fully busy thread as a load of 0.7 just held the rate, and 0.85 also clears a backlog.
 
+With seeds 1 to 3 at commit 1d4ab72, the median write waits 32, 56 and 57 ms, and 73 to 75% of transfers are narrowed. Counting a busy thread as a load of 1.0 gave 14, 16 and 14 ms
+with 87% narrowed, and took 4% less processor time. The p99, which the faults set, was 354, 348 and 282 ms against 300, 449 and 326. Writers would then give up their spares
+from a thread that is half busy, and that has not been measured on real machines, so the factor stays at 0.85.
+
+That workload's reads that find nothing are no fault. A reader asks for the frame that was due 200 ms ago. In a run with a long backlog, 8,410 of 10,000 found nothing: 6,898 came
+before the put had begun, 1,512 while it was open, and none after its acknowledgement.
+
 [docs/scale.md](../docs/scale.md#larkspur-on-60-servers) has the result.
