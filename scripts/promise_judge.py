@@ -11,7 +11,8 @@ from types import SimpleNamespace
 REFUSE_WITHIN_S = 2  # Promise 8.
 LONGEST_STALL_S = 4  # Promise 7.
 LINGER_S = 2  # How long after its end a fault may still cause a refusal.
-RESTART_S = 3  # How long a restarted server may take to start and to rejoin.
+RESTART_S = 1  # How long a restarted server may take to start (docs/simulator.md).
+REJOIN_S = RESTART_S + 2  # How long a restarted voter may then need the other voters (the same).
 RATE_WINDOW_S, RATE_BURST_BYTES = 0.1, 256 * 1024  # Promise 14.
 VOTER_RESERVE_BYTES = 192 << 20
 
@@ -74,7 +75,7 @@ class Record:
             self.peaks.append(it)
 
     def set_room(self, servers, disk_bytes):
-        self.room = servers * disk_bytes - 5 * min(disk_bytes, VOTER_RESERVE_BYTES)
+        self.room = servers * disk_bytes - 5 * min(disk_bytes / 4, VOTER_RESERVE_BYTES)
 
     def add_fault(self, kind, targets, start, applied, voters):
         """It may hold from `start` and surely does from `applied`, until `end`."""
@@ -112,6 +113,7 @@ class Judge:
         self.record, self.faults = record, record.faults
         self.broken, self.stories = defaultdict(list), defaultdict(list)
         self.retire_asked, self.retire_done, self.seen = {}, {}, Counter()
+        self.slowest_refusal = 0
         for call in record.calls:
             if call.verb != "retire":
                 self.stories[call.id].append(call)
@@ -141,7 +143,8 @@ class Judge:
 
     def summary(self):
         answers = Counter(call.answer for call in self.record.calls) + self.seen
-        return ", ".join(f"{count} {answer}" for answer, count in answers.most_common())
+        counts = ", ".join(f"{count} {answer}" for answer, count in answers.most_common())
+        return counts + (f"; slowest refusal {self.slowest_refusal:.2f} s" if self.slowest_refusal else "")
 
     # What the faults did.
 
@@ -178,10 +181,16 @@ class Judge:
         return max(earlier, key=lambda it: it.start).voters if earlier else ()
 
     def may_lack_majority(self, host, start, end):
+        """Three voters must have been away at the same moment, which may be up to LINGER_S earlier."""
         voters = self.voters_at(end)
-        return (
-            len(self.may_be_away(voters, host, start, end) | self.may_await_others(voters, start, end)) >= 3
-        )
+        waiting = self.may_await_others(voters, start, end)
+        faults = [it for it in self.faults if self.is_in_effect(it, start, end)]
+        for latest in faults:
+            together = [it for it in faults if it.start <= latest.start <= self.effect_ends(it) - LINGER_S]
+            away = {voter for it in together for voter in filter(self.out_of_reach(it, host), voters)}
+            if len(away | waiting) >= 3:
+                return True
+        return False
 
     def may_await_others(self, voters, start, end):
         """Promises 10 and 11: a restarted voter needs three others, so it waits while two are away."""
@@ -191,7 +200,7 @@ class Judge:
                 continue
             for restart in self.faults:
                 is_too_recent = (
-                    restart.start < outage.end and outage.start < restart.end + restart.slack + RESTART_S
+                    restart.start < outage.end and outage.start < restart.end + restart.slack + REJOIN_S
                 )
                 if restart.kind in STOPS and is_too_recent and restart.start <= end:
                     waiting |= set(restart.targets) & set(voters)
@@ -207,8 +216,15 @@ class Judge:
             for fault in self.faults
         )
 
+    def was_stopped(self, host, start, end):
+        """Whether the client itself was frozen or dead for some of this time."""
+        return any(
+            host in it.targets and it.kind != "partition" and it.start < end and start < it.end + it.slack
+            for it in self.faults
+        )
+
     def may_be_full(self, time):
-        """Open segments may take half of the room (docs/storage.md). A full cluster lets writes wait."""
+        """Open segments may take half of the room (docs/storage.md)."""
         sizes = {
             call.id: call.sent[1]
             for call in self.record.calls
@@ -261,12 +277,29 @@ class Judge:
                 self.expect(not is_cut_off, "5: not-found needs a majority", call)
             elif call.answer not in SUCCESSES and call.answer != "retired":
                 self.judge_refusal(call, successes)
-            if call.verb == "put" and call.end - call.start > REFUSE_WITHIN_S:
-                is_cut_off = self.surely_lacks_majority(call.host, call.start, call.start + REFUSE_WITHIN_S)
-                self.expect(not is_cut_off, "8: a minority refuses within 2 s", call)
+            if call.verb == "put":
+                self.judge_write_in_minority(call)
         if successes and lost_at == math.inf and run_of(id) not in self.retire_asked:
             is_read_back = any(it.answer == "read" and it.end >= self.record.healed for it in story)
             self.expect(is_read_back, "1: an acknowledged chunk survives", story)
+
+    def judge_write_in_minority(self, call):
+        """The 2 s run from the call or from the cut, whichever is later. After them, `busy` is wrong too."""
+        for fault in self.faults:
+            cut = fault.applied + 1e-6
+            if call.end < cut or call.start > fault.end:
+                continue
+            since = max(call.start, cut)
+            if self.was_stopped(call.host, cut, call.end):
+                continue
+            if call.end - since > REFUSE_WITHIN_S:
+                is_cut_off = self.surely_lacks_majority(call.host, since, since + REFUSE_WITHIN_S)
+                self.expect(not is_cut_off, "8: a minority refuses within 2 s", call)
+            if call.answer == "busy":
+                is_cut_off = self.surely_lacks_majority(call.host, call.end - REFUSE_WITHIN_S, call.end)
+                self.expect(not is_cut_off, "8: a minority says no-majority, not busy", call)
+            elif call.answer == "no_majority" and self.surely_lacks_majority(call.host, since, call.end):
+                self.slowest_refusal = max(self.slowest_refusal, call.end - since)
 
     def judge_placement(self, call, successes):
         self.expect(len(set(call.holders)) == 3, "1: three distinct holders", call)
@@ -345,13 +378,17 @@ class Judge:
                 self.expect(stored == ack.sent, "1: a committed record names it", ack)
 
     def judge_progress(self):
-        """Promises 7 and 14: a writer that has a majority keeps having writes settled, whatever the load."""
+        """Promises 7 and 14: a writer that has a majority keeps having writes settled, whatever the load.
+
+        A full cluster may refuse them instead, but it may not be silent (docs/runbooks.md).
+        """
         puts = defaultdict(list)
         for call in self.record.calls:
             if call.verb == "put":
                 puts[call.host].append(call)
         for host, calls in puts.items():
             settled = sorted(it.end for it in calls if it.answer in ("acked", "conflict", "retired"))
+            refused = sorted(it.end for it in calls if it.answer == "busy")
             # The writer was waiting in a whole second if a call was open or was refused in it.
             waiting = {second for call in calls for second in range(int(call.start), int(call.end) + 1)}
             for start in sorted(waiting):
@@ -361,11 +398,12 @@ class Judge:
                 ):
                     continue
                 count = bisect.bisect(settled, end) - bisect.bisect(settled, start)
-                self.expect(
-                    count or self.may_be_full(start),
-                    "7: a majority goes on writing",
-                    f"{host} from {start} to {end} s",
-                )
+                if count:
+                    continue
+                evidence = f"{host} from {start} to {end} s"
+                self.expect(self.may_be_full(start), "7: a majority goes on writing", evidence)
+                was_refused = bisect.bisect(refused, end) > bisect.bisect(refused, start)
+                self.expect(was_refused, "14: a writer that gets nowhere is told so", evidence)
 
 
 if __name__ == "__main__":
