@@ -339,7 +339,7 @@ impl Leg {
         if !self.has_credit() {
             let blocked_for = now - *self.blocked_since.get_or_insert(now);
             let allowed = |member: &Member| {
-                let is_crowded = shared.peers[member.server].is_crowded(now, patience);
+                let is_crowded = shared.peers[member.server].is_crowded();
                 if is_crowded { patience + LONGEST_PORT_QUEUE } else { patience }
             };
             self.leave_out(|member| member.limit <= sent && blocked_for >= allowed(member));

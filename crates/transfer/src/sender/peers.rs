@@ -116,10 +116,6 @@ impl Peer {
         self.takes_writes && self.health == Health::Good && now >= self.rests_until
     }
 
-    pub fn is_listed_as_full(&self) -> bool {
-        self.listed_as_full
-    }
-
     pub fn is_silent(&self) -> bool {
         self.health == Health::Silent
     }
@@ -143,14 +139,9 @@ impl Peer {
         self.load >= CROWDED_LOAD && self.report_age(now) < LOAD_LIFE
     }
 
-    /// Whether credit that is late has probably been held up by other writers' data at its port.
-    ///
-    /// The load is measured against an estimate of the capacity. While that overshoots, a port has both
-    /// its longest queue and a low load. So it is enough that the server has answered within `patience`,
-    /// as answers overtake the queue.
-    pub fn is_crowded(&self, now: Time, patience: Duration) -> bool {
-        let is_shared = self.capacity.is_finite() && self.capacity > 2.0 * self.share;
-        is_shared && (self.load >= CROWDED_LOAD || self.report_age(now) < patience)
+    /// Whether its port is nearly full, and mostly with other writers' data.
+    pub fn is_crowded(&self) -> bool {
+        self.load >= CROWDED_LOAD && self.capacity.is_finite() && self.capacity > 2.0 * self.share
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -485,15 +476,6 @@ mod tests {
         assert_eq!([slow(&peers, 200_000), slow(&peers, 4_000_000)], [0, 1]);
         peers[servers[0]].load = 0.9;
         assert_eq!(slow(&peers, 200_000), 1);
-    }
-
-    #[test]
-    fn a_shared_port_that_answers_is_crowded_although_it_overestimates_its_capacity() {
-        let heard_at = Some(Time::ZERO);
-        let peer = Peer { capacity: 19e6, share: 1.5e6, load: 0.57, heard_at, ..Peer::unknown(1) };
-        let patience = Duration::from_millis(15);
-        assert!(peer.is_crowded(Time::ZERO + patience / 2, patience));
-        assert!(!peer.is_crowded(Time::ZERO + patience, patience));
     }
 
     #[test]

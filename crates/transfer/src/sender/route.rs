@@ -260,9 +260,6 @@ impl Outlook<'_> {
         if halves.first().is_some_and(|(_, route)| route.servers.iter().any(in_all)) {
             halves.extend(mended);
         }
-        if !halves.is_empty() {
-            halves.extend(groups.iter().filter_map(|group| self.narrowed_by_full_members(group)));
-        }
         let wholes = groups.iter().filter_map(|group| self.whole(group));
         cheapest(halves.into_iter()).or_else(|| cheapest(wholes))
     }
@@ -304,22 +301,6 @@ impl Outlook<'_> {
             + self.disks_cost(&servers);
         let route = Route { to: group.lanes[0], servers, narrowed: false, replaced: None };
         (route.servers.len() >= REPLICAS).then_some((cost, route))
-    }
-
-    /// A whole group that has full members, costed as a rival to the halves. One full server spoils a
-    /// half for good, so a server whose partners are all full would otherwise never get a chunk. The
-    /// ports of full servers have no chunks to keep, so only the others count, each as much as in a half.
-    fn narrowed_by_full_members(&self, group: &Group) -> Option<(f64, Route)> {
-        let is_full = |id: &&ServerId| self.peers[**id].is_listed_as_full();
-        let full = group.members.iter().filter(is_full).count();
-        if full == 0 {
-            return None;
-        }
-        let (_, route) = self.whole(group)?;
-        let slow = self.peers.slow_among(self.now, &route.servers, self.bound, self.bytes).len();
-        let missing = group.members.len().saturating_sub(route.servers.len() + full);
-        let ports = self.ports_cost(&route.servers) + FLAW_COST * (missing + slow) as f64;
-        Some((ports / REPLICAS as f64 + self.disks_cost(&route.servers), route))
     }
 
     /// The halves of `group` that are worth narrowing to, with their costs.
@@ -381,61 +362,4 @@ fn mix(mut x: u64) -> u64 {
     x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ x >> 31
-}
-
-#[cfg(test)]
-mod tests {
-    use chunkcast_wire::{GroupId, Location, Report};
-    use rand::SeedableRng;
-
-    use super::*;
-
-    #[test]
-    fn a_server_whose_partners_are_full_gets_chunks_while_the_other_ports_are_crowded() {
-        let location = |n: u16| Location {
-            server: ServerId(n),
-            rack: n,
-            addr: Addr::new(u32::from(n).into(), 1),
-        };
-        let locations: Vec<Location> = (0..9).map(location).collect();
-        let mut map = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &locations, &[]);
-        for (id, members) in [(0, [0, 1, 2, 3, 4, 5]), (1, [0, 6, 7, 1, 2, 8])] {
-            let members = members.map(ServerId).to_vec();
-            map.groups.insert(GroupId(id), chunkcast_wire::Group { members });
-        }
-        let (mut peers, stranded) = (Peers::new(1), ServerId(6));
-        peers.set_map(&map);
-        for server in (0..9).map(ServerId).cycle().take(900) {
-            let (share_kb_s, load_percent) =
-                if server == stranded { (12_000, 0) } else { (3000, 98) };
-            let report = Report {
-                server,
-                echo: None,
-                arrived: None,
-                refusal: None,
-                share_kb_s,
-                capacity_kb_s: 12_000,
-                load_percent,
-                disk_us: 0,
-            };
-            peers.on_report(Time::ZERO, &report, Duration::from_millis(10));
-        }
-        let chosen = |peers: &Peers| {
-            let mut outlook = Outlook {
-                now: Time::ZERO,
-                peers,
-                bound: 12e6,
-                bytes: 1 << 20,
-                engaged: &[],
-                heard_since: None,
-                rng: &mut SmallRng::seed_from_u64(1),
-                passed_over: Vec::new(),
-            };
-            let router = Router::new(&map);
-            outlook.idlest(&router.groups.iter().collect::<Vec<_>>(), true).unwrap().servers
-        };
-        assert_eq!(chosen(&peers), [0, 6, 7].map(ServerId));
-        peers.set_full(Time::ZERO, &[0, 7, 8].map(ServerId));
-        assert_eq!(chosen(&peers), [6, 1, 2].map(ServerId));
-    }
 }

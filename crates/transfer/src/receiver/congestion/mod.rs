@@ -44,10 +44,6 @@ const RATE_MEMORY_SECONDS: f64 = 0.2;
 
 /// A queue must stand for this many intervals. One may be a process that did not run.
 const STANDING_INTERVALS: u32 = 2;
-/// It must also stand while this many bytes arrive, or for this long. Two intervals of jumbo frames
-/// have that many. Two of small packets are only four bursts, which one stall of a host can delay.
-const STANDING_BYTES: f64 = 20.0 * LEAST_BURST_BYTES;
-const STANDING_SECONDS: f64 = 0.1;
 /// A measured capacity of at least this part of the limit is averaged with it, as both are noisy.
 const NEAR_THE_LIMIT: f64 = 0.7;
 /// Loss never cuts the limit under this part of what still arrives. Losses show late, so they go on
@@ -109,34 +105,8 @@ pub struct CongestionController {
     /// The sum of all shares, as a multiple of the limit.
     overbooking: f64,
     share: f64,
-    standing: StandingQueue,
-}
-
-/// The latest run of intervals that have all had a standing queue.
-#[derive(Clone, Copy, Default)]
-struct StandingQueue {
-    intervals: u32,
-    bytes: f64,
-    seconds: f64,
-}
-
-impl StandingQueue {
-    fn update(&mut self, signal: &CongestionSignal) {
-        if signal.standing_queue > 1.0 {
-            self.intervals = self.intervals.saturating_add(1);
-            self.bytes += signal.rate * signal.seconds;
-            self.seconds += signal.seconds;
-        } else {
-            *self = StandingQueue::default();
-        }
-    }
-
-    /// Whether it has stood so long that the rate of arrivals is the path's capacity. A shorter queue
-    /// is only drained, which costs nothing once it has gone.
-    fn shows_capacity(&self) -> bool {
-        self.intervals >= STANDING_INTERVALS
-            && (self.bytes >= STANDING_BYTES || self.seconds > STANDING_SECONDS)
-    }
+    /// How many intervals in a row have had a standing queue.
+    standing_intervals: u32,
 }
 
 impl CongestionController {
@@ -149,7 +119,7 @@ impl CongestionController {
             drain: Drain { proportional: 1.0, backoff: 1.0 },
             writers: 0,
             overbooking: 1.0,
-            standing: StandingQueue::default(),
+            standing_intervals: 0,
         }
     }
 
@@ -209,11 +179,12 @@ impl CongestionController {
     }
 
     fn on_signal(&mut self, signal: &CongestionSignal) {
-        self.standing.update(signal);
+        self.standing_intervals =
+            if signal.standing_queue > 1.0 { self.standing_intervals.saturating_add(1) } else { 0 };
         let held_back_writers = (self.limit.value / self.share).min(self.writers as f64);
-        self.limit.update(signal, self.standing, held_back_writers);
+        self.limit.update(signal, self.standing_intervals, held_back_writers);
         self.update_overbooking(signal);
-        self.drain.update(signal, self.standing.intervals);
+        self.drain.update(signal, self.standing_intervals);
         self.path.expect_wait(self.limit.wait_at_own_port());
         self.update_share();
     }
@@ -230,7 +201,7 @@ impl CongestionController {
             self.overbooking += OVERBOOKING_GAIN * error.min(self.overbooking);
         }
         self.overbooking = self.overbooking.min(writers).min(MOST_OVERBOOKING);
-        if self.standing.intervals > 0 {
+        if self.standing_intervals > 0 {
             self.overbooking *= OVERBOOKING_DECREASE;
         }
         self.overbooking = self.overbooking.max(TARGET_LOAD);
@@ -267,7 +238,7 @@ impl RateLimit {
         }
     }
 
-    fn update(&mut self, signal: &CongestionSignal, standing: StandingQueue, writers: f64) {
+    fn update(&mut self, signal: &CongestionSignal, standing_intervals: u32, writers: f64) {
         let gain = (signal.seconds / RATE_MEMORY_SECONDS).min(1.0);
         self.smoothed_rate += gain * (signal.rate - self.smoothed_rate);
         // The smoothed rate lags behind a sudden load, which two intervals in a row confirm.
@@ -278,12 +249,12 @@ impl RateLimit {
         let is_used = self.value * (1.0 - lost) < USED_WITHIN * rate;
         let lost_too_many = signal.excess_losses > 0.0;
 
-        if standing.shows_capacity() {
+        if standing_intervals >= STANDING_INTERVALS {
             self.on_standing_queue(signal.rate.max(self.previous_rate));
         } else if lost_too_many || (signal.busy && is_used) {
             self.follow_loss(signal, rate, writers);
         }
-        if standing.intervals > 0 || (signal.busy && lost_too_many) {
+        if standing_intervals > 0 || (signal.busy && lost_too_many) {
             self.seconds_since_congestion = 0.0;
         } else {
             self.seconds_since_congestion += signal.seconds;
@@ -291,7 +262,7 @@ impl RateLimit {
         // Loss with no queue has had its cut, which is all that it can justify: it may be the path's
         // own and not yet known as that, and a port that stays far down is slow to learn it.
         let loss_may_be_random = !signal.busy && !self.in_startup;
-        if standing.intervals == 0 && (!lost_too_many || loss_may_be_random) {
+        if standing_intervals == 0 && (!lost_too_many || loss_may_be_random) {
             self.probe(signal, is_used);
         }
         self.value = self.value.clamp(LEAST_RATE, self.link.min(MOST_RATE));

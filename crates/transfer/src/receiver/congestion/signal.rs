@@ -11,9 +11,7 @@
 //! before a queue stands in it. But a bad cable also loses packets, and slowing down does not cure
 //! that. So the loss that happens while most packets meet no queue is taken to be the path's own
 //! (Cen, Cosman and Voelker, "End-to-End Differentiation of Congestion and Wireless Losses", 2003),
-//! and only loss well above it is reported. A host that is short of processor time makes every packet
-//! wait, so loss must also recur before it is reported: a full buffer goes on overflowing, and a brief
-//! outage does not.
+//! and only loss well above it is reported.
 
 use std::time::Duration;
 
@@ -75,9 +73,6 @@ const RANDOM_LOSS_PRIOR_PACKETS: f64 = 128.0;
 const MOST_WEIGHT_PACKETS: f64 = 50.0;
 /// Tolerance that goes unused is saved for this many packets, because losses come unevenly.
 const LOSS_BUDGET_PACKETS: f64 = 64.0;
-/// Loss is isolated if none came in this many packets before it. A path that loses what is tolerated
-/// while it is busy has such a run once in a hundred times.
-const ISOLATING_PACKETS: f64 = 512.0;
 
 /// What one measurement interval says about the path. Rates are in wire bytes a second.
 pub struct CongestionSignal {
@@ -148,24 +143,6 @@ impl MovingAverage {
     }
 }
 
-/// Tells a single loss event, such as a brief outage, from loss that recurs.
-#[derive(Default)]
-struct LossHistory {
-    packets_since_loss: f64,
-    event_began_last_interval: bool,
-}
-
-impl LossHistory {
-    /// Records an interval, and returns whether it belongs to an isolated event. An event takes in the
-    /// next interval too, because each transfer shows its gap only when its next packet arrives.
-    fn is_isolated(&mut self, packets: f64, losses: f64) -> bool {
-        let begins = losses > 0.0 && self.packets_since_loss >= ISOLATING_PACKETS;
-        self.packets_since_loss =
-            if losses > 0.0 { 0.0 } else { self.packets_since_loss + packets };
-        std::mem::replace(&mut self.event_began_last_interval, begins) || begins
-    }
-}
-
 /// Measures the path into one server. Delays are in seconds unless their names say otherwise.
 pub struct PathMonitor {
     interval: Interval,
@@ -181,7 +158,6 @@ pub struct PathMonitor {
     random_loss: MovingAverage,
     /// A token bucket of losses that are tolerated.
     loss_budget: f64,
-    loss_history: LossHistory,
     bunching_us: u32,
     peak_delay_us: u32,
     peak_faded_at: Time,
@@ -205,7 +181,6 @@ impl PathMonitor {
                 memory: RANDOM_LOSS_MEMORY_PACKETS,
             },
             loss_budget: 0.0,
-            loss_history: LossHistory::default(),
             bunching_us: 0,
             peak_delay_us: 0,
             peak_faded_at: Time::ZERO,
@@ -375,7 +350,6 @@ impl PathMonitor {
         if !busy && interval.is_timed() && packets > 0.0 {
             self.random_loss.add((losses / packets).min(1.0), packets.min(MOST_WEIGHT_PACKETS));
         }
-        let losses = if self.loss_history.is_isolated(packets, losses) { 0.0 } else { losses };
         let balance = self.loss_budget + tolerated * packets - losses;
         self.loss_budget = balance.clamp(0.0, tolerated * LOSS_BUDGET_PACKETS);
         self.loss_budget - balance

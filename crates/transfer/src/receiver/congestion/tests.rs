@@ -111,7 +111,7 @@ fn ports_that_see_the_same_losses_come_to_the_same_limit() {
     for interval in 0..2000 {
         for limit in &mut limits {
             let excess_losses = if interval % 8 == 0 { 1.0 } else { 0.0 };
-            limit.update(&busy_interval(limit, excess_losses), StandingQueue::default(), 10.0);
+            limit.update(&busy_interval(limit, excess_losses), 0, 10.0);
         }
     }
     let [low, high] = limits.map(|limit| limit.value);
@@ -122,7 +122,7 @@ fn ports_that_see_the_same_losses_come_to_the_same_limit() {
 fn one_loss_costs_little_and_many_cost_a_fifth_at_most() {
     for (excess_losses, least) in [(1.0, 0.95), (100.0, 0.8)] {
         let mut limit = settled_at(10e6);
-        limit.update(&busy_interval(&limit, excess_losses), StandingQueue::default(), 1.0);
+        limit.update(&busy_interval(&limit, excess_losses), 0, 1.0);
         assert!((least * 10e6..10e6).contains(&limit.value), "{}", limit.value);
     }
 }
@@ -159,7 +159,7 @@ fn a_limit_that_is_far_down_grows_through_light_excess_loss_only_with_no_queue()
     for busy in [false, true] {
         let mut limit = settled_at(1e6);
         let signal = CongestionSignal { seconds: 0.1, busy, ..busy_interval(&limit, 1.0) };
-        limit.update(&signal, StandingQueue::default(), 1.0);
+        limit.update(&signal, 0, 1.0);
         assert_eq!(limit.value > 1e6, !busy, "{}", limit.value);
     }
 }
@@ -170,37 +170,7 @@ fn what_the_path_loses_counts_as_use_of_a_limit_that_is_far_down() {
         let rate = 0.6 * value;
         let mut limit = RateLimit { value, seconds_since_congestion: 0.0, ..settled_at(rate) };
         let idle = CongestionSignal { rate, busy: false, ..busy_interval(&limit, 0.0) };
-        limit.update(&CongestionSignal { random_loss: 0.2, ..idle }, StandingQueue::default(), 1.0);
+        limit.update(&CongestionSignal { random_loss: 0.2, ..idle }, 0, 1.0);
         assert_eq!(limit.value > 1.1 * value, grows, "{}", limit.value);
     }
-}
-
-/// The least capacity of a 100 Mb/s port that gets 1,500-byte packets at 6 MB/s, each of which `seen`
-/// gives a delay and a loss.
-fn least_capacity_at_half_load(seen: impl Fn(u64) -> (u32, u32)) -> f64 {
-    let mut port = CongestionController::new(Some(100_000_000));
-    port.set_writers(1);
-    let capacities = (1..=12_000).map(|n| {
-        let (delay_us, lost) = seen(n);
-        port.on_packet(Time(n * 250_000), 1500, Some(delay_us), lost);
-        port.capacity()
-    });
-    capacities.fold(f64::INFINITY, f64::min)
-}
-
-#[test]
-fn brief_outages_cut_nothing_on_a_jittery_host_but_loss_that_recurs_does() {
-    let jitter_us = |n: u64| if n.is_multiple_of(12) { 0 } else { 3000 };
-    let outages = |n| (jitter_us(n), if matches!(n % 2000, 1000 | 1006) { 6 } else { 0 });
-    assert_eq!(least_capacity_at_half_load(outages), 12.5e6);
-    let overflow = |n| (jitter_us(n), if n > 1000 && n % 100 == 0 { 6 } else { 0 });
-    assert!(least_capacity_at_half_load(overflow) < 6e6);
-}
-
-#[test]
-fn a_queue_of_small_packets_shows_the_capacity_only_if_it_lasts() {
-    let queued_for =
-        |packets: u64| move |n: u64| (if n % 2000 >= 2000 - packets { 8000 } else { 0 }, 0);
-    assert_eq!(least_capacity_at_half_load(queued_for(48)), 12.5e6);
-    assert!(least_capacity_at_half_load(queued_for(200)) < 6.1e6);
 }
