@@ -71,6 +71,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Large chunks at and above the disks' peak](disks-at-their-peak.md)
 - [Ten thousand small writes a second](small-writes.md)
 - [What 600 servers showed that the simulator did not](scale.md)
+- [Why goodput sank under overload on 40 machines](overload-on-many-machines.md)
 
 ## The laboratory
 

@@ -865,3 +865,16 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Cause:** control packets had changed since commit fcad07b and still had its version. The voters' echo had changed since the streams' version was last raised. Old and new
   nodes would have misread each other.
 - **Fix:** datagrams have version 4 and streams `chunkcast/3`, so such nodes refuse each other. No test notices an encoding that changes without its version.
+
+## Through relays, readers shared one relay and their reads timed out
+
+- **Showed:** on 48 virtual machines at commit 938ccb5. In three read-backs of 4 MB chunks by eight machines, reads ended as `unavailable` after 10 s although their holders were in reach:
+  4, 286 and 112 violations. After a first fix, one read-back of twelve at commit 1c43595 still had 102, all that we looked at being reads refused as `busy`. No read gave wrong bytes.
+- **Cause:** every client without a place used the first relay. The first fix drew one relay for each client, and readers could still draw the same one.
+- **Fix:** each stream draws its own; `an_anonymous_client_spreads_its_streams_over_the_relays`. [The journal](overload-on-many-machines.md#every-reader-used-the-first-relay) has more.
+
+## Under overload through relays, goodput sank and one server took 2.3 times the mean
+
+- **Showed:** `scripts/machines overload` on 40 virtual machines, and before that in a run whose goodput was 84% of its probe's.
+- **Cause and fix:** the voters' machines were crowded with chunks, and a queue in a writer's relay made servers look slow. See [the journal](overload-on-many-machines.md).
+  The tests are `a_slow_log_spares_every_server_of_a_voters_machine_and_no_other` and `a_port_with_room_is_slow_only_for_a_transfer_that_it_would_delay`.
