@@ -878,3 +878,17 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Showed:** `scripts/machines overload` on 40 virtual machines, and before that in a run whose goodput was 84% of its probe's.
 - **Cause and fix:** the voters' machines were crowded with chunks, and a queue in a writer's relay made servers look slow. See [the journal](overload-on-many-machines.md).
   The tests are `a_slow_log_spares_every_server_of_a_voters_machine_and_no_other` and `a_port_with_room_is_slow_only_for_a_transfer_that_it_would_delay`.
+
+## Open: with 160 servers, goodput is under 90% in the first 2 s after an outage
+
+- **Showed:** in five of [six runs on 40 virtual machines](../docs/scale.md#overload-and-an-outage-with-160-servers), at 52 to 87% of the load.
+- **Cause:** in the two logs that we read, a leader was elected 0.5 and 0.7 s after the three frozen voters woke. A voter does not count the time that it slept, so it
+  waits a whole election timeout of 250 to 400 ms anew. We do not know where the rest goes. The writers' windows then start from their minimum.
+- **Not mended.**
+
+## Open: a leader whose machine has no time to spare keeps its seat, and once stalled for a second
+
+- **Showed:** in the third of those runs by unicast, which carried 80% of its probe's 130,000 chunks a second, and 68% after the outage. Nothing was acknowledged in one second, with no election. No promise was broken.
+- **Cause:** the leader's machine was at its limit while the other voters' had room, and it sent about 650 bytes for each chunk. Before the stall, the thread that saves checkpoints had run at a third of its usual share for
+  some seconds, and after it at twice. So we take it that the bound of a million unsaved records was reached, which stops the log from being applied. We have not confirmed that.
+- **Not mended.**

@@ -42,7 +42,7 @@ and that cost outweighed both the bound on load and the relief of the log. We to
 | All of these | 110,000 | 101,000 |
 
 Ignoring them is no option on a real switch. But a port of 50 MB/s delays a batch of 200 kB by 4 ms, which is not worth avoiding. So **a port that has room is no longer slow for a
-transfer that it carries within 10 ms**. A full port is avoided as before. That ended the sinking and the imbalance.
+transfer that it carries within 10 ms**. A full port is avoided as before. In three runs since, no server took over 1.6 times the mean, and goodput was 94 to 100% of the probe's while every writers' machine had a backlog.
 
 The estimates themselves are still too low, and their pacing still seems to cost about a tenth through relays. The proper cure is to ask that a standing queue show in the packets of more
 than one writer. We have not tried it, since it changes congestion control for every workload.
@@ -53,7 +53,7 @@ A client with no place in the fabric, which is every client outside a workload, 
 fifteen nothing. We first blamed the read-back's 64 open reads, and raised that to 1,024 for small chunks. By unicast that took it from 56,000 reads a second to 114,000, but through relays the one relay stayed the limit.
 
 Drawing one relay for each client was not enough either. Some of eight readers drew the same one, or a slow one, and in one run of twelve two of them got only 50 MB/s and had reads of 4 MB
-refused as `busy`. Now each stream draws its own relay.
+refused as `busy`. Now each stream draws its own relay. Nine read-backs since took 4 s each, against 35 s at first and 11 to 37 s in between.
 
 ## Two faults of the experiment
 

@@ -77,4 +77,4 @@ ended. It keeps 2,048 now: one client's 19,441 small reads took 9 s, where they 
 ## Not done
 
 Goodput at 192 machines is 72% of linear because writers narrow less there, and relays pay for each copy. We did not tune narrowing for it, as a switch does not have that cost.
-A later run with `--transport wide` at each size, which takes narrowing out of the comparison, [gave 93%](../docs/scale.md#goodput-flat-out).
+A later run with `--transport wide` at each size, which takes narrowing out of the comparison, [gave 94%](../docs/scale.md#goodput-flat-out).
