@@ -819,6 +819,7 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Showed:** in the same run, server 11 held 48 MB when the other six held 129 to 156 MB and were full. With only one server left that had room, no write could be placed.
 - **Cause, from the placements and by reading:** the ports were busy, and a writer narrows only to a half whose three members are all usable. With five of twelve servers full, nearly all narrowed
   transfers went to two such halves, and server 11 was in neither. No promise covers the balance, but such a cluster is full sooner than it need be.
+- **Not mended.** Commit `63b140c` lets a whole group with full members compete with the halves, and has a unit test. It was removed with the changes beside it, before the failing scenario had been run with it.
 
 ## A lost verdict cost 500 ms if a repair was waiting
 
@@ -830,8 +831,15 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 ## Open: two figures of the three failures are worse than at commit fcad07b
 
 - **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../docs/three-failures.md)).
-- **Cause:** not known for the first; the simulator gives 187 to 192. In the second, random loss on a busy port passes for overflow.
-- **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed.
+- **Cause:** in the first, the hosts' jitter makes brief outages pass for overflow and stalls for standing queues, so half-idle ports cut their limits to about 60% of their links
+  ([the trace](congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
+- **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed. One at the first restored the limits, but lowered goodput on a crowded host.
+
+## Open: a port that overestimates its capacity can still be flooded
+
+- **Showed:** 3,741 overflow drops on seed 13 of `a_burst_at_204_receivers_draws_few_nacks`, with the controller of commit `f2fd5ab`. That commit is gone, but the rule at fault is not.
+- **Cause:** a port of 12.5 MB/s with no configured rate had probed up to 19. It reported a load of 57% while its queue passed 20 ms, so its six writers did not count it as crowded, and all left it out within 8 ms.
+- **Not mended.** Commit `63b140c` also waits for a shared port that has just answered, and passed that test on 40 seeds. It was never tested without the other commit, and was removed with it.
 
 ## Open: five reads were `unavailable` on a starved host
 

@@ -118,3 +118,34 @@ first answers and steps. We tried these on 300 servers and 32 writers with a bac
 
 Renewing later saved statuses and still lost, so the writer was waiting for credit as well as reading it. The buffer's size already leaves out the kernel's own records, so half was
 cautious twice over. At full size, seeds 11, 12 and 13 now catch up in 5.78, 5.81 and 5.90 s, with the same processor costs as the 7.16 s.
+
+## Why nack-burst.toml is slower on the relay, and a fix that we did not keep
+
+The simulator shows no difference from commit fcad07b (188.8 against 189.6 MB/s), and the transport's tests show none from processes that stall for up to 10 ms. So we traced
+every interval of every server in a real run. Writers' links bound this workload, and the ports are about a third used. Yet **the median rate limit was 7.3 MB/s on links
+of 12.5**, with no overflow at all, and for 57% of the time a port's share was under the 6 MB/s that a writer could send. A write goes at the least share of its members. There were two causes:
+
+- **Outages pass for overflow (61% of all that was cut).** The hosts' jitter makes a port count as busy for 91% of the time. Each outage of 2 ms then costs up to three losses for each transfer,
+  against a budget of 0.6. A limit that is busy and not in use grows again only after a second with no congestion, and the outages come twice a second.
+- **Stalls pass for standing queues (39%).** At an MTU of 1,500, two intervals can be four bursts and 8 ms. One delay upstream covers both, and the limit becomes the rate of that moment.
+
+Commit `f2fd5ab` ignores one loss event after 512 packets with none, and asks a queue to stand for 20 bursts or 100 ms. That raised the median limit to 12.5 MB/s. It made one seed of the burst test flood a port,
+which commit `63b140c` mends ([the bug](bugs-found.md#open-a-port-that-overestimates-its-capacity-can-still-be-flooded)). Together they pass the transport's tests on 20 seeds, and 300 simulator seeds.
+
+These are all the runs at full size, of 12 s on tmpfs, in the order in which they ran. The machine's 32 cores had a load of 45 to 100 from other work, which changed from run to run. Only fcad07b's binary is thought to have had
+link-time optimisation, and some of the others wrote a trace.
+
+| | MB/s | p99 in s | Narrowed |
+|---|---|---|---|
+| Commit fcad07b | 164, 169, 172, 150, 144, 156 | 2.1 to 2.5 | 67 to 72% |
+| The present controller | 163, 153, 147, 156, 144, 163, 153, 174 | 2.4 to 3.3 | 63 to 68% |
+| Isolated loss ignored | 172 | 2.3 | 57% |
+| Queues must stand longer | 168 | 2.8 | 56% |
+| Both | 176, 164, 164, 136 | 2.3 to 2.7 | 20 to 42% |
+| Both, and the flood mended | 128, 122, 130, 128, 147, 154, 173 | 2.2 to 3.1 | 12 to 39% |
+
+**We removed it.** The first runs were the best that we had seen, but in four pairs of runs the last row gave 128, 147, 154 and 173 MB/s against the present code's 156, 163, 153 and 174. Its p99 was shorter in the last three, as the machine grew calmer. Our guess is that the false limits do some good by accident. They make writers narrow,
+which halves the packets that 204 servers must wake for, and so helps a host that is short of processor time. We did not separate that from the effect of mending the flood. With 72 servers and
+12 writers, fcad07b, the present code and the last row all gave 66 to 68 MB/s in two runs each, so the gap shows only when the cluster crowds its host.
+
+The present code also took 60 to 77 CPU seconds per GB against fcad07b's 50 to 58. We do not know how much of that is the difference in the builds. The next step is to compare the rows on a quiet machine, with equal builds.
