@@ -196,6 +196,8 @@ class Judge:
         """Promises 10 and 11: a restarted voter needs three others, so it waits while two are away."""
         waiting = set()
         for outage in self.faults:
+            if outage.kind not in STOPS | {"pause", "partition"}:
+                continue
             if len(set(outage.targets) & set(voters)) < 2 or not self.is_in_effect(outage, start, end):
                 continue
             for restart in self.faults:
