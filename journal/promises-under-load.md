@@ -41,7 +41,46 @@ All three corrections were [reviewed](outside-checks.md#the-last-changes-of-the-
 | Chunks not read back after `recover` | `read-back` gives up after 256 failures, and 1,484 chunks had had all three disks destroyed. | Those chunks are not asked for. All others must be read. |
 | `no-majority` with three voters up | Two voters were killed 0.4 s after a power cut of all, which is the window of promise 11. | A voter that restarted within 3 s of an outage of two others counts as away until that ends. |
 
+## The second check: the new data path
+
+**Problem.** Keepers now write a large chunk while it arrives, writers send from several threads, the leader defers claims, and refusals are timed differently.
+No scenario used real multicast or stopped a transfer halfway on purpose, and nothing had ever counted a writer's rate outside the relay. Another person who wrote none of the
+system added eight scenarios.
+
+| Scenario | Aimed at |
+|---|---|
+| `torn_transfers` | Writing ahead. Writers and servers die, freeze and are cut off inside transfers of up to 20 MB, and half of the IDs have a racing twin. |
+| `abandoned_writes_leak_nothing` | Leaked space. The cluster is filled, emptied, left with a hundred torn transfers, emptied and filled again. A put to the full cluster must be refused within 3 s. |
+| `multicast_near_capacity`, `multicast_past_capacity` | Sending lanes and the second receiving thread. In one run of the second, those threads used 2.8 and 2.6 s of processor time, so they were in play. |
+| `rate_bound_on_multicast` | The rate bound, by the kernel's counters, for a writer that is frozen and woken while servers die. |
+| `leaders_fall_with_deferred_claims` | Eight leaders fall while slow disks keep third claims late. Runs last a second, so late writes meet the client's memory of retired runs. |
+| `cut_after_cut_past_capacity` | The 2 s refusal, in five kinds of minority. **It fails on commit 23c7720** (2.10 s, seed 11), so it does catch the bug of seed 8. |
+| `reads_race_the_freeing_of_files` | Deleting files gradually, under readers and a voter's snapshot. It has chunks of 64 MiB too. |
+
+The judge now excuses less. No limit was widened.
+
+| Before | Now |
+|---|---|
+| A restarted server had 3 s to start. | It has 1 s, as in [simulator.md](../docs/simulator.md). |
+| Three voters that were away at different times excused `no-majority`. | They must have been away at one moment. |
+| A slow or full disk counted as an outage that a restarted voter must wait for. | It does not. With the two rules above, the time excused after one restart of all servers fell from 6.8 to 3.3 s. |
+| A cluster that may be full could be silent. | A writer that has nothing settled for 4 s must have been told `busy` in that time. |
+| A voter's reserve could be all of its `disk_gb`. | It is a quarter at most, so twelve servers of 0.2 GB may be full from 1,075 MB on, not from 700. |
+| The 2 s applied only to writes that began after the cut, and any refusal would do. | Writes that are open at the cut count too, and `busy` is wrong once the cut is 2 s old. |
+
+These runs were made one at a time, at a load average of 23 to 100. None broke a promise, and the slowest refusal in a minority took 1.44 s.
+
+| Code | Seed | Scenarios |
+|---|---|---|
+| 13f3587 | 11 | The eight new ones, `disks_fill_and_empty` and `full_until_retired`. The first try of `rate_bound_on_multicast` ended in an error of the script, which read the counters of a process that had just exited. |
+| The same | 8 | `small_retiring_on_a_bad_network` and `large_retiring_near_capacity`, which had failed with this seed |
+| The same | 12 | `multicast_near_capacity`, on ext4 |
+| dcb981a | 12 | `multicast_near_capacity` on ten cores, `torn_transfers`, `abandoned_writes_leak_nothing` and `outages_near_capacity` |
+
+The third of the narrower rules came last, and only the last three of those runs were judged by it.
+
 ## Not covered
 
-Real multicast, real drives, bit rot under load, and the Python and S3 faces. A `rollback` of a random server first copies every disk, which
+Real drives, real switches, bit rot under load, and the Python and S3 faces. Rate bounds above 55 Gb/s, where a bounded writer uses lanes, are beyond one machine.
+Half of the room may still be empty when fullness is excused. The scenarios that use `dev` do not audit the disks. A `rollback` of a random server first copies every disk, which
 once took 12 s and pushed the later faults together.
