@@ -605,7 +605,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
 
 ## With unicast on separate machines, three of twelve servers took most of the copies
 
-- **Showed:** in the [half-hour run](../docs/many-machines.md#half-an-hour-on-small-disks). In the median 10 s the three busiest servers took 78% of the copies
+- **Showed:** in the first [half-hour run](../docs/many-machines.md#half-an-hour-on-small-disks), at commit 027c22b. In the median 10 s the three busiest servers took 78% of the copies
   (46% at least and 96% at most; an even spread is 25%). Which three it was kept changing. One disk was full for 0.25 s. No frame was lost.
 - **Cause:** a writer called a server slow when its reported capacity was well under that of the best three of its twelve choices, and that
   outweighed the bound on load. Capacities are estimates. Where delays vary they differ widely, and a server that is avoided gets no traffic that would correct its estimate.
