@@ -26,7 +26,7 @@ Unless a row says otherwise, they were on a machine with a load average of 35 to
 | The same | 1 | All 11, in 265 s | |
 | 4a24882, run once by someone who wrote neither the system nor the check, at a load average of up to 98 | 7 | All 11, in 206 s | |
 | 807bdd1, by the same person | 7 | All 11, in 241 s | |
-| 3db0d0e, by the same person | 8 | 9 | `small_retiring_on_a_bad_network` and `large_retiring_near_capacity`: **`no-majority` came after up to 2.3 s.** Open, and not repeated. |
+| 3db0d0e, by the same person | 8 | 9 | `small_retiring_on_a_bad_network` and `large_retiring_near_capacity`: **`no-majority` came after up to 2.3 s.** Since mended; see [below](#the-second-check-the-new-data-path). |
 
 [bugs-found.md](bugs-found.md) has these bugs. Many writes in the overloaded scenarios are late by design.
 
@@ -75,9 +75,22 @@ These runs were made one at a time, at a load average of 23 to 100. None broke a
 | 13f3587 | 11 | The eight new ones, `disks_fill_and_empty` and `full_until_retired`. The first try of `rate_bound_on_multicast` ended in an error of the script, which read the counters of a process that had just exited. |
 | The same | 8 | `small_retiring_on_a_bad_network` and `large_retiring_near_capacity`, which had failed with this seed |
 | The same | 12 | `multicast_near_capacity`, on ext4 |
-| dcb981a | 12 | `multicast_near_capacity` on ten cores, `torn_transfers`, `abandoned_writes_leak_nothing` and `outages_near_capacity` |
+| dcb981a | 12 | `multicast_near_capacity` on ten cores, `torn_transfers`, `abandoned_writes_leak_nothing`, `outages_near_capacity`, and `reads_race_the_freeing_of_files` on ext4 |
 
-The third of the narrower rules came last, and only the last three of those runs were judged by it.
+The third of the narrower rules came last, and only the last four of those runs and the saved history of one other were judged by it.
+
+### The whole check, on 1b7505b
+
+All 19 scenarios ran once with seed 8 and `--jobs 5`, in three batches that took 275 s together, on tmpfs. The binary was a release build without link-time optimisation.
+**All passed, and none was repeated.**
+
+| | |
+|---|---|
+| Acknowledgements judged | About 1.5 million |
+| Slowest `no-majority` in a minority | 1.55 s, in `small_retiring_on_a_bad_network`; 1.38 to 1.50 s in the six other scenarios that have one |
+| A bounded writer's fullest 100 ms on real multicast | 99.6% of its rate |
+| What a full cluster held, before and after the torn transfers | 716 and 708 MB. The two earlier runs gave 780 and 752, and 772 and 772. The check would miss a leak of under a tenth. |
+| Chunks lost | Only in the two scenarios of `recover`, 235 and 378, all of whose three disks had been destroyed |
 
 ## Not covered
 
