@@ -186,3 +186,5 @@ A reviewer who had made none of these changes read them, and ran nothing. The ex
 | The writers' machines have 4 cores, not 2 | This is **easier for the writers**, so the runs no longer show that writers with 2 cores cope. It is no easier for the servers, whose load is a multiple of the measured capacity, and the requirement names no number of cores. scale.md gives both sizes, but does not say that the gain in capacity cannot be divided between the cores and the code. |
 | One set of writers runs all stages | This meets the requirement, and each writer must now clear its own backlog under new load. It is **weaker in one way:** several sets used to write at once, each with its own windows, and now only 16 writers ever compete. **scale.md does not say so;** only [the journal](overload-on-many-machines.md#two-faults-of-the-experiment) tells of the change. |
 | Each writers' machine checks only its own history | It is as strict for this workload, in which no two machines write the same ID. The rules that apply judge one ID or one writer, and a part of the history gives less evidence for the excuse of overload. It would not do for shared IDs or an audit. scale.md says that the checks were separate and that the disks were not audited. |
+
+scale.md now says each of these things.
