@@ -900,3 +900,10 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Cause:** the leader's machine was at its limit while the other voters' had room, and it sent about 650 bytes for each chunk. Before the stall, the thread that saves checkpoints had run at a third of its usual share for
   some seconds, and after it at twice. So we take it that the bound of a million unsaved records was reached, which stops the log from being applied. We have not confirmed that.
 - **Not mended.**
+
+## A writer went on refusing as `busy` for 8 s after the disks had room
+
+- **Showed:** seed 7114 at commit 530ef90, the only failure in 10,000, as *majority-writes*.
+- **Cause:** a voter names the full servers when a writer attaches, but sends changes only to writers that are using it. This writer opened a reserve stream to a voter
+  that had just been cut off, and took its old list for news. No correction came until the writer next changed voters.
+- **Fix:** only the voter in use is believed, and it repeats its list whenever it comes into use. `only_the_voter_in_use_is_believed_about_full_servers` tests that.

@@ -212,6 +212,9 @@ impl Attachment {
             StreamEvent::Message(Message::Map(update)) => {
                 self.apply(now, update, Some(stream), net)
             }
+            // A voter on standby may be out of date, and would send no correction. It says this again
+            // when it is activated.
+            StreamEvent::Message(Message::FullServers(_)) if self.current != Some(stream) => {}
             StreamEvent::Message(message) => {
                 if matches!(message, Message::Outcomes { .. } | Message::Reply { .. }) {
                     self.connection(index).on_answer(now);

@@ -329,3 +329,14 @@ fn a_return_to_a_voter_by_way_of_one_without_a_leader_changes_the_route() {
     rig.until(|rig| rig.voter_in_use() == Some(0));
     assert_eq!((rig.attachment.stream(), rig.attachment.route_changes()), (first, changes + 1));
 }
+
+/// Seed 7114 once had a writer refuse for 8 s on the stale word of a voter that had been cut off.
+#[test]
+fn only_the_voter_in_use_is_believed_about_full_servers() {
+    let mut rig = Rig::settled();
+    for (&stream, &(voter, _)) in &rig.streams {
+        let news = StreamEvent::Message(Message::FullServers(vec![ServerId(2)]));
+        let heard = rig.attachment.on_stream(ms(rig.now), stream, news, &mut rig.net);
+        assert_eq!(matches!(heard, Heard::FromVoter(_)), voter == 0);
+    }
+}
