@@ -218,13 +218,6 @@ class Judge:
             for fault in self.faults
         )
 
-    def was_stopped(self, host, start, end):
-        """Whether the client itself was frozen or dead for some of this time."""
-        return any(
-            host in it.targets and it.kind != "partition" and it.start < end and start < it.end + it.slack
-            for it in self.faults
-        )
-
     def may_be_full(self, time):
         """Open segments may take half of the room (docs/storage.md)."""
         sizes = {
@@ -292,8 +285,6 @@ class Judge:
             if call.end < cut or call.start > fault.end:
                 continue
             since = max(call.start, cut)
-            if self.was_stopped(call.host, cut, call.end):
-                continue
             if call.end - since > REFUSE_WITHIN_S:
                 is_cut_off = self.surely_lacks_majority(call.host, since, since + REFUSE_WITHIN_S)
                 self.expect(not is_cut_off, "8: a minority refuses within 2 s", call)
