@@ -153,7 +153,7 @@ The verdicts come from the diffs, except where a run is named. No workload that 
 | Payloads come from a cipher's key stream, and the read-back keeps more reads open (896afb9, 5caa5df) | As strict. The bytes are still new and incompressible. |
 | The load's operator retries the retirement of an empty run (f70b7fa) | Stricter: more retirements race with late writes. |
 | Two unit tests expect `Absent` and `Freed`, and two allow for deferred small claims (834ac93, b4082a2) | They follow the changed protocol, with no looser limit beyond the intended millisecond. |
-| The judge of `promise-check` (eceb1ba, 7847aa7) | Stricter: three voters must be away at the same moment, a full cluster must say so, and a minority's 2 s also run from the cut. Its one new excuse is for a writer that was itself frozen. |
+| The judge of `promise-check` (eceb1ba, 7847aa7) | Stricter: three voters must be away at the same moment, a full cluster must say so, and a minority's 2 s also run from the cut. Its one new excuse, for a writer that was itself frozen, has since been removed. |
 | The simulator lowers two costs and models more threads (b8f0867) | The two costs follow a fit to the rewritten code. **The evidence is partial:** three costs that the fit found higher than the model were left alone, as were two that it found lower; the second thread's 0.7 was not measured; and no whole simulated run was compared with a real one afterwards. So `fast_links.rs` and `larkspur-dense.toml` are a model's results. The overload tests did not need the change: all six pass with the old costs and one thread, and with the new model, and in both their undefended runs still collapse. |
 
 With the narrower excuse and operator, seeds 0 to 599 passed before commit 834ac93 was merged, and seeds 600 to 1,799 at commit d5dbbaa.

@@ -57,7 +57,7 @@ system added eight scenarios.
 | `cut_after_cut_past_capacity` | The 2 s refusal, in five kinds of minority. **It fails on commit 23c7720** (2.10 s, seed 11), so it does catch the bug of seed 8. |
 | `reads_race_the_freeing_of_files` | Deleting files gradually, under readers and a voter's snapshot. It has chunks of 64 MiB too. |
 
-The judge now excuses less. No limit was widened.
+The judge now excuses less.
 
 | Before | Now |
 |---|---|
@@ -82,7 +82,7 @@ The third of the narrower rules came last, and only the last four of those runs 
 ### The whole check, on 1b7505b
 
 All 19 scenarios ran once with seed 8 and `--jobs 5`, in three batches that took 275 s together, on tmpfs. The binary was a release build without link-time optimisation.
-**All passed, and none was repeated.**
+**All passed.**
 
 | | |
 |---|---|
@@ -91,6 +91,10 @@ All 19 scenarios ran once with seed 8 and `--jobs 5`, in three batches that took
 | A bounded writer's fullest 100 ms on real multicast | 99.6% of its rate |
 | What a full cluster held, before and after the torn transfers | 716 and 708 MB. The two earlier runs gave 780 and 752, and 772 and 772. The check would miss a leak of under a tenth. |
 | Chunks lost | Only in the two scenarios of `recover`, 235 and 378, all of whose three disks had been destroyed |
+
+**A mistake of the check.** While tightening the 2 s rule we had added an excuse: a late refusal was forgiven if the writer was stopped at any time before the call ended.
+That could have hidden a write that hung until its writer was killed. It is removed. The two scenarios that both stop a writer and cut one off for over 2 s,
+`multicast_near_capacity` and `small_retiring_on_a_bad_network`, then ran again on the same code and seed. Both passed, with slowest refusals of 1.39 and 1.60 s.
 
 ## Not covered
 
