@@ -50,6 +50,9 @@ commit b8f0867, with switches.
 
 The worker is the usual design, and it was a third slower than no second thread at all. Every byte has to cross from one processor's cache to another's, which is dear on this machine.
 
+An earlier comparison, on a noisy host and without huge pages, gave 2356 / 944 / 945 for one thread, 1529 / 1504 / 1502 for the worker, and 2467 / 1223 / 1485 for taking turns. One thread ran first in each round,
+perhaps on cold memory. The message of commit 386c4f6 quotes only its best run, which it should not have done; the table above is the evidence.
+
 Taking turns gains 17% in the median, but its worst run was below every run with one thread, and two more runs of it gave 1851 and 1893. So **the gain is small, and not certain.** In an earlier and noisier
 comparison at MTU 1500 it gave 1351 / 1992 / 2084 against 1698 / 1658 / 1773. Its cost is the spinning for the other thread: 0.45 s/GB on tmpfs and 0.28 on disk, where it gains nothing.
 We kept it because it starts only while a server is behind, and because one machine understates it: there the cluster as a whole is short of processors.
