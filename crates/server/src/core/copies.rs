@@ -6,9 +6,9 @@
 //!                     └───bad──► Damaged ──released──► Freeing
 //! ```
 //!
-//! A release that rests on the log having *no* record of these bytes is not evidence against a copy
-//! that is marked committed: it is the log that has lost something. So such a release first goes
-//! through `Releasing`, which reads the copy's mark, and a marked copy is kept.
+//! A release that rests on the log having *no* record of these bytes, or no later one than the copy's
+//! own mark, is not evidence against a copy that is marked committed: it is the log that has lost
+//! something. So a release first goes through `Releasing`, which reads the mark.
 
 mod inherited;
 #[cfg(test)]
@@ -109,9 +109,11 @@ enum Phase {
         record: Record,
         verdict: Verdict,
     },
-    /// The log has released it without naming other holders of these bytes.
+    /// The log has released it.
     Releasing {
         retired: bool,
+        /// The generation in which others hold these bytes, if the log named any.
+        held_in: Option<u32>,
     },
     Freeing,
     /// The disk was too full to record the release. It is tried again: the copy may have an old
@@ -300,8 +302,10 @@ impl Copies {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let mut deferred = std::mem::take(&mut copy.deferred);
         let next = match (&copy.phase, result) {
-            (&Phase::Releasing { retired }, Ok(Done::Listed(listed))) => {
-                if listed.iter().any(|it| it.chunk == chunk && it.noted.is_some()) {
+            (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
+                // The mark names this server, and a generation has one set of holders.
+                let noted = listed.iter().find(|it| it.chunk == chunk).and_then(|it| it.noted);
+                if noted.is_some_and(|noted| held_in <= Some(noted.generation)) {
                     // A retired copy goes when the server has the retirement and has verified it.
                     // During a report, the walk may not have reached this copy yet.
                     if !retired && (copy.inherited.is_some() || !self.is_reporting) {
@@ -396,10 +400,14 @@ impl Copies {
             Outcome::Retired => Stage::Decided(Verdict::Retired),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
-        if self.may_discard || matches!(outcome, Outcome::Surplus { .. }) {
+        if self.may_discard {
             return self.free(chunk, stage, jobs);
         }
-        copy.phase = Phase::Releasing { retired: outcome == Outcome::Retired };
+        let held_in = match outcome {
+            Outcome::Surplus { placement } => Some(placement.generation),
+            _ => None,
+        };
+        copy.phase = Phase::Releasing { retired: outcome == Outcome::Retired, held_in };
         let mut tickets = std::mem::take(&mut copy.tickets);
         self.tell_last(&mut tickets, stage);
         jobs.submit(Job::List { after: Some(just_before(&chunk)), limit: 1 }, Purpose::Copy(chunk));

@@ -1,3 +1,5 @@
+use chunkcast_wire::{Holder, ServerId};
+
 use super::*;
 use crate::core::tests::{chunk, placement};
 
@@ -88,6 +90,7 @@ fn a_release_that_a_full_disk_refused_is_tried_again_unless_the_copy_is_kept_ane
     bench.finish(Ok(Done::Saved));
     let (number, _) = bench.claim().unwrap();
     bench.outcome(number, Outcome::Surplus { placement: placement() });
+    bench.finish(Ok(Done::Listed(Vec::new())));
     bench.finish(Err(Failure::Full));
     assert!(bench.copies.in_progress(&chunk(1)), "the lapse is not made good yet");
     bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
@@ -133,6 +136,7 @@ fn a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer() {
     assert_eq!(bench.jobs.drain_new().count(), 0, "the hint alone frees nothing");
     let (number, _) = bench.claim().unwrap();
     bench.outcome(number, Outcome::Surplus { placement: placement() });
+    bench.finish(Ok(Done::Listed(Vec::new())));
     assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
 }
 
@@ -147,4 +151,22 @@ fn a_rebuilt_copy_survives_the_release_of_the_damaged_one() {
     bench.outcome(number, Outcome::Surplus { placement: placement() });
     assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
     assert_eq!(bench.claim().unwrap().1, ClaimKind::Holds);
+}
+
+#[test]
+fn a_copy_is_not_freed_on_older_evidence_than_its_own_note() {
+    let noted = Placement { generation: 4, ..placement() };
+    let holders = placement().holders.map(|it| Holder { server: ServerId(it.server.0 + 5), ..it });
+    for (generation, freed) in [(3, false), (4, false), (5, true)] {
+        let mut bench = Bench::default();
+        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+        bench.finish(Ok(Done::Saved));
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, Outcome::Surplus { placement: Placement { generation, holders } });
+        let marked = chunkcast_store::Copy { chunk: chunk(1), noted: Some(noted) };
+        let first = bench.finish(Ok(Done::Listed(vec![marked])));
+        let mut jobs = bench.jobs.drain_new().map(|(_, _, job)| job).chain([first]);
+        assert_eq!(jobs.any(|job| matches!(job, Job::Free(_))), freed, "generation {generation}");
+        assert_eq!(bench.copies.unexplained, u64::from(!freed));
+    }
 }
