@@ -15,7 +15,7 @@ None of the rejected ones was built; the reasons are arguments, not measurements
 | Fail a retry that has a silent holder | It is safe, but one dead server would then fail retries for ten minutes, although a majority and three healthy servers are there. |
 | Have the writer ask the log to fence silent holders | One writer with a bad link could fence healthy servers, and each fence rebuilds a whole disk. |
 | Let every retry's claims replace the old holders | Every repeated put would move three copies and raise the generation, even in a healthy cluster. |
-| Treat first attempts and retries alike | It is the simplest rule. But a first attempt's three claims are fresh, and under overload a late answer would cause another transfer, which is more load. |
+| Treat first attempts and retries alike | **Adopted later, since [this argument was wrong](bug-01-dead-holders.md).** It is the simplest rule. But a first attempt's three claims are fresh, and under overload a late answer would cause another transfer, which is more load. |
 | **Verify, then replace only the holders that did not confirm** | Chosen. A healthy retry costs up to three disk reads, and changes nothing in the log. |
 
 ## How it works

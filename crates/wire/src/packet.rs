@@ -96,7 +96,7 @@ pub enum Control {
         vitals: Box<Vitals>,
     },
     /// From a writer to a holder: read your copy of this chunk and check it. The reply is an
-    /// `Answer` of `Verified`, `Nothing`, or `Expecting` if the result is not known yet.
+    /// `Answer` of `Verified`, `Undecided`, `Nothing`, or `Expecting` if the result is not known yet.
     Verify(Chunk),
 }
 
@@ -105,13 +105,14 @@ pub enum Control {
 pub enum Holding {
     /// It has a copy, and has durably noted that the chunk is committed.
     Noted(Record),
-    /// It has a copy, is in touch with the log, and expects to note a verdict soon.
+    /// It is waiting for its disk or for the log's verdict, and expects to know more soon.
     Expecting,
     /// It has a copy, but cannot learn or note the verdict now.
     Undecided,
     /// It has no copy. This says nothing about other servers.
     Nothing,
-    /// It has just read a copy with this digest from its disk, and the copy is good.
+    /// It has just read a copy with this digest from its disk, the copy is good, and it has
+    /// durably noted that the chunk is committed.
     Verified(Digest),
 }
 

@@ -23,6 +23,10 @@ pub enum Flaw {
     RetryTrustsSilentHolders,
     /// A writer opens every write at once, each in a transfer of its own that polls for itself.
     NoWriteWindow,
+    /// A write that committed its chunk is acknowledged although holders stay silent.
+    FirstAttemptTrustsSilentHolders,
+    /// A holder that has confirmed its copy is not asked again, however long the others take.
+    ConfirmationsNeverAge,
 }
 
 #[cfg(not(feature = "plant"))]

@@ -277,6 +277,9 @@ pub const KEEPER_STARVED: Duration = ms(1500);
 pub const HOLDER_QUESTION_GAP: Duration = ms(15);
 /// How long a holder that answers may take to note the verdict, or to verify its copy.
 pub const HOLDER_CONFIRMATION: Duration = ms(2000);
+/// A holder's word that it has the chunk counts for this long, or for two round trips if those take
+/// longer. If the write is still waiting for another holder then, it is asked again.
+pub const CONFIRMATION_LIFE: Duration = ms(500);
 
 /// A writer asks about each open transfer at least this often.
 pub const TRANSFER_KEEPALIVE: Duration = ms(500);

@@ -188,12 +188,12 @@ impl ClientCore {
         }
     }
 
-    fn on_answer(&mut self, id: ChunkId, server: ServerId, holding: Holding) {
+    fn on_answer(&mut self, now: Time, id: ChunkId, server: ServerId, holding: Holding) {
         self.attachment.note_in_reach(server);
         let about_id = self.by_id.range((id.clone(), 0)..=(id, u64::MAX));
         for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
             if let Some(Task::Put(put)) = self.stir(token) {
-                put.on_answer(server, &holding);
+                put.on_answer(now, server, &holding);
             }
         }
     }
@@ -367,7 +367,7 @@ impl Core for ClientCore {
 
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
-            Control::Answer { id, server, holding } => self.on_answer(id, server, holding),
+            Control::Answer { id, server, holding } => self.on_answer(now, id, server, holding),
             control => self.sender.on_control(now, from, control, net),
         }
     }

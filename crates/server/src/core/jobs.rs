@@ -25,6 +25,11 @@ pub enum Purpose {
         to: Source,
         chunk: Chunk,
     },
+    /// The second step of that: whether the good copy is noted.
+    VerifyNote {
+        to: Source,
+        chunk: Chunk,
+    },
     Patrol,
     ScrubCursor,
     Purge(Run),

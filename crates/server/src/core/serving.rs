@@ -3,8 +3,8 @@
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, Control, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message, NetOut,
-    Record, Refusal, Reply, Request, Requester, Role, Source, StreamEvent, StreamId, Time,
+    Chunk, ChunkId, Control, DiskNumber, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message,
+    NetOut, Record, Refusal, Reply, Request, Requester, Role, Source, StreamEvent, StreamId, Time,
     timeouts,
 };
 
@@ -14,12 +14,12 @@ use super::jobs::Purpose;
 use super::patrol::Errand;
 use super::reads::Read;
 
-/// Further `Ask`s are dropped, and their clients ask again.
+/// How many `Ask`s wait for the disks at once. Further clients are told to wait.
 const MAX_OPEN_ANSWERS: usize = 1024;
 /// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
 /// and that must not crowd out the writes.
 const MAX_COPIES_TO_INSPECT: usize = super::MAX_COPIES_IN_PROGRESS / 4;
-/// How many copies are read at once for writers that retry. Further writers are told to wait.
+/// How many copies are read at once for writers. Further writers are told to wait.
 const MAX_OPEN_VERIFICATIONS: usize = 64;
 const MAX_SCRUB_REQUESTS: usize = 16;
 
@@ -200,11 +200,11 @@ impl ServerCore {
         }
     }
 
-    pub(super) fn on_ask(&mut self, now: Time, from: Source, id: ChunkId) {
-        if self.open_answers >= MAX_OPEN_ANSWERS {
-            return;
+    /// If the disk is slow, the repeats of the question show the writer that the server is alive.
+    pub(super) fn on_ask(&mut self, now: Time, from: Source, id: ChunkId, net: &mut NetOut) {
+        if self.answering.len() >= MAX_OPEN_ANSWERS || !self.answering.insert((id.clone(), from)) {
+            return self.send_answer(from, id, Holding::Expecting, net);
         }
-        self.open_answers += 1;
         // Judged now, not after the lookup: a copy that is at rest now has its note in the index.
         let otherwise = match self.copies.note_expected(&id) {
             Some(true) if self.in_touch(now) => Holding::Expecting,
@@ -215,11 +215,11 @@ impl ServerCore {
     }
 
     pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
-        self.open_answers -= 1;
+        self.answering.remove(&(id.clone(), to));
         self.send_answer(to, id, holding, net);
     }
 
-    /// A writer that retries a committed chunk wants proof of this copy before it drops its bytes.
+    /// A writer that has no verdict from this holder wants proof of this copy before it drops its bytes.
     /// The server answers at once even if it must wait for its disk, to show that it is alive.
     pub(super) fn on_verify(&mut self, now: Time, from: Source, chunk: Chunk, net: &mut NetOut) {
         if !from.key.may_write() {
@@ -236,13 +236,41 @@ impl ServerCore {
         }
     }
 
-    pub(super) fn on_verified(&mut self, to: Source, chunk: Chunk, good: bool, net: &mut NetOut) {
-        self.verifying.remove(&(chunk.clone(), to));
-        let holding = if good { Holding::Verified(chunk.digest) } else { Holding::Nothing };
-        self.send_answer(to, chunk.id.clone(), holding, net);
-        if !good && self.copies.len() < MAX_COPIES_TO_INSPECT {
-            self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+    /// `good_on` is the disk with the good copy. That must have the note too, or the server could not
+    /// serve the chunk in a minority.
+    pub(super) fn on_verified(
+        &mut self,
+        to: Source,
+        chunk: Chunk,
+        good_on: Option<DiskNumber>,
+        net: &mut NetOut,
+    ) {
+        if good_on.is_some() {
+            let lookup = Job::Lookup(chunk.id.clone());
+            return self.jobs.submit_to(good_on, lookup, Purpose::VerifyNote { to, chunk });
         }
+        self.inspect(chunk.clone());
+        self.answer_verify(to, chunk, Holding::Nothing, net);
+    }
+
+    pub(super) fn on_note_found(
+        &mut self,
+        now: Time,
+        (to, chunk): (Source, Chunk),
+        result: Result<Done, Failure>,
+        net: &mut NetOut,
+    ) {
+        let holding = match result {
+            Ok(Done::Found(Some(note))) if note.chunk == chunk => Holding::Verified(chunk.digest),
+            _ if self.copies.in_progress(&chunk) && self.in_touch(now) => Holding::Expecting,
+            _ => Holding::Undecided,
+        };
+        self.answer_verify(to, chunk, holding, net);
+    }
+
+    fn answer_verify(&mut self, to: Source, chunk: Chunk, holding: Holding, net: &mut NetOut) {
+        self.verifying.remove(&(chunk.clone(), to));
+        self.send_answer(to, chunk.id, holding, net);
     }
 
     fn send_answer(&self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
