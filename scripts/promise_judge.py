@@ -10,6 +10,7 @@ from types import SimpleNamespace
 
 REFUSE_WITHIN_S = 2  # Promise 8.
 LONGEST_STALL_S = 4  # Promise 7.
+HEARD_WITHIN_S = 2  # Promise 1.
 LINGER_S = 2  # How long after its end a fault may still cause a refusal.
 RESTART_S = 1  # How long a restarted server may take to start (docs/simulator.md).
 REJOIN_S = RESTART_S + 2  # How long a restarted voter may then need the other voters (the same).
@@ -227,6 +228,28 @@ class Judge:
         }
         return 3 * sum(sizes.values()) > self.record.room / 2
 
+    def may_hear_late(self, call, since):
+        """A paused writer, or one behind a slow link, may hear after `since` what was said long before."""
+        slowed = {"pause": {call.host}, "slow_link": {call.host, *call.holders}}
+        return any(
+            slowed.get(it.kind, set()) & set(it.targets)
+            and it.start <= call.end
+            and since <= it.end + it.slack
+            for it in self.faults
+        )
+
+    def may_have_freed(self, ack, read):
+        """The holders that may have been replaced while they were away, and were back before the read ended."""
+        others = [it for it in self.stories[ack.id] if it.verb == "put" and it.sent == ack.sent and it != ack]
+        freed = set()
+        for fault in self.faults:
+            if not ack.start <= self.effect_ends(fault) or read.end < fault.end:
+                continue
+            is_fenced = fault.end + fault.slack + RESTART_S - fault.start >= self.record.repair_after
+            for put in [ack] * is_fenced + [it for it in others if self.is_in_effect(fault, it.start, it.end)]:
+                freed |= set(filter(self.out_of_reach(fault, put.host), ack.holders))
+        return freed
+
     def destroyed_at(self, story):
         """When faults had destroyed all three copies that the last acknowledgement named, if ever."""
         acks = [call for call in story if call.answer == "acked"]
@@ -303,14 +326,16 @@ class Judge:
                 self.expect(other.generation < call.generation, "6: no going back", (other, call))
 
     def judge_acknowledgement(self, call, puts, known_since):
-        # A write that is not a retry of a committed chunk may count the claims of earlier attempts.
         is_retry = known_since < call.start
-        since = call.start if is_retry else min(it.start for it in puts)
         self.seen["acknowledged retries"] += is_retry
-        dead = self.surely_away(call.holders, call.host, since, call.end)
+        lately = max(call.start, call.end - HEARD_WITHIN_S)
+        heard_since = call.start if self.may_hear_late(call, lately) else lately
+        dead = self.surely_away(call.holders, call.host, heard_since, call.end)
         self.expect(
             not dead, f"{2 if is_retry else 1}: an acknowledgement names living holders", (dead, call)
         )
+        # The majority may have committed an earlier attempt just before the cut.
+        since = call.start if is_retry else min(it.start for it in puts)
         is_cut_off = self.surely_lacks_majority(call.host, since, call.end)
         self.expect(not is_cut_off, "7: a minority takes no writes", call)
 
@@ -344,8 +369,7 @@ class Judge:
         ack = max(placed, key=lambda it: it.end)
         away = self.may_be_away(ack.holders, call.host, call.start, call.end)
         if self.may_lack_majority(call.host, call.end, call.end):
-            # A holder that missed the verdict, or whose copy has moved since, cannot serve alone.
-            away |= self.may_be_away(ack.holders, ack.host, ack.start, call.start)
+            away |= self.may_have_freed(ack, call)
         for fault in self.faults:
             if fault.kind in DESTROYS and ack.start < fault.applied and fault.start < call.end:
                 away |= set(fault.targets) & set(ack.holders)

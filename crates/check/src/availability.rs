@@ -56,15 +56,12 @@ fn minority_breach(op: &Timed, cut: &Blow, story: &Story, faults: &Faults) -> Op
     (late && !faults.felt(op.outer()).any(frozen)).then_some(Rule::MinorityRefuses)
 }
 
-/// A holder that was connected at the acknowledgement, surely has its copy still, and that nothing
-/// kept from the reader.
+/// A holder of the acknowledgement that surely has its copy still, and that nothing kept from the
+/// reader.
 fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) -> Option<u16> {
     let since_ack = Span { from: ack.outer().from, to: read.outer().to };
     ack.placement()?.holders.iter().copied().find(|&number| {
         let holder = Host::Server(number);
-        let disconnects = |blow: &Blow| {
-            blow.disturbs(holder) || blow.disturbs(ack.host) || blow.disturbs_a_voter()
-        };
         let hides = |blow: &Blow| match blow.fault.kind {
             FaultKind::Partition => blow.aims_at(holder) != blow.aims_at(read.host),
             FaultKind::DiskFull | FaultKind::BitRot => false,
@@ -79,7 +76,6 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
                 || a_retry_may_have_replaced(holder, ack, read, story, faults));
         !released
             && read.outer().to < story.retirement.asked
-            && !faults.felt(ack.outer()).any(disconnects)
             && !faults.felt(read.outer()).any(hides)
             && !faults.harmed(number, story, read.outer().to)
             && !faults.felt(since_ack).any(|blow| may_have_freed(blow, holder, read, faults))

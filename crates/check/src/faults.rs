@@ -57,10 +57,6 @@ impl Blow<'_> {
         }
     }
 
-    pub fn disturbs_a_voter(&self) -> bool {
-        self.fault.voters.iter().any(|&voter| self.disturbs(Host::Server(voter)))
-    }
-
     /// When it surely held.
     pub fn held(&self) -> Span {
         let from = self.fault.start_ns.saturating_add(self.fault.slack_ns);
@@ -210,11 +206,24 @@ impl<'a> Faults<'a> {
 
     /// Whether `server` surely did not run, or was frozen, throughout `span`.
     pub fn was_down(&self, server: u16, span: Span) -> bool {
+        let host = Host::Server(server);
         self.blows.iter().any(|blow| {
-            // A simulated kill or power loss may come only at its end, after a time of disk errors.
-            matches!(blow.fault.kind, FaultKind::Wipe | FaultKind::Rollback | FaultKind::Pause)
-                && blow.aims_at(Host::Server(server))
+            (blow.fault.kind.stops() || blow.fault.kind == FaultKind::Pause)
+                && blow.aims_at(host)
+                // A simulated kill or power loss may come only at its end, after a time of disk errors.
+                && !blow.fault.failing.contains(&host)
                 && blow.held().contains(span)
+        })
+    }
+
+    /// Whether what `server` said long before `span` may have reached `client` only during it.
+    pub fn may_hold_back(&self, server: u16, client: Host, span: Span) -> bool {
+        self.blows.iter().filter(|blow| blow.active.overlaps(span)).any(|blow| {
+            match blow.fault.kind {
+                FaultKind::Pause => blow.aims_at(client),
+                FaultKind::SlowLink => blow.aims_at(client) || blow.aims_at(Host::Server(server)),
+                _ => false,
+            }
         })
     }
 

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use crate::faults::{Faults, REPLICAS};
 use crate::story::{Span, Story, Timed};
-use crate::{Call, Content, Findings, Nanos, Outcome, Placement, Rule};
+use crate::{Call, Content, Findings, Nanos, Outcome, Placement, Rule, SECOND};
+
+/// No acknowledgement may rest on a holder's word that is older than this.
+const HEARD_WITHIN: Nanos = 2 * SECOND;
 
 pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
     answers_fit_their_calls(story, found);
     placements_agree(story, found);
-    retries_have_live_holders(story, faults, found);
+    acknowledgements_have_live_holders(story, faults, found);
     contents_agree(story, faults, found);
     nothing_goes_back(story.id, &story.ops, found);
     if story.ops.iter().any(|op| op.error > 0) {
@@ -55,16 +58,23 @@ fn placements_agree(story: &Story, found: &mut Findings) {
     }
 }
 
-/// A put that began when the chunk was known to be committed must have heard from every holder.
-fn retries_have_live_holders(story: &Story, faults: &Faults, found: &mut Findings) {
+/// A put must have heard from every holder after it began, and shortly before it ended.
+fn acknowledgements_have_live_holders(story: &Story, faults: &Faults, found: &mut Findings) {
     let witnesses = story.ops.iter().filter(|op| op.witnessed().is_some());
     let Some(committed_by) = witnesses.map(|op| op.outer().to).min() else { return };
-    for op in story.ops.iter().filter(|op| committed_by < op.outer().from) {
+    for op in &story.ops {
         let Outcome::Acked(placement) = &op.outcome else { continue };
-        if let Some(holder) = placement.holders.iter().find(|&&it| faults.was_down(it, op.outer()))
-        {
-            let detail = || format!("{}, while server:{holder} was down", op.op);
-            found.add(Rule::RetryHoldersLive, story.id, detail);
+        let whole = op.outer();
+        let from = op.inner().to.saturating_sub(HEARD_WITHIN).max(whole.from);
+        let lately = Span { from, ..whole };
+        let was_down = |&&holder: &&u16| {
+            let span = if faults.may_hold_back(holder, op.host, lately) { whole } else { lately };
+            faults.was_down(holder, span)
+        };
+        if let Some(holder) = placement.holders.iter().find(was_down) {
+            let is_retry = committed_by < whole.from;
+            let rule = if is_retry { Rule::RetryHoldersLive } else { Rule::HoldersLive };
+            found.add(rule, story.id, || format!("{}, while server:{holder} was down", op.op));
         }
     }
 }

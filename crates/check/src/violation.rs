@@ -13,11 +13,13 @@ use crate::{Call, Excuse, History, Nanos, Op, SECOND, audit};
 pub enum Rule {
     /// What was acknowledged or read is there at the end, unless faults destroyed all its copies.
     Survives,
-    /// When a write is acknowledged, its holders have the bytes on synced disks.
+    /// When a write is acknowledged, its holders have the bytes and the commit on synced disks.
     SyncedWhenAcked,
     /// A placement names three distinct servers.
     ThreeHolders,
-    /// A retry of a committed chunk is not acknowledged with a holder that was down throughout.
+    /// A write is not acknowledged with a holder that was down throughout, or for its last 2 s.
+    HoldersLive,
+    /// The same for a retry of a committed chunk.
     RetryHoldersLive,
     /// An ID has one content for ever.
     OneContent,

@@ -204,6 +204,27 @@ fn a_minority_serves_what_it_holds() {
 }
 
 #[test]
+fn a_holder_that_was_cut_off_during_the_write_must_serve_it_too() {
+    let ops = [put(A, (9990, 10_200), Acked(at(1, [5, 6, 7]))), get((15_000, 15_100), Unavailable)];
+    assert_eq!(cut(&[Reader(0), Server(6)], &ops), [Rule::HolderServes]);
+    assert_eq!(cut(&[Reader(0), Server(6), Server(0)], &ops), [Rule::HolderServes]);
+}
+
+#[test]
+fn a_write_names_no_holder_that_was_down_throughout_or_for_its_last_two_seconds() {
+    let judge =
+        |ms, faults: &[Fault]| rules(&history(&[put(A, ms, Acked(at(1, [5, 6, 7])))], faults));
+    for kind in [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Wipe, FaultKind::Pause] {
+        let down = [fault(kind, &[Server(6)])];
+        assert_eq!(judge((10_100, 10_200), &down), [Rule::HoldersLive]);
+        assert_eq!(judge((9000, 12_100), &down), [Rule::HoldersLive]);
+        assert_eq!(judge((9000, 11_900), &down), []);
+        let paused = Fault { end_ns: Some(12 * SECOND), ..fault(FaultKind::Pause, &[Writer(0)]) };
+        assert_eq!(judge((9000, 12_100), &[down[0].clone(), paused]), []);
+    }
+}
+
+#[test]
 fn a_short_drain_excuses_only_the_drained_holder() {
     let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
     let ops = [acked(), get((25_000, 25_100), Unavailable), later];

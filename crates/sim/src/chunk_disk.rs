@@ -128,15 +128,19 @@ impl ChunkDisk {
         store::rot(&self.folder, seed).map(drop).map_err(|why| why.to_string())
     }
 
-    /// Whether a good copy would be there after the worst power cut, if that came now.
+    /// Whether a good copy and its note would be there after the worst power cut, if that came now.
     pub fn has_synced(&self, chunk: &Chunk) -> bool {
         if let Contents::Hollow(store) = &self.store {
-            return store.good(chunk).is_ok();
+            return store.good(chunk).is_ok_and(|held| held.noted.is_some());
         }
         let copy = self.copy();
         copy.drop_unsynced();
-        self.open_on(&copy)
-            .is_ok_and(|(store, _)| store.run(vec![Job::Verify(chunk.clone())])[0].is_ok())
+        self.open_on(&copy).is_ok_and(|(store, _)| {
+            matches!(
+                store.run(vec![Job::Read(chunk.clone())])[0],
+                Ok(store::Done::Read { noted: true, .. })
+            )
+        })
     }
 
     /// Every copy, and whether it is good.

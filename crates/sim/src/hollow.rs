@@ -52,7 +52,7 @@ pub fn assembler() -> Assembler {
 
 #[derive(Clone, Copy, Default)]
 pub struct Held {
-    noted: Option<Placement>,
+    pub noted: Option<Placement>,
     pub rotten: bool,
 }
 

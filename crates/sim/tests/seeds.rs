@@ -297,6 +297,50 @@ fn a_retry_that_is_acknowledged_with_no_living_copy_is_caught() {
     is_caught(Flaw::RetryTrustsSilentHolders, &[Rule::Survives]);
 }
 
+/// Whether the workload keeps every promise, and breaks `rule` once the flaw is in place.
+fn is_caught_in(workload: &str, transport: Transport, flaw: Flaw, rule: Rule) {
+    let workload = Workload::parse(workload, &[]).unwrap();
+    let violations = || chunkcast_check::check(&run(&workload, transport).unwrap().1);
+    assert_eq!(violations(), []);
+    plant(Some(flaw));
+    let planted = violations();
+    plant(None);
+    assert!(planted.iter().any(|violation| violation.rule == rule), "{planted:?}");
+}
+
+/// Two claims wait for a third. It comes long after one of the two servers has died.
+const A_CLAIM_OUTLIVES_ITS_SERVER: &str = r#"
+duration_s = 2
+drain_s = 20
+cluster = { servers = 3, repair_after_s = 600 }
+fabric = { writer_link_mbit = 1000, server_link_mbit = 1000 }
+writers = { count = 1, chunks_per_s = 1, sizes = [[4000000, 1]] }
+fault = [
+    { at_s = 0.2, for_s = 8, kind = "slow_link", target = "server:2", factor = 0.008 },
+    { at_s = 1.9, for_s = 8, kind = "kill", target = "server:1" },
+]"#;
+
+#[test]
+fn a_write_that_is_acknowledged_with_a_long_dead_holder_is_caught() {
+    let flaw = Flaw::FirstAttemptTrustsSilentHolders;
+    is_caught_in(A_CLAIM_OUTLIVES_ITS_SERVER, Transport::Fanout, flaw, Rule::HoldersLive);
+}
+
+/// The server is cut off between its claims and their verdicts, and the reader with it.
+const A_HOLDER_IS_CUT_OFF_UNDER_LOAD: &str = r#"
+duration_s = 4
+cluster = { servers = 7, repair_after_s = 600 }
+fabric.delay_us = 2000
+writers = { count = 1, chunks_per_s = 500, sizes = [[1000, 1]] }
+readers = { count = 1, reads_per_s = 300, pick = "uniform" }
+fault = [{ at_s = 0.3, for_s = 8, kind = "partition", target = "server:6,reader:0" }]"#;
+
+#[test]
+fn an_acknowledged_chunk_that_its_holder_cannot_serve_is_caught() {
+    let flaw = Flaw::FirstAttemptTrustsSilentHolders;
+    is_caught_in(A_HOLDER_IS_CUT_OFF_UNDER_LOAD, Transport::Multicast, flaw, Rule::HolderServes);
+}
+
 /// Nine servers in ten are full, as the old ones are after a cluster has grown. The voters keep their room.
 #[test]
 fn no_frame_is_lost_while_a_tenth_of_the_servers_have_room() {
