@@ -80,9 +80,6 @@ struct Copy {
     tickets: Vec<Ticket>,
     /// The holders that its claim offers to replace.
     suspects: Option<Suspects>,
-    /// Whether a transfer brought the chunk again after the copy was claimed. Such a writer is told
-    /// `Found`, because the commit may be older than its write.
-    sent_again: bool,
     /// Whether the last check found no such copy on any disk.
     is_absent: bool,
     inherited: Option<Inherited>,
@@ -199,11 +196,15 @@ impl Copies {
                 copy.inherited = Some(Inherited::Marked(placement));
                 copy.claim_again(chunk, &mut self.claims);
             }
-            (&Phase::Claimed { counted }, Want::Keep { ticket: Some(ticket), .. }) => {
+            // The copy may have gone bad since its claim, and these bytes can mend it.
+            (Phase::Claimed { .. }, Want::Keep { bytes, ticket: Some(ticket), suspects, .. }) => {
+                self.claims.close(&chunk);
+                copy.phase = Phase::Checking { job: Check::Replace };
+                copy.suspects = suspects.or(copy.suspects);
                 copy.tickets.push(ticket);
-                copy.sent_again = true;
                 self.writers_waiting += 1;
-                self.reports.push((ticket, if counted { Stage::Counted } else { Stage::Stored }));
+                let keep = Job::keep(chunk.clone(), bytes);
+                jobs.submit_to(Some(copy.disk), keep, Purpose::Copy(chunk));
             }
             (Phase::Damaged { .. }, want @ Want::Keep { .. }) => {
                 self.claims.close(&chunk);
@@ -284,7 +285,6 @@ impl Copies {
                 disk: 0,
                 tickets,
                 suspects,
-                sent_again: false,
                 is_absent: false,
                 inherited,
                 deferred: VecDeque::new(),
@@ -385,7 +385,7 @@ impl Copies {
             Outcome::Holder { placement, whole, existing } => {
                 let verdict = if !whole {
                     Verdict::Short(placement)
-                } else if existing || copy.sent_again {
+                } else if existing {
                     Verdict::Found(placement)
                 } else {
                     Verdict::Placed(placement)

@@ -61,6 +61,33 @@ fn a_retry_that_meets_a_copy_being_freed_stores_it_again() {
 }
 
 #[test]
+fn a_retry_that_meets_a_pending_claim_has_the_copy_verified_and_mended_first() {
+    let mut bench = Bench::default();
+    let send = |bench: &mut Bench, ticket| {
+        let (bytes, ticket) = (Bytes::new(), Some(Ticket(ticket)));
+        let want = Want::Keep { bytes, ticket, suspects: None, partial: None };
+        bench.copies.want(chunk(1), want, &mut bench.jobs);
+    };
+    let won = Outcome::Holder { placement: placement(), whole: true, existing: false };
+    send(&mut bench, 1);
+    bench.finish(Ok(Done::Saved));
+    let (first, _) = bench.claim().unwrap();
+    bench.outcome(first, Outcome::Pending);
+    bench.copies.reports.clear();
+
+    send(&mut bench, 2);
+    bench.outcome(first, won);
+    assert_eq!(bench.copies.reports, [], "nothing rests on the copy until it has been read");
+    assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Keep { .. }));
+    let (second, _) = bench.claim().unwrap();
+    bench.outcome(second, won);
+    bench.finish(Ok(Done::Saved));
+    let placed = Stage::Decided(Verdict::Placed(placement()));
+    assert!(bench.copies.reports.ends_with(&[(Ticket(1), placed), (Ticket(2), placed)]));
+    assert!(!bench.copies.writers_waiting());
+}
+
+#[test]
 fn a_committed_copy_outlives_a_log_that_has_no_record_of_it_until_an_admin_says_otherwise() {
     for outcome in [Outcome::Expired, Outcome::Conflict, Outcome::Retired] {
         let mut bench = Bench::default();
