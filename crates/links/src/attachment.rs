@@ -203,7 +203,7 @@ impl Attachment {
                 self.on_pong(now, index, status, majority_age_ms, net);
             }
             StreamEvent::Message(Message::StatusChanged(status)) => {
-                self.on_status_changed(now, index, status, net);
+                self.on_status_changed(now, index, status);
             }
             // A voter sends its map before anything else, so nothing of another log is ever heard.
             StreamEvent::Message(Message::Map(update)) if !self.map.is_continued_by(&update) => {
@@ -261,15 +261,14 @@ impl Attachment {
         }
     }
 
-    fn on_status_changed(&mut self, now: Time, index: usize, new: LeaderStatus, net: &mut NetOut) {
+    /// It sends nothing, so that a server which has stopped polling in order to be fenced stays silent.
+    fn on_status_changed(&mut self, now: Time, index: usize, new: LeaderStatus) {
         let proof_is_old = !self.majority.has_proof()
             || now - self.majority.proven_at() >= timeouts::LEADERLESS_VOTER;
         let connection = self.connection(index);
         connection.status = Some(new);
         // A leader is back after an outage, and only a pong can prove it.
-        if proof_is_old && new.leader_term.is_some() && !connection.owes_pong() {
-            connection.ask(now, Message::Ping, net);
-        }
+        connection.wants_ping = proof_is_old && new.leader_term.is_some();
     }
 
     fn switch_to(&mut self, now: Time, index: usize, net: &mut NetOut) {
@@ -304,6 +303,11 @@ impl Attachment {
     pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
         self.majority.on_polled(now, self.wake_at);
         self.review_route(now);
+        for connection in self.links.iter_mut().filter_map(|link| link.connection.as_mut()) {
+            if std::mem::take(&mut connection.wants_ping) && !connection.owes_pong() {
+                connection.ask(now, Message::Ping, net);
+            }
+        }
         let mut wake = self.poll_search(now, net);
         wake = wake.min(self.ping_voter_in_use(now, waiting, net));
         wake = wake.min(self.keep_up_standbys(now, net));

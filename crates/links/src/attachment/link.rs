@@ -41,6 +41,8 @@ pub struct Connection {
     /// The voter's last word, once it has spoken.
     pub status: Option<LeaderStatus>,
     pub pinged_at: Time,
+    /// It has announced a leader, and is pinged at the next poll for proof of that.
+    pub wants_ping: bool,
     /// When each unanswered ping left, oldest first. Pongs come in the same order.
     pings: VecDeque<Time>,
     detector: FailureDetector,
@@ -55,6 +57,7 @@ impl Connection {
             stream,
             status: None,
             pinged_at: Time::ZERO,
+            wants_ping: false,
             pings: VecDeque::new(),
             detector: FailureDetector::new(bounds),
         }

@@ -178,7 +178,9 @@ impl ServerCore {
     /// any chunk, so its word alone never becomes a claim. The server looks the chunk up instead,
     /// which adds nothing to the log, and does so at a bounded rate.
     fn ask_about_missing_copy(&mut self, now: Time, id: ChunkId, net: &mut NetOut) {
-        if let Some(route) = self.attachment.route().filter(|_| now >= self.locate_missing_at) {
+        // A voter takes any message for a sign of life, and a broken server must be fenced.
+        let may_ask = now >= self.locate_missing_at && !self.disks.is_broken();
+        if let Some(route) = self.attachment.route().filter(|_| may_ask) {
             self.locate_missing_at = now + timeouts::MISSING_COPY_LOOKUP;
             net.send(route, Message::Request { number: 0, request: Request::Locate(id) });
         }
