@@ -1,6 +1,7 @@
 //! What is remembered of packets outside any open transfer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use chunkcast_wire::timeouts::EARLY_DATA_LIFE;
 use chunkcast_wire::{Data, Refusal, Source, Stamp, Time};
@@ -11,6 +12,8 @@ const MAX_EARLY_PIECES: usize = 256;
 const MAX_EARLY_BYTES: usize = 512 << 10;
 const MAX_ENDED: usize = 4096;
 const MAX_WRITERS: usize = 4096;
+/// Stamps wrap, so one that is 36 minutes old would seem to its writer to lie in the future.
+const STAMP_LIFE: Duration = Duration::from_secs(60);
 
 pub struct EarlyPiece {
     key: Key,
@@ -123,5 +126,9 @@ impl Arrivals {
     pub fn of(&self, writer: Source) -> Option<(Stamp, Time)> {
         let latest = self.latest.filter(|(from, _)| *from == writer).map(|(_, it)| it);
         latest.or_else(|| self.others.get(&writer).copied())
+    }
+
+    pub fn recent_stamp_of(&self, now: Time, writer: Source) -> Option<Stamp> {
+        self.of(writer).filter(|&(_, at)| now - at < STAMP_LIFE).map(|(stamp, _)| stamp)
     }
 }
