@@ -24,6 +24,8 @@ const DEPTH_SECONDS: f64 = 0.002;
 const PART_OF_BOUND: f64 = 0.985;
 /// Control packets beyond this are dropped. The network may do so too, and all are repeated.
 const MAX_WAITING: usize = 4096;
+/// The load is averaged over about this long.
+const LOAD_MEMORY: Duration = Duration::from_millis(100);
 
 pub struct Outlet {
     /// Wire bytes a second.
@@ -33,6 +35,8 @@ pub struct Outlet {
     filled_at: Time,
     /// When a link as fast as the bound would have sent all the data that it has been given.
     link_free_at: Time,
+    /// The part of the bound that data had lately used, and when that was.
+    load: (f64, Time),
     waiting: VecDeque<(Addr, Control, usize)>,
     scratch: Vec<u8>,
 }
@@ -61,6 +65,7 @@ impl Outlet {
             tokens: depth,
             filled_at: Time::ZERO,
             link_free_at: Time::ZERO,
+            load: (0.0, Time::ZERO),
             waiting,
             scratch,
         }
@@ -68,6 +73,12 @@ impl Outlet {
 
     pub fn rate(&self) -> f64 {
         self.rate
+    }
+
+    /// The part of the bound that data has lately used.
+    pub fn load(&self, now: Time) -> f64 {
+        let (load, at) = self.load;
+        load * (-(now - at).div_duration_f64(LOAD_MEMORY)).exp()
     }
 
     pub fn control(&mut self, now: Time, to: Addr, control: Control, net: &mut NetOut) {
@@ -124,6 +135,7 @@ impl Outlet {
         self.tokens -= wire_bytes as f64;
         let sending = Duration::from_secs_f64(wire_bytes as f64 / self.rate * PART_OF_BOUND);
         self.link_free_at = self.link_free_at.max(now) + sending;
+        self.load = (self.load(now) + sending.div_duration_f64(LOAD_MEMORY), now);
         net.burst(to, burst);
         wire_bytes
     }
