@@ -1,0 +1,13 @@
+# Bug 71: one slow receiver stalled writes for up to 17 s
+
+**How it showed.** In collapse.toml with one of 48 links at a tenth of its rate, writers had nothing settled for 7.5 s while 47 servers
+were idle (`scripts/repro/slow-receiver-throttles-its-half`). Simulator seed 7011000 failed for the same reason.
+
+**Cause.** A write that was narrowed to a half has no spare, so it leaves the half if a whole group would be quicker. That test compared our
+*share* of the sound ports with the slow port's *whole capacity*. With many writers on each port it never fired.
+
+**Fix.** A port under 0.3 of the best one's capacity in the half counts with our share of it, and is no measure for the pace of the others.
+
+**Cost.** What was sent to the half is sent again. No format changed.
+
+**Test.** `writes_leave_a_half_whose_shared_port_crawls` in crates/sim/tests/routing.rs: 23 violations without the fix.
