@@ -10,20 +10,28 @@ import os
 import selectors
 import shutil
 import socket
+import socketserver
+import ssl
 import subprocess
+import threading
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
-from urllib.parse import urlsplit
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+from urllib.parse import quote, urlsplit
 
 import boto3
 import numpy as np
 import pytest
+import urllib3
 import zarr
 from boto3.s3.transfer import TransferConfig
 from botocore import UNSIGNED
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
+from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
 
 KEY, SECRET = "beamline", "not-a-real-secret"
@@ -31,22 +39,29 @@ MIB = 1 << 20
 
 
 @contextmanager
-def gateway(cluster, *options, timeout=60):
-    """Gives its URL, or with `--metrics` that of its metrics as well."""
+def gateway_process(cluster, *options, timeout=60):
     env = {**cluster.env, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
     line = [cluster.binary, "s3", "--listen", "127.0.0.1:0", "--timeout", str(timeout), *options]
     with subprocess.Popen(line, env=env, stdout=subprocess.PIPE, text=True) as process:
         try:
-            url = process.stdout.readline().strip()
-            yield (url, process.stdout.readline().strip()) if "--metrics" in options else url
+            yield process
         finally:
             process.kill()
 
 
-def connect(url, secret=SECRET, **config):
+@contextmanager
+def gateway(cluster, *options, timeout=60):
+    """Gives its URL, or with `--metrics` that of its metrics as well."""
+    with gateway_process(cluster, *options, timeout=timeout) as process:
+        url = process.stdout.readline().strip()
+        yield (url, process.stdout.readline().strip()) if "--metrics" in options else url
+
+
+def connect(url, secret=SECRET, verify=None, **config):
     return boto3.client(
         "s3",
         endpoint_url=url,
+        verify=verify,
         region_name="us-east-1",
         aws_access_key_id=KEY,
         aws_secret_access_key=secret,
@@ -293,6 +308,170 @@ def test_what_cannot_be_kept_is_refused(s3, run):
     assert refusal(s3.put_object, **at, ACL="public-read")[0] == 501
     assert refusal(s3.put_object, **at, Tagging="a=b")[0] == 501
     assert refusal(s3.create_bucket, Bucket=run, ObjectLockEnabledForBucket=True)[0] == 501
+
+
+def put_presigned(url, target, body):
+    """The status of a PUT whose URL holds all that it asks for, as some libraries make them."""
+    request = AWSRequest("PUT", f"{url}/{target}")
+    S3SigV4QueryAuth(Credentials(KEY, SECRET), "s3", "us-east-1").add_auth(request)
+    return urllib3.request("PUT", request.url, body=body, retries=False, timeout=90).status
+
+
+def test_a_write_that_is_not_carried_out_is_refused_and_binds_no_key(s3, url, run):
+    s3.put_object(Bucket=run, Key="source", Body=b"frame")
+    at = {"Bucket": run, "Key": "0"}
+    assert refusal(s3.rename_object, **at, RenameSource=f"{run}/source")[0] == 501
+    assert refusal(s3.put_object, **at, WebsiteRedirectLocation="/source")[0] == 501
+    for query, status in {
+        f"x-amz-copy-source={run}%2Fsource": 501,
+        "x-id=CopyObject": 501,
+        "X-Amz-Server-Side-Encryption=AES256": 501,
+        "x-amz-acl=public-read": 501,
+        "x-amz-checksum-unknown=AAAA": 501,
+        "partNumber=1": 501,
+        "uploadId=1": 501,
+        "someNewOperation=": 501,
+        "x-amz-checksum-crc32=AAAAAA%3D%3D": 400,
+    }.items():
+        assert put_presigned(url, f"{run}/0?{query}", b"frame") == status, query
+    assert refusal(s3.head_object, **at)[0] == 404
+
+    checksum = quote(sha256_of(b"frame"), safe="")
+    query = f"x-id=PutObject&x-amz-meta-a=b&x-amz-acl=private&x-amz-checksum-sha256={checksum}"
+    assert put_presigned(url, f"{run}/0?{query}", b"frame") == 200
+    assert s3.head_object(**at, ChecksumMode="ENABLED")["ChecksumSHA256"] == sha256_of(b"frame")
+
+
+def post_form(s3, run, key, content, fields=None):
+    """The status of a browser's upload."""
+    conditions = [{name: value} for name, value in (fields or {}).items()]
+    form = s3.generate_presigned_post(run, key, Fields=fields, Conditions=conditions)
+    fields = {**form["fields"], "file": ("a.cbf", content)}
+    return urllib3.request("POST", form["url"], fields=fields, retries=False, timeout=90).status
+
+
+def test_a_form_may_hold_any_bytes(s3, run):
+    contents = [b"\r" * (4 * MIB), b"\r\n--" * MIB, os.urandom(16 * MIB), b""]
+    for key, content in zip("abcd", contents, strict=True):
+        assert post_form(s3, run, key, content, {"acl": "private"}) == 204
+        assert s3.get_object(Bucket=run, Key=key)["Body"].read() == content
+
+
+def test_a_form_is_not_stored_under_the_name_of_a_variable(s3, run):
+    assert post_form(s3, run, "up/${filename}", b"frame") == 501
+    assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 0
+
+
+# Known issue: ceph/s3-tests requires that this form is accepted, so its tags are dropped.
+@pytest.mark.xfail(strict=True, reason="a form's tagging field is accepted and dropped")
+def test_a_form_with_tags_is_refused(s3, run):
+    assert post_form(s3, run, "0", b"frame", {"tagging": "<Tagging/>"}) == 501
+
+
+def test_a_forms_fields_are_heeded_or_refused_like_headers(s3, run):
+    for name, value, status in [
+        ("acl", "public-read", 501),
+        ("x-amz-tagging", "a=b", 501),
+        ("x-amz-object-lock-legal-hold", "ON", 501),
+        ("x-amz-server-side-encryption-customer-algorithm", "AES256", 501),
+        ("x-amz-checksum-sha256", sha256_of(b"other"), 400),
+        ("Content-MD5", base64.b64encode(bytes(16)).decode(), 400),
+    ]:
+        assert post_form(s3, run, "0", b"frame", {name: value}) == status, name
+    assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 0
+    lock = [post_form(s3, run, "0", b"frame", {"If-None-Match": "*"}) for _ in range(2)]
+    assert lock == [204, 412]
+
+
+FORM_START = (
+    b'--b\r\nContent-Disposition: form-data; name="key"\r\n\r\nk\r\n'
+    b'--b\r\nContent-Disposition: form-data; name="file"; filename="f"\r\n\r\n'
+)
+
+
+@pytest.mark.parametrize("kind", ["form", "sts"])
+def test_a_body_in_tiny_pieces_takes_no_more_memory_than_its_bytes(cluster, kind):
+    """These two kinds of body are gathered before their sender is known."""
+    now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+    signed = f"Credential={KEY}/{now[:8]}/us-east-1/sts/aws4_request, SignedHeaders=host"
+    headers = {
+        "form": "Content-Type: multipart/form-data; boundary=b",
+        "sts": f"X-Amz-Date: {now}\r\n"
+        f"Authorization: AWS4-HMAC-SHA256 {signed}, Signature={'0' * 64}",
+    }[kind]
+    with gateway_process(cluster) as process:
+        url = urlsplit(process.stdout.readline().strip())
+
+        def most_memory():
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            return int(status.split("VmHWM:")[1].split()[0]) << 10
+
+        connect(url.geturl()).list_buckets()
+        before = most_memory()
+        with socket.create_connection((url.hostname, url.port), timeout=60) as stranger:
+            head = f"POST /run HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n{headers}"
+            stranger.sendall(
+                b"%s\r\n\r\n%x\r\n%s\r\n" % (head.encode(), len(FORM_START), FORM_START)
+            )
+            for _ in range(8000):
+                stranger.sendall(b"0" * 16_000 + b"1\r\nx\r\n")
+            stranger.sendall(b"9\r\n\r\n--b--\r\n\r\n0\r\n\r\n")
+            assert stranger.recv(12) == b"HTTP/1.1 403"
+        assert most_memory() - before < 64 * MIB
+
+
+@contextmanager
+def tls_proxy(url, folder):
+    """Passes bytes on as they are. Gives its URL and its certificate."""
+    key, certificate = folder / "key.pem", folder / "certificate.pem"
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -addext"
+    line = [*make.split(), "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate]
+    subprocess.run(line, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with (
+                suppress(OSError),
+                context.wrap_socket(self.request, server_side=True) as outer,
+                socket.create_connection((urlsplit(url).hostname, urlsplit(url).port)) as inner,
+                selectors.DefaultSelector() as ends,
+            ):
+                ends.register(outer, selectors.EVENT_READ, inner)
+                ends.register(inner, selectors.EVENT_READ, outer)
+                while data := (end := ends.select()[0][0]).fileobj.recv(MIB):
+                    end.data.sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as proxy:
+        proxy.daemon_threads = True
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"https://127.0.0.1:{proxy.server_address[1]}", str(certificate)
+        finally:
+            proxy.shutdown()
+
+
+def test_boto3_uploads_through_a_tls_proxy(url, client, run, tmp_path):
+    with tls_proxy(url, tmp_path) as (proxy, certificate):
+        s3, movie = connect(proxy, verify=certificate), os.urandom(9 * MIB)
+        for key, content in {"empty": b"", "frame": b"frame"}.items():
+            s3.put_object(Bucket=run, Key=key, Body=content)
+            assert client.get(f"{run}/{key}") == content
+        s3.upload_fileobj(io.BytesIO(movie), run, "movie")
+        assert client.get(f"{run}/movie") == movie
+
+
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+def test_a_page_may_end_with_any_key(s3, run, operation):
+    keys = ["%41", "a +b", "\ufffe", "\uffff/1", "\uffff/2", "\U0010ffff"]
+    for key in keys:
+        s3.put_object(Bucket=run, Key=key, Body=b"")
+    for prefix in ["", "\uffff"]:
+        pages = s3.get_paginator(operation).paginate(
+            Bucket=run, Prefix=prefix, PaginationConfig={"PageSize": 1}
+        )
+        assert list(pages.search("Contents[].Key")) == [it for it in keys if it.startswith(prefix)]
 
 
 def test_a_run_of_any_name_is_a_bucket(s3, client, run):

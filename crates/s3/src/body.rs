@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chunkcast_client::Bytes;
 use futures_util::StreamExt;
-use http::HeaderMap;
+use http::{HeaderMap, HeaderValue, Method};
 use s3s::crypto::{Checksum, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
@@ -31,15 +31,19 @@ impl Body {
         request: &S3Request<T>,
         stream: Option<StreamingBlob>,
         size: Option<i64>,
-        md5: Option<&str>,
     ) -> S3Result<Body> {
+        // A body in `aws-chunked` encoding may have no other length. An empty form's is left out.
+        let size = match request.headers.get("x-amz-decoded-content-length") {
+            Some(decoded) => decoded.to_str().ok().and_then(|it| it.parse().ok()),
+            None if request.method == Method::POST => size.or(Some(0)),
+            None => size,
+        };
         let size = size.and_then(|size| u64::try_from(size).ok());
-        let decode = |text: &str| {
+        let decode = |text: &HeaderValue| {
             let digest = base64_simd::STANDARD.decode_to_vec(text).ok().filter(|it| it.len() == 16);
             digest.ok_or_else(|| s3_error!(InvalidDigest))
         };
-        // The library takes an empty header for none.
-        let md5 = md5.or(request.headers.get("content-md5").map(|_| ""));
+        let md5 = request.headers.get("content-md5");
         Ok(Body {
             stream,
             size: size.ok_or_else(|| s3_error!(MissingContentLength))?,

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use http::{Method, Request};
+use chunkcast_client::Bytes;
+use http::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -15,9 +16,10 @@ use s3s::{Body, HttpError, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::dialect;
+use crate::blocks::Blocks;
 use crate::metrics::Counters;
 use crate::signatures::check_expiry;
+use crate::{asked, dialect, forms};
 
 /// When all are taken, a new connection replaces the oldest that has never made a signed request.
 /// If there is none, it waits.
@@ -72,7 +74,7 @@ impl S3Access for RequireSignature {
         if let Some(connection) = context.extensions_mut().get::<Connection>() {
             connection.all.unauthenticated().open.remove(&connection.number);
         }
-        Ok(())
+        asked::check_operation(context.s3_op().name(), context.uri())
     }
 }
 
@@ -128,18 +130,24 @@ impl Connections {
         self.unauthenticated.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn respond(&self, request: Request<Body>) -> Result<HttpResponse, HttpError> {
+    async fn respond(&self, mut request: Request<Body>) -> Result<HttpResponse, HttpError> {
         if let Err(error) = check_expiry(request.uri(), request.headers(), SystemTime::now()) {
             return refuse(error);
         }
-        if !is_form_upload(&request) {
+        if !forms::is_form_upload(&request) {
             return dialect::call(&self.service, request).await;
         }
         let turn = tokio::time::timeout(WAIT_FOR_FORM_TURN, self.form_uploads.acquire()).await;
         let Ok(Ok(_turn)) = turn else {
             return refuse(s3_error!(SlowDown, "too many form uploads at once"));
         };
-        let response = tokio::time::timeout(FORM_UPLOAD_TIMEOUT, self.service.call(request)).await;
+        let upload = async {
+            match forms::read_fields(&mut request).await {
+                Ok(()) => self.service.call(request).await,
+                Err(error) => refuse(error),
+            }
+        };
+        let response = tokio::time::timeout(FORM_UPLOAD_TIMEOUT, upload).await;
         response.unwrap_or_else(|_| refuse(s3_error!(RequestTimeout)))
     }
 }
@@ -157,7 +165,8 @@ impl Connection {
             let all = self.all.clone();
             request.extensions_mut().insert(self.clone());
             async move {
-                let response = all.respond(request.map(Body::from)).await.map(dialect::finish);
+                let request = request.map(|body| Blocks::of(Bytes::new(), body.into()));
+                let response = all.respond(request).await.map(dialect::finish);
                 response.inspect(|response| all.counters.count_response(response.status()))
             }
         });
@@ -168,14 +177,6 @@ impl Connection {
             tracing::debug!(%error, "a connection ended badly");
         }
     }
-}
-
-fn is_form_upload(request: &Request<Body>) -> bool {
-    let is_multipart = |value: &http::HeaderValue| {
-        value.as_bytes().to_ascii_lowercase().trim_ascii_start().starts_with(b"multipart/")
-    };
-    request.method() == Method::POST
-        && request.headers().get_all("content-type").iter().any(is_multipart)
 }
 
 fn refuse(error: S3Error) -> Result<HttpResponse, HttpError> {

@@ -1,7 +1,9 @@
 //! Small differences between `s3s` and Amazon that clients notice, mended around the library.
 
+use futures_util::StreamExt;
 use http::{HeaderValue, Request, StatusCode, Uri};
 use hyper::body::Body as _;
+use s3s::dto::StreamingBlob;
 use s3s::service::S3Service;
 use s3s::{Body, HttpError, HttpResponse};
 
@@ -51,9 +53,24 @@ pub fn finish(mut response: HttpResponse) -> HttpResponse {
         let bare = document.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>");
         *response.body_mut() = Body::from(bare);
     }
+    // Only a completion that is answered before it ends has this header.
+    if response.headers().contains_key("transfer-encoding") {
+        *response.body_mut() = with_one_declaration(std::mem::take(response.body_mut()));
+    }
     let id = HeaderValue::try_from(id).expect("it is all ASCII");
     response.headers_mut().insert("x-amz-request-id", id);
     response
+}
+
+/// Such an answer begins with XML's declaration, and the library repeats that before an error.
+fn with_one_declaration(body: Body) -> Body {
+    let pieces = body.enumerate().map(|(number, piece)| {
+        let piece = piece.map_err(std::io::Error::other)?;
+        let is_repeated = number > 0 && piece.starts_with(b"<?xml");
+        let end = piece.iter().position(|&byte| byte == b'>').filter(|_| is_repeated);
+        Ok::<_, std::io::Error>(piece.slice(end.map_or(0, |end| end + 1)..))
+    });
+    StreamingBlob::wrap(pieces).into()
 }
 
 fn error_document(response: &HttpResponse) -> Option<String> {
@@ -63,4 +80,42 @@ fn error_document(response: &HttpResponse) -> Option<String> {
 
 fn says(response: &HttpResponse, words: &str) -> bool {
     error_document(response).is_some_and(|document| document.contains(words))
+}
+
+#[cfg(test)]
+mod tests {
+    use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput};
+    use s3s::service::S3ServiceBuilder;
+    use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+    use super::*;
+
+    struct FailsLate;
+
+    #[async_trait::async_trait]
+    impl S3 for FailsLate {
+        async fn complete_multipart_upload(
+            &self,
+            _: S3Request<CompleteMultipartUploadInput>,
+        ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
+            let future = Box::pin(async { Err(s3_error!(PreconditionFailed)) });
+            let output =
+                CompleteMultipartUploadOutput { future: Some(future), ..Default::default() };
+            Ok(S3Response::new(output))
+        }
+    }
+
+    #[test]
+    fn a_completion_that_fails_after_its_answer_began_is_one_xml_document() {
+        let parts = String::from("<CompleteMultipartUpload></CompleteMultipartUpload>");
+        let request = Request::post("/run/key?uploadId=1").body(parts.into()).unwrap();
+        let service = S3ServiceBuilder::new(FailsLate).build();
+        let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut response = finish(call(&service, request).await.unwrap());
+            response.body_mut().store_all_limited(1000).await.unwrap()
+        });
+        let answer = str::from_utf8(&answer).unwrap();
+        assert!(answer.starts_with("<?xml") && answer.contains("<Code>PreconditionFailed<"));
+        assert_eq!(answer.matches("<?xml").count(), 1, "{answer}");
+    }
 }

@@ -6,12 +6,14 @@ use std::time::{Duration, SystemTime};
 use chunkcast_client::{CommitTime, Error, Run, RunSummary};
 use chunkcast_files::{FileInfo, Files, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Method};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+use crate::asked;
 use crate::attributes::Attributes;
 use crate::body::Body;
+use crate::checksum::TYPE_HEADER;
 use crate::errors::{id_of, refuse_if, to_s3};
 use crate::listing::{list, url_encode};
 use crate::memory::Pool;
@@ -55,6 +57,12 @@ fn date(time: Option<CommitTime>) -> Option<Timestamp> {
 
 fn owner() -> Option<Owner> {
     Some(Owner { id: Some("chunkcast".into()), display_name: Some("chunkcast".into()) })
+}
+
+/// The name after which a listing goes on.
+fn name_in(token: &str) -> S3Result<String> {
+    let name = urlencoding::decode(token);
+    name.map(Into::into).map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))
 }
 
 fn refuse_unsupported(headers: &HeaderMap) -> S3Result<()> {
@@ -124,14 +132,15 @@ impl Gateway {
 #[async_trait::async_trait]
 impl S3 for Gateway {
     async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        // A form upload has in its fields what other uploads have in headers.
-        let PutObjectInput { acl, tagging, server_side_encryption, .. } = &request.input;
-        let is_public = acl.as_ref().is_some_and(|it| !PRIVATE_ACLS.contains(&it.as_str()));
-        let asks_more = is_public || tagging.is_some() || server_side_encryption.is_some();
-        refuse_if(asks_more, "public access, tags or encryption")?;
+        asked::gather(&mut request)?;
         refuse_unsupported(&request.headers)?;
+        let is_template =
+            request.method == Method::POST && request.input.key.contains("${filename}");
+        refuse_if(is_template, "filling in of ${filename}")?;
+        // A form's policy was checked against the library's reading of its fields, so that counts.
         let input = &request.input;
         for (name, value) in [
+            ("content-md5", &input.content_md5),
             ("x-amz-checksum-crc32", &input.checksum_crc32),
             ("x-amz-checksum-crc32c", &input.checksum_crc32c),
             ("x-amz-checksum-crc64nvme", &input.checksum_crc64nvme),
@@ -145,7 +154,7 @@ impl S3 for Gateway {
 
         let stream = request.input.body.take();
         let input = &request.input;
-        let body = Body::new(&request, stream, input.content_length, input.content_md5.as_deref())?;
+        let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let if_present = if_present(&request.headers, rand::random())?;
         let (digest, checksums) = self.store(id, body, if_present).await?;
@@ -283,7 +292,9 @@ impl S3 for Gateway {
         let prefix = input.prefix.unwrap_or_default();
         let delimiter = input.delimiter.filter(|it| !it.is_empty());
         let token = input.continuation_token.as_ref().filter(|it| !it.is_empty());
-        let after = format!("{root}{}", token.or(input.start_after.as_ref()).map_or("", |it| it));
+        let token = token.map(|it| name_in(it)).transpose()?;
+        let after = token.as_ref().or(input.start_after.as_ref());
+        let after = format!("{root}{}", after.map_or("", |it| it));
         let folding = (&*format!("{root}{prefix}"), delimiter.as_deref().unwrap_or_default());
         let listing = list(&self.files, folding, &after, count).await.map_err(to_s3)?;
 
@@ -304,8 +315,8 @@ impl S3 for Gateway {
             contents: Some(listing.files.iter().map(object).collect()),
             common_prefixes: Some(folders.collect()),
             is_truncated: Some(resume_after.is_some()),
-            // Clients hand a token back as it is, so it is never encoded.
-            next_continuation_token: resume_after.map(|id| id[root.len()..].to_owned()),
+            // Clients hand a token back as it is, and XML cannot hold every name.
+            next_continuation_token: resume_after.map(|id| url_encode(&id[root.len()..])),
             continuation_token: input.continuation_token,
             start_after: input.start_after.as_deref().map(encode),
             max_keys: Some(limit),
@@ -327,17 +338,19 @@ impl S3 for Gateway {
             ..input.into()
         };
         let page = self.list_objects_v2(request.map_input(as_version_2)).await?.output;
-        let encode = |it: String| if page.encoding_type.is_some() { url_encode(&it) } else { it };
+        let is_encoded = page.encoding_type.is_some();
+        let marker = |token: String| if is_encoded { Ok(token) } else { name_in(&token) };
+        // In this version clients do not decode the prefix, so it is encoded only if it must be.
+        let fits_xml = !prefix.contains(['\u{fffe}', '\u{ffff}']);
         Ok(S3Response::new(ListObjectsOutput {
             contents: page.contents,
             common_prefixes: page.common_prefixes,
             is_truncated: page.is_truncated,
-            next_marker: page.next_continuation_token.map(encode),
+            next_marker: page.next_continuation_token.map(marker).transpose()?,
             marker: Some(page.start_after.unwrap_or_default()),
             max_keys: page.max_keys,
             name: page.name,
-            // In this version clients do not decode the prefix.
-            prefix: Some(prefix),
+            prefix: if fits_xml { Some(prefix) } else { page.prefix },
             delimiter: page.delimiter,
             encoding_type: page.encoding_type,
             ..Default::default()
@@ -419,10 +432,15 @@ impl S3 for Gateway {
 
     async fn create_multipart_upload(
         &self,
-        request: S3Request<CreateMultipartUploadInput>,
+        mut request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        refuse_unsupported(&request.headers)?;
-        let input = request.input;
+        asked::gather(&mut request)?;
+        let S3Request { mut input, headers, .. } = request;
+        refuse_unsupported(&headers)?;
+        let header = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
+        input.checksum_algorithm =
+            input.checksum_algorithm.or(header("x-amz-checksum-algorithm").map(Into::into));
+        input.checksum_type = header(TYPE_HEADER).map(Into::into);
         let scheme = input.checksum_algorithm.as_ref();
         let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
         let id = id_of(&input.bucket, &input.key)?;
@@ -441,13 +459,14 @@ impl S3 for Gateway {
         &self,
         mut request: S3Request<UploadPartInput>,
     ) -> Answer<UploadPartOutput> {
+        asked::gather(&mut request)?;
         refuse_unsupported(&request.headers)?;
         let stream = request.input.body.take();
         let input = &request.input;
         if !(1..=MAX_PARTS).contains(&input.part_number) {
             return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MAX_PARTS}"));
         }
-        let body = Body::new(&request, stream, input.content_length, input.content_md5.as_deref())?;
+        let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
         let (content, checksums) = self.store_parts(id, body).await?;
@@ -458,8 +477,9 @@ impl S3 for Gateway {
 
     async fn complete_multipart_upload(
         &self,
-        request: S3Request<CompleteMultipartUploadInput>,
+        mut request: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
+        asked::gather(&mut request)?;
         let S3Request { input, headers, .. } = request;
         refuse_unsupported(&headers)?;
         let id = id_of(&input.bucket, &input.key)?;
@@ -468,7 +488,7 @@ impl S3 for Gateway {
         let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
         let parts = upload.gather(&named).await?;
         let size: u64 = parts.iter().map(NamedPart::size).sum();
-        if input.mpu_object_size.is_some_and(|stated| stated as u64 != size) {
+        if headers.get("x-amz-mp-object-size").is_some_and(|stated| *stated != size.to_string()) {
             return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
         }
 

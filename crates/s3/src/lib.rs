@@ -3,12 +3,15 @@
 //! `bucket/key` is the file's ID. The gateway keeps no state, not even for uploads under way, so any
 //! number of them can serve one cluster. `docs/s3.md` says what differs from other stores.
 
+mod asked;
 mod attributes;
+mod blocks;
 mod body;
 mod checksum;
 mod connections;
 mod dialect;
 mod errors;
+mod forms;
 mod gateway;
 mod listing;
 mod memory;
@@ -36,7 +39,6 @@ use self::metrics::{Counters, Metrics};
 
 /// Enough to complete an upload of 10,000 parts with their checksums.
 const MAX_XML_BYTES: usize = 4 << 20;
-const MAX_FORM_FIELD_BYTES: usize = 64 << 10;
 
 /// Who may use the gateway. Each has all the rights of the gateway's own chunkcast key.
 pub struct AccessKey {
@@ -66,8 +68,8 @@ pub fn serve(
     }
     let mut config = S3Config::default();
     config.post_object_max_file_size = chunkcast_wire::MAX_CHUNK_BYTES as u64;
-    config.form_max_field_size = MAX_FORM_FIELD_BYTES;
-    config.form_max_fields_size = MAX_FORM_FIELD_BYTES;
+    config.form_max_field_size = forms::MAX_FIELD_BYTES;
+    config.form_max_fields_size = forms::MAX_FIELD_BYTES;
     config.xml_max_body_size = MAX_XML_BYTES;
 
     // Uploads and downloads have a pool each, so that neither can starve the other.
