@@ -1,11 +1,12 @@
 //! `retire` and `discard`: the two commands with which an operator deletes chunks.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
-use chunkcast_files::Files;
+use chunkcast_files::{Files, is_internal};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::Retirable;
 use serde_json::json;
@@ -55,8 +56,8 @@ impl Retire {
         }
         if !parts.is_empty() {
             output::note(format_args!(
-                "{target} is retired, but its parts keep their space, because other files with no \
-                 run may share them. If none does, retire each of these with --chunk:"
+                "{target} is retired, but its parts keep their space. No other file needs these, \
+                 so retire each with --chunk:"
             ));
             return parts.iter().try_for_each(output::line);
         }
@@ -80,16 +81,38 @@ impl Retire {
 }
 
 /// A run takes the parts of its files with it. A file with no run is only the chunk that lists them.
-fn parts_that_stay(client: &Client, target: &Retirable) -> Result<Vec<ChunkId>> {
-    match target {
-        Retirable::Chunk(id) if target.is_valid() => {
-            match run_tasks(Files::new(client.clone()).internal_ids(id)) {
-                Err(Error::NotFound | Error::Retired) => Ok(Vec::new()),
-                parts => Ok(parts?),
+/// Gives the parts that nothing else needs, and refuses a target that is a part of some file.
+fn parts_that_stay(client: &Client, target: &Retirable) -> Result<BTreeSet<ChunkId>> {
+    let files = Files::new(client.clone());
+    let (Retirable::Chunk(id), true) = (target, target.is_valid()) else {
+        return Ok(BTreeSet::new());
+    };
+    let users_of = |parts: &BTreeSet<ChunkId>| {
+        let users = run_tasks(files.users_of(parts, id));
+        users.context("nothing was retired, since the other files' parts could not be listed")
+    };
+    if is_internal(id) {
+        return match users_of(&BTreeSet::from([id.clone()]))?.first() {
+            Some((file, _)) => {
+                Err(bad_input(format_args!("nothing was retired: {id} is a part of {file}")))
             }
-        }
-        _ => Ok(Vec::new()),
+            None => Ok(BTreeSet::new()),
+        };
     }
+    let with_parts = async {
+        let file = files.locate(id.clone()).await?;
+        Ok((file.may_share_parts(), files.internal_ids(&file).await?))
+    };
+    let (may_share, mut parts) = match run_tasks(with_parts) {
+        Err(Error::NotFound | Error::Retired) => return Ok(BTreeSet::new()),
+        found => found?,
+    };
+    if may_share {
+        for needed in users_of(&parts)?.into_iter().flat_map(|(_, needed)| needed) {
+            parts.remove(&needed);
+        }
+    }
+    Ok(parts)
 }
 
 fn describe(client: &Client, target: &Retirable) -> Result<String> {

@@ -1,7 +1,7 @@
 //! The names of parts, and the bytes of manifests and part lists.
 
 use chunkcast_client::ChunkId;
-use chunkcast_wire::{BadChunk, Digest};
+use chunkcast_wire::{BadChunk, Digest, Retirable};
 
 /// Large enough that the log's work for each byte is small, and small enough that a short range
 /// does not cost much more than its own bytes.
@@ -14,11 +14,41 @@ const INTERNAL_PREFIX: &str = ".chunkcast-part-";
 const NAME_DIGEST_BYTES: usize = 16;
 const LISTED_PART_BYTES: usize = 36;
 
-/// The ID of the part or part list with this digest, in the same folder as `file`.
+/// The ID of a hidden chunk that is named by this digest, in the same folder as `file`.
 pub fn internal_id(file: &ChunkId, digest: Digest) -> Result<ChunkId, BadChunk> {
-    let folder = &file.as_str()[..file.as_str().rfind('/').map_or(0, |slash| slash + 1)];
     let digits = hex::encode(&digest.0[..NAME_DIGEST_BYTES]);
-    ChunkId::new(&format!("{folder}{INTERNAL_PREFIX}{digits}"))
+    ChunkId::new(&format!("{}{INTERNAL_PREFIX}{digits}", folder_of(file)))
+}
+
+/// The ID up to its last slash.
+pub fn folder_of(id: &ChunkId) -> &str {
+    &id.as_str()[..id.as_str().rfind('/').map_or(0, |slash| slash + 1)]
+}
+
+/// How a file's parts and their list are named. The number is the manifest's version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Naming {
+    /// By their bytes alone, so the files of a folder share those that are the same.
+    Shared = 1,
+    /// By the file's ID too.
+    Own = 2,
+}
+
+impl Naming {
+    /// The files of a run go together. One with no run is retired alone, and then its parts are.
+    pub fn for_new(file: &ChunkId) -> Naming {
+        if Retirable::Chunk(file.clone()).is_valid() { Naming::Own } else { Naming::Shared }
+    }
+
+    /// The ID of the part or part list with this digest.
+    pub fn id(self, file: &ChunkId, digest: Digest) -> Result<ChunkId, BadChunk> {
+        match self {
+            Naming::Shared => internal_id(file, digest),
+            Naming::Own => {
+                internal_id(file, Digest::of(format!("part {digest} {file}").as_bytes()))
+            }
+        }
+    }
 }
 
 /// Whether the chunk is a piece of some file, and so is no file itself.
@@ -52,6 +82,7 @@ impl Part {
 /// plain chunk can see what it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Manifest {
+    pub naming: Naming,
     pub size: u64,
     pub digest: Digest,
     pub part_list: Digest,
@@ -62,11 +93,12 @@ pub struct Manifest {
 impl Manifest {
     /// It holds a hash of its own ID, so a copy of it under another ID is only a small file.
     pub fn encode(&self, id: &ChunkId) -> Vec<u8> {
-        let Manifest { size, digest, part_list, nonce } = self;
+        let Manifest { naming, size, digest, part_list, nonce } = self;
+        let version = *naming as u8;
         let id = hex::encode(&Digest::of(id.as_str().as_bytes()).0[..NAME_DIGEST_BYTES]);
         let text = format!(
-            "chunkcast file 1\nid {id}\nsize {size:020}\nblake3 {digest}\nparts {part_list}\n\
-             nonce {nonce:032x}\n"
+            "chunkcast file {version}\nid {id}\nsize {size:020}\nblake3 {digest}\n\
+             parts {part_list}\nnonce {nonce:032x}\n"
         );
         assert_eq!(text.len(), MANIFEST_BYTES, "every field has a fixed width");
         text.into_bytes()
@@ -80,6 +112,11 @@ impl Manifest {
         let field = |name: &str| text.lines().find_map(|line| line.strip_prefix(name));
         let digest = |name: &str| Some(Digest(hex::FromHex::from_hex(field(name)?).ok()?));
         let manifest = Manifest {
+            naming: if field("chunkcast file ")? == "1" {
+                Naming::Shared
+            } else {
+                Naming::for_new(id)
+            },
             size: field("size ")?.parse().ok()?,
             digest: digest("blake3 ")?,
             part_list: digest("parts ")?,
@@ -100,7 +137,8 @@ mod tests {
     #[test]
     fn a_manifest_counts_only_under_its_own_id() {
         let digest = Digest::of(b"");
-        let manifest = Manifest { size: u64::MAX, digest, part_list: digest, nonce: 7 };
+        let naming = Naming::Shared;
+        let manifest = Manifest { naming, size: u64::MAX, digest, part_list: digest, nonce: 7 };
         let bytes = manifest.encode(&id("run/a"));
         assert_eq!(Manifest::decode(&id("run/a"), &bytes), Some(manifest));
         assert_eq!(Manifest::decode(&id("run/b"), &bytes), None);

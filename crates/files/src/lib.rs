@@ -27,10 +27,12 @@ mod format;
 mod reader;
 mod writer;
 
+use std::collections::BTreeSet;
+
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
 use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
 
-use self::format::{MANIFEST_BYTES, Manifest};
+use self::format::{MANIFEST_BYTES, Manifest, Naming};
 pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
@@ -51,8 +53,8 @@ pub struct FileInfo {
     pub record: Record,
     /// See [`Located::confirmed`].
     pub confirmed: bool,
-    /// The digest of the list of parts, if the file has parts.
-    part_list: Option<Digest>,
+    /// If the file has parts.
+    manifest: Option<Manifest>,
 }
 
 impl FileInfo {
@@ -61,7 +63,7 @@ impl FileInfo {
             Some(manifest) => (manifest.size, manifest.digest),
             None => (record.chunk.size.into(), record.chunk.digest),
         };
-        FileInfo { size, digest, record, confirmed, part_list: manifest.map(|it| it.part_list) }
+        FileInfo { size, digest, record, confirmed, manifest }
     }
 
     pub fn id(&self) -> &ChunkId {
@@ -69,7 +71,16 @@ impl FileInfo {
     }
 
     pub fn has_parts(&self) -> bool {
-        self.part_list.is_some()
+        self.manifest.is_some()
+    }
+
+    pub fn part_list_id(&self) -> Option<ChunkId> {
+        self.manifest.and_then(|it| it.naming.id(self.id(), it.part_list).ok())
+    }
+
+    /// Whether other files in its folder may have the same parts.
+    pub fn may_share_parts(&self) -> bool {
+        self.manifest.is_some_and(|it| it.naming == Naming::Shared)
     }
 }
 
@@ -152,6 +163,7 @@ impl Files {
         check_name(&id)?;
         let list = Part::encode_list(&content.parts);
         let manifest = Manifest {
+            naming: Naming::for_new(&id),
             size: content.size(),
             digest: content.digest,
             part_list: Digest::of(&list),
@@ -161,7 +173,7 @@ impl Files {
                 IfPresent::Conflict { token } => token,
             },
         };
-        let list_id = internal_id(&id, manifest.part_list)?;
+        let list_id = manifest.naming.id(&id, manifest.part_list)?;
         self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
         match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
@@ -178,12 +190,8 @@ impl Files {
         if file.digest != digest {
             return Err(Error::Conflict);
         }
-        let mut digests = Vec::from_iter(file.part_list);
-        if let Some(list) = file.part_list {
-            digests.extend(self.parts(&id, list, file.size).await?.iter().map(|part| part.digest));
-        }
-        for digest in digests {
-            self.rewrite(internal_id(&id, digest)?).await?;
+        for part in self.internal_ids(&file).await? {
+            self.rewrite(part).await?;
         }
         self.rewrite(id).await
     }
@@ -218,6 +226,51 @@ impl Files {
             }
         }
         Ok(Page { files, next })
+    }
+
+    /// The IDs of the chunks that hold the file's bytes and list its parts. There are none if the
+    /// file is a single chunk.
+    pub async fn internal_ids(&self, file: &FileInfo) -> Result<BTreeSet<ChunkId>, Error> {
+        let Some(manifest) = &file.manifest else { return Ok(BTreeSet::new()) };
+        let parts = self.parts(file.id(), manifest).await?;
+        let digests = parts.iter().map(|part| part.digest).chain([manifest.part_list]);
+        Ok(digests.map(|it| manifest.naming.id(file.id(), it)).collect::<Result<_, _>>()?)
+    }
+
+    /// Goes through the files in the folder of `beside`, other than that one, and gives each that
+    /// needs any of `parts`, with those that it needs.
+    pub async fn users_of(
+        &self,
+        parts: &BTreeSet<ChunkId>,
+        beside: &ChunkId,
+    ) -> Result<Vec<(ChunkId, Vec<ChunkId>)>, Error> {
+        let folder = format::folder_of(beside);
+        let (mut users, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.client.list(folder, after.take()).await?;
+            for record in page.records {
+                let id = record.chunk.id.clone();
+                // An inner folder has parts of its own, and may hold millions.
+                if let Some((inner, _)) = id.as_str()[folder.len()..].split_once('/') {
+                    after =
+                        ChunkId::new(&format!("{folder}{inner}/{}", char::MAX)).ok().max(Some(id));
+                    continue;
+                }
+                after = Some(resume_after(&id));
+                if id == *beside || is_internal(&id) {
+                    continue;
+                }
+                let file = self.describe(Located { record, confirmed: true });
+                let needed = match async { self.internal_ids(&file.await?).await }.await {
+                    Err(Error::Retired) => continue,
+                    own => Vec::from_iter(own?.intersection(parts).cloned()),
+                };
+                users.extend((!needed.is_empty()).then_some((id, needed)));
+            }
+            if !page.more {
+                return Ok(users);
+            }
+        }
     }
 }
 

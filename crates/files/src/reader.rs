@@ -7,8 +7,8 @@ use chunkcast_client::{Bytes, ChunkId, Client, Error};
 use chunkcast_wire::Digest;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::format::Manifest;
-use crate::{FileInfo, Files, PART_BYTES, Part, internal_id};
+use crate::format::{Manifest, Naming};
+use crate::{FileInfo, Files, PART_BYTES, Part};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 /// The most that reading a file with parts takes: those in flight, and one in the caller's hands.
@@ -18,6 +18,7 @@ pub const READ_MEMORY_BYTES: usize = (MAX_PARTS_IN_FLIGHT + 1) * PART_BYTES;
 pub struct Reader {
     client: Client,
     file: ChunkId,
+    naming: Naming,
     size: u64,
     /// All the bytes, if the file is one chunk.
     ready: Option<Bytes>,
@@ -45,26 +46,34 @@ impl Files {
     /// Begins to read a whole file. For a file of one chunk, this costs one `get` and no more.
     pub async fn open(&self, id: ChunkId) -> Result<Reader, Error> {
         let bytes = self.client.get(id.clone()).await?;
-        let Some(Manifest { size, digest, part_list, .. }) = Manifest::decode(&id, &bytes) else {
+        let Some(manifest) = Manifest::decode(&id, &bytes) else {
             return Ok(Reader::of_chunk(self, id, bytes));
         };
-        let parts = self.parts(&id, part_list, size).await?;
-        Ok(self.read_parts(id, &parts, 0..size).expecting(digest))
+        self.read_by_manifest(id, &manifest, 0..manifest.size).await
     }
 
     /// Begins to read as much of `range` as lies in the file. Only the parts in it are fetched.
     pub async fn read(&self, file: &FileInfo, range: Range<u64>) -> Result<Reader, Error> {
         let (id, end) = (file.id().clone(), range.end.min(file.size));
         let range = range.start.min(end)..end;
-        let Some(list) = file.part_list else {
+        let Some(manifest) = &file.manifest else {
             // Only a whole chunk can be verified, so a range is cut from one.
             let whole = get_existing(&self.client, id.clone()).await?;
             return Ok(Reader::of_chunk(self, id, whole.slice(range.start as usize..end as usize)));
         };
-        let parts = self.parts(&id, list, file.size).await?;
-        let is_whole = range == (0..file.size);
-        let reader = self.read_parts(id, &parts, range);
-        Ok(if is_whole { reader.expecting(file.digest) } else { reader })
+        self.read_by_manifest(id, manifest, range).await
+    }
+
+    async fn read_by_manifest(
+        &self,
+        id: ChunkId,
+        manifest: &Manifest,
+        range: Range<u64>,
+    ) -> Result<Reader, Error> {
+        let parts = self.parts(&id, manifest).await?;
+        let is_whole = range == (0..manifest.size);
+        let reader = Reader { naming: manifest.naming, ..self.read_parts(id, &parts, range) };
+        Ok(if is_whole { reader.expecting(manifest.digest) } else { reader })
     }
 
     /// Reads a range of the bytes that `parts` hold, whether or not they are a file yet.
@@ -72,6 +81,7 @@ impl Files {
         let waiting = slices(parts, range);
         Reader {
             client: self.client.clone(),
+            naming: Naming::for_new(&file),
             file,
             size: waiting.iter().map(|(_, range)| range.len() as u64).sum(),
             ready: None,
@@ -81,28 +91,13 @@ impl Files {
         }
     }
 
-    /// The IDs of the chunks that hold the file's bytes and list its parts. There are none if the
-    /// file is a single chunk. Files in one folder share the parts that have the same bytes.
-    pub async fn internal_ids(&self, id: &ChunkId) -> Result<Vec<ChunkId>, Error> {
-        if !self.locate(id.clone()).await?.has_parts() {
-            return Ok(Vec::new());
-        }
-        let bytes = self.client.get(id.clone()).await?;
-        let Manifest { size, part_list, .. } =
-            Manifest::decode(id, &bytes).ok_or(Error::Unavailable)?;
-        let parts = self.parts(id, part_list, size).await?;
-        let digests: std::collections::BTreeSet<_> =
-            parts.iter().map(|part| part.digest).chain([part_list]).collect();
-        Ok(digests.into_iter().map(|digest| internal_id(id, digest)).collect::<Result<_, _>>()?)
-    }
-
     pub(crate) async fn parts(
         &self,
         file: &ChunkId,
-        list: Digest,
-        size: u64,
+        manifest: &Manifest,
     ) -> Result<Vec<Part>, Error> {
-        let bytes = get_existing(&self.client, internal_id(file, list)?).await?;
+        let Manifest { naming, size, part_list, .. } = *manifest;
+        let bytes = get_existing(&self.client, naming.id(file, part_list)?).await?;
         let adds_up =
             |parts: &Vec<Part>| parts.iter().map(|it| u64::from(it.size)).sum::<u64>() == size;
         Part::decode_list(&bytes).filter(adds_up).ok_or(Error::Unavailable)
@@ -132,7 +127,7 @@ impl Reader {
         while self.in_flight.len() < MAX_PARTS_IN_FLIGHT
             && let Some((part, range)) = self.waiting.pop_front()
         {
-            let (client, id) = (self.client.clone(), internal_id(&self.file, part.digest)?);
+            let (client, id) = (self.client.clone(), self.naming.id(&self.file, part.digest)?);
             self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let bytes = get_existing(&client, id).await?;
                 let fits = bytes.len() == part.size as usize;

@@ -6,7 +6,8 @@ use chunkcast_client::{ChunkId, Client, Error, Placement};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Content, Files, IfPresent, PART_BYTES, Part, internal_id};
+use crate::format::Naming;
+use crate::{Content, Files, IfPresent, PART_BYTES, Part};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 /// The most that a [`PartWriter`] holds: the parts in flight, and the one that is being filled.
@@ -116,7 +117,7 @@ impl PartWriter {
         let bytes = std::mem::take(&mut self.filling);
         self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             let part = Part { digest: Digest::of(&bytes), size: bytes.len() as u32 };
-            let id = internal_id(&file, part.digest)?;
+            let id = Naming::for_new(&file).id(&file, part.digest)?;
             client.put(id, bytes).await.map(|_| part).map_err(|failed| failed.error)
         })));
         Ok(())
