@@ -1,9 +1,9 @@
 //! `ls --missing`: which frames a run lacks.
 //!
 //! People run this before `retire`, so a false alarm is better than a missed gap. Names are
-//! compared by their *shape*, which is the name with its numbers taken out. Among names of one
-//! shape, the number that takes the most values is the frame's index, and the other numbers tell
-//! one series from another. Every number that varies is checked for gaps, not only the index.
+//! compared by their *shape*, which is the name with its numbers taken out. The names of one shape
+//! are a grid, with one side for each number that varies, and every hole in it is a gap. One of
+//! those numbers is the frame's index, and the others tell one series from another.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,21 +12,23 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Error, Run};
 use chunkcast_files::Files;
 use serde::Serialize;
+use serde_json::json;
 
 use crate::chunks::{no_such_run, pages};
 use crate::exit::bad_input;
-use crate::output;
+use crate::{lost_files, output};
 
 /// The series of all numbered names that resemble no other, such as those with a random suffix.
 const IRREGULAR: &str = "*#*";
 
 #[derive(clap::Args)]
 pub struct Expectation {
-    /// The indices that every series should have [default: from its lowest to its highest]
+    /// Indices that every series should have, besides all from the lowest to the highest. The
+    /// index is the last number in the names that varies
     #[arg(long, requires = "missing", value_name = "FIRST-LAST", value_parser = parse_range)]
     expect: Option<RangeInclusive<u64>>,
-    /// Check only the names in the run that match, as one series. # is the index and * is any
-    /// text, as in 'img_#_*.cbf'
+    /// Check only the names in the run that match. # is the index and * is any text, as in
+    /// 'img_#_*.cbf'. They are one series, unless an index comes twice
     #[arg(long, requires = "missing", value_parser = parse_pattern)]
     pattern: Option<String>,
 }
@@ -51,36 +53,138 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         }
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
     };
-    let series = find_series(for_each_name, expectation)?;
-    if series.is_empty() {
-        return Err(bad_input(match &expectation.pattern {
-            Some(pattern) => format!("no name in {run} matches {pattern}; check the pattern"),
-            None => format!("no name in {run} has a number, so nothing could be checked"),
-        }));
+    let survey = find_series(for_each_name, expectation)?;
+    let gaps = gaps_of(&survey);
+    let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
+    if gaps.is_empty() && lost.is_empty() {
+        if let Some(id) = unchecked.first() {
+            return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));
+        }
+        if survey.series.is_empty() {
+            return Err(bad_input(match &expectation.pattern {
+                Some(pattern) => format!("no name in {run} matches {pattern}; check the pattern"),
+                None => format!("no name in {run} has a number, so nothing could be checked"),
+            }));
+        }
+        if let Some(name) = survey.ambiguous {
+            return Err(bad_input(format_args!(
+                "--expect may mean more than one of the numbers in {name}; say which with --pattern"
+            )));
+        }
     }
-    let gaps = gaps_of(&series);
     let describe = |Gap { series: name, first, last }: &Gap| {
-        let name = if series.len() > 1 { format!("{name}\t") } else { String::new() };
+        let is_only = survey.series.keys().all(|(pattern, _)| pattern == name);
+        let name = if is_only { String::new() } else { format!("{name}\t") };
         if first == last { format!("{name}{first}\n") } else { format!("{name}{first}-{last}\n") }
     };
-    let printed = match json {
-        true => output::json(&gaps),
-        false => output::write(gaps.iter().map(describe).collect::<String>()),
+    let printed = if json {
+        let lost = lost.iter().map(|id| json!({ "unreadable": id }));
+        output::json(&Vec::from_iter(gaps.iter().map(|gap| json!(gap)).chain(lost)))
+    } else {
+        let lost = lost.iter().map(|id| format!("{id}\tunreadable\n"));
+        output::write(gaps.iter().map(describe).chain(lost).collect::<String>())
     };
     // The verdict comes first: a reader that stops early, as `head` does, must not hide it.
+    if !lost.is_empty() {
+        return Err(Error::NotFound).context(format!("{run} has files that cannot be read whole"));
+    }
     if !gaps.is_empty() {
+        if survey.series.len() > 1 && expectation.pattern.is_none() {
+            output::note("If the series are meant to differ, say what to check with --pattern.");
+        }
         return Err(Error::NotFound).context(format!("{run} has gaps"));
     }
     if expectation.expect.is_none() {
         output::note("No gaps. Only --expect can show that the first or last frames are missing.");
+    } else if survey.series.len() > 1 && expectation.pattern.is_none() {
+        output::note(
+            "No gaps, if the last number that varies is the index. If not, use --pattern.",
+        );
     }
     printed
 }
 
 #[derive(Default)]
+struct Survey {
+    /// By pattern, and then by shape, because a name may hold a `#` or a `*` of its own.
+    series: BTreeMap<(String, String), Series>,
+    /// Numbers of several shapes together, in case those are one series whose text varies. They
+    /// would repeat the gaps of the series, so they count only if those have none.
+    pools: BTreeMap<(String, usize), Indices>,
+    /// A name of a shape to which `--expect` could not be applied.
+    ambiguous: Option<String>,
+}
+
 struct Series {
     indices: Indices,
-    expected: Option<RangeInclusive<u64>>,
+    expected: RangeInclusive<u64>,
+}
+
+impl Survey {
+    fn add(&mut self, pattern: String, shape: &str, index: u64, expected: RangeInclusive<u64>) {
+        let series = self.series.entry((pattern, shape.into()));
+        let series = series.or_insert(Series { indices: Indices::default(), expected });
+        series.indices.add(index);
+        series.expected = widen(&series.expected, &(index..=index));
+    }
+}
+
+fn widen(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> RangeInclusive<u64> {
+    *one.start().min(other.start())..=*one.end().max(other.end())
+}
+
+/// What the names of one shape have in each of their numbers.
+#[derive(Default)]
+struct Grid {
+    sides: Vec<Side>,
+    /// The numbers of the name that comes last.
+    last: Vec<u64>,
+}
+
+struct Side {
+    values: Indices,
+    span: RangeInclusive<u64>,
+    digits: usize,
+}
+
+impl Grid {
+    fn add(&mut self, name: &Name) {
+        for (position, &Number { start, end, value }) in name.numbers.iter().enumerate() {
+            if position == self.sides.len() {
+                self.sides.push(Side {
+                    values: Indices::default(),
+                    span: value..=value,
+                    digits: 0,
+                });
+            }
+            let side = &mut self.sides[position];
+            side.values.add(value);
+            side.span = widen(&side.span, &(value..=value));
+            side.digits = side.digits.max(end - start);
+        }
+        self.last = std::mem::take(&mut self.last).max(name.values());
+    }
+
+    fn varies(&self, position: usize) -> bool {
+        self.sides[position].values.count > 1
+    }
+
+    /// Whether `expect` may as well be meant for the number at `other`, with another verdict.
+    fn is_rival(&self, other: usize, index: usize, expect: &RangeInclusive<u64>) -> bool {
+        let is_later = other > index;
+        let (rival, index) = (&self.sides[other], &self.sides[index]);
+        let covers = |side: &Side| widen(&side.span, expect) == side.span;
+        if !self.varies(other) && !expect.contains(rival.span.start()) {
+            false
+        } else if index.span == *expect {
+            // Programs leave the most room for the number that counts frames.
+            !covers(rival) && (is_later || rival.digits > index.digits)
+        } else if covers(index) {
+            !covers(rival)
+        } else {
+            rival.span == *expect && rival.digits > index.digits
+        }
+    }
 }
 
 /// Sorts a run's names into series, by pattern. It goes through the names twice instead of keeping
@@ -88,52 +192,110 @@ struct Series {
 fn find_series(
     for_each_name: impl Fn(&mut dyn FnMut(&str)) -> Result<()>,
     Expectation { expect, pattern }: &Expectation,
-) -> Result<BTreeMap<String, Series>> {
-    let mut all = BTreeMap::<String, Series>::new();
-    let mut add = |pattern: String, index: u64, expected: &Option<RangeInclusive<u64>>| {
-        let series = all.entry(pattern).or_default();
-        series.indices.add(index);
-        series.expected = series.expected.take().or_else(|| expected.clone());
-    };
+) -> Result<Survey> {
     if let Some(pattern) = pattern {
-        for_each_name(&mut |name| {
-            if let Some(index) = index_by_pattern(pattern, name) {
-                add(pattern.clone(), index, expect);
-            }
-        })?;
-        return Ok(all);
+        return find_by_pattern(for_each_name, pattern, expect);
     }
-
-    let mut shapes = BTreeMap::<String, Vec<Indices>>::new();
+    let mut grids = BTreeMap::<String, Grid>::new();
     for_each_name(&mut |name| {
         let name = Name::parse(name);
-        let values = shapes.entry(name.shape()).or_default();
-        values.resize_with(name.numbers.len(), Indices::default);
-        values.iter_mut().zip(&name.numbers).for_each(|(values, it)| values.add(it.value));
+        grids.entry(name.shape()).or_default().add(&name);
     })?;
+    let mut survey = Survey::default();
     for_each_name(&mut |name| {
         let name = Name::parse(name);
         // A shape that is new since the first pass belongs to chunks that are newer than the check.
-        let Some(values) = shapes.get(&name.shape()) else { return };
-        let varies = |position: usize| values[position].count > 1;
-        let candidates = (0..values.len()).filter(|&it| varies(it) || !name.is_in_extension(it));
-        let Some(index) = candidates.max_by_key(|&it| values[it].count) else { return };
-        let is_irregular = !varies(index) && expect.is_none();
-        let pattern = if is_irregular { IRREGULAR.into() } else { name.pattern(index, |_| false) };
-        add(pattern, name.numbers[index].value, expect);
-        for other in (0..values.len()).filter(|&it| it != index && varies(it)) {
-            add(name.pattern(other, varies), name.numbers[other].value, &None);
+        if let Some(grid) = grids.get(&name.shape()) {
+            place(&mut survey, &name, grid, expect.as_ref());
         }
     })?;
-    Ok(all)
+    Ok(survey)
 }
 
-fn gaps_of(all: &BTreeMap<String, Series>) -> Vec<Gap> {
-    let mut gaps = Vec::new();
-    for (pattern, series) in all {
-        for (first, last) in series.indices.gaps(series.expected.clone()) {
-            gaps.push(Gap { series: pattern.clone(), first, last });
+/// Adds a name to one series for each side of its grid.
+fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInclusive<u64>>) {
+    let (shape, values) = (name.shape(), name.values());
+    let counts = |&position: &usize| grid.varies(position) || !name.is_in_extension(position);
+    let positions = Vec::from_iter((0..values.len()).filter(counts));
+    let Some(&last) = positions.iter().max_by_key(|&&it| grid.varies(it)) else { return };
+    for &position in &positions {
+        let before: Vec<_> = shape.split('\0').take(position + 1).collect();
+        let pool = (format!("{}#*", before.join("*")), 0);
+        survey.pools.entry(pool).or_default().add(values[position]);
+    }
+    if !grid.varies(last) && expect.is_none() {
+        for &position in &positions {
+            survey.pools.entry((IRREGULAR.into(), position)).or_default().add(values[position]);
         }
+        return survey.add(IRREGULAR.into(), "", values[last], values[last]..=values[last]);
+    }
+
+    let is_ambiguous = expect.is_some_and(|expect| {
+        positions.iter().any(|&other| other != last && grid.is_rival(other, last, expect))
+    });
+    if is_ambiguous && survey.ambiguous.is_none() {
+        survey.ambiguous = Some(name.text.into());
+    }
+    // Without `--expect`, the choice of the index decides little but how the gaps are written.
+    let most_values = positions.iter().copied().max_by_key(|&it| grid.sides[it].values.count);
+    let index = most_values.filter(|_| expect.is_none() || is_ambiguous).unwrap_or(last);
+    let span = &grid.sides[index].span;
+    let expected = match expect {
+        Some(expect) if !is_ambiguous => widen(span, expect),
+        // Like a run of one series, a run of several may end anywhere.
+        _ if index == last && values[..last] == grid.last[..last] => {
+            *span.start()..=grid.last[last]
+        }
+        _ => span.clone(),
+    };
+    survey.add(name.pattern(index, |_| false), &shape, values[index], expected);
+    // These find the series that lack every frame.
+    for other in positions.into_iter().filter(|&it| it != index && grid.varies(it)) {
+        let pattern = name.pattern(other, |it| it == index || (it > other && grid.varies(it)));
+        survey.add(pattern, &shape, values[other], grid.sides[other].span.clone());
+    }
+}
+
+fn find_by_pattern(
+    for_each_name: impl Fn(&mut dyn FnMut(&str)) -> Result<()>,
+    pattern: &str,
+    expect: &Option<RangeInclusive<u64>>,
+) -> Result<Survey> {
+    let for_each_match = |visit: &mut dyn FnMut(&Name, usize, u64)| {
+        for_each_name(&mut |name| {
+            let name = Name::parse(name);
+            if let Some(index) = name.index_by(pattern) {
+                visit(&name, index, name.numbers[index].value);
+            }
+        })
+    };
+    let (mut all, mut matched) = (Survey::default(), 0);
+    for_each_match(&mut |_, _, value| {
+        all.add(pattern.into(), "", value, expect.clone().unwrap_or(value..=value));
+        matched += 1;
+    })?;
+    let Some(pooled) = all.series.values().find(|it| it.indices.count < matched) else {
+        return Ok(all);
+    };
+    // An index came twice, so one series could fill the gaps of another.
+    let mut apart = Survey::default();
+    for_each_match(&mut |name, index, value| {
+        apart.add(name.pattern(index, |_| false), &name.shape(), value, pooled.expected.clone());
+    })?;
+    Ok(apart)
+}
+
+fn gaps_of(survey: &Survey) -> Vec<Gap> {
+    let in_series = |pattern: &str, indices: &Indices, expected| {
+        let gap = |(first, last)| Gap { series: pattern.into(), first, last };
+        Vec::from_iter(indices.gaps(expected).into_iter().map(gap))
+    };
+    let mut gaps = Vec::new();
+    for ((pattern, _), Series { indices, expected }) in &survey.series {
+        gaps.extend(in_series(pattern, indices, Some(expected.clone())));
+    }
+    if gaps.is_empty() {
+        gaps.extend(survey.pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
     }
     gaps
 }
@@ -163,6 +325,18 @@ impl Name<'_> {
             }
         }
         Name { text, numbers }
+    }
+
+    fn values(&self) -> Vec<u64> {
+        self.numbers.iter().map(|number| number.value).collect()
+    }
+
+    /// Which number is the index, if the name matches. `#` takes a whole number, never a part of one.
+    fn index_by(&self, pattern: &str) -> Option<usize> {
+        let (before, after) = pattern.split_once('#')?;
+        self.numbers.iter().position(|it| {
+            matches(before, &self.text[..it.start]) && matches(after, &self.text[it.end..])
+        })
     }
 
     /// No ID holds a control character, so one can stand for the numbers.
@@ -199,13 +373,6 @@ impl Name<'_> {
 
 fn leading_digits(text: &str) -> &str {
     &text[..text.find(|it: char| !it.is_ascii_digit()).unwrap_or(text.len())]
-}
-
-/// The index in `name`, if it matches the pattern. `#` takes a whole number, never a part of one.
-fn index_by_pattern(pattern: &str, name: &str) -> Option<u64> {
-    let (before, after) = pattern.split_once('#')?;
-    let fits = |it: &&Number| matches(before, &name[..it.start]) && matches(after, &name[it.end..]);
-    Name::parse(name).numbers.iter().find(fits).map(|number| number.value)
 }
 
 fn matches(pattern: &str, text: &str) -> bool {
@@ -265,7 +432,12 @@ fn parse_pattern(text: &str) -> Result<String, &'static str> {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
+
+    const ASKS: &str = "asks for a pattern";
 
     fn gaps(names: &str, expect: Option<RangeInclusive<u64>>, pattern: Option<&str>) -> String {
         let for_each_name = |visit: &mut dyn FnMut(&str)| {
@@ -273,7 +445,11 @@ mod tests {
             Ok(())
         };
         let expectation = Expectation { expect, pattern: pattern.map(String::from) };
-        let gaps = gaps_of(&find_series(for_each_name, &expectation).unwrap());
+        let survey = find_series(for_each_name, &expectation).unwrap();
+        let gaps = gaps_of(&survey);
+        if gaps.is_empty() && survey.ambiguous.is_some() {
+            return ASKS.into();
+        }
         output::list(gaps.iter().map(|it| format!("{} {}-{}", it.series, it.first, it.last)))
     }
 
@@ -282,7 +458,7 @@ mod tests {
         let names = "10 2 0003 4 3 notes 8";
         assert_eq!(gaps(names, None, None), "# 5-7, # 9-9");
         assert_eq!(gaps(names, Some(0..=12), None), "# 0-1, # 5-7, # 9-9, # 11-12");
-        assert_eq!(gaps(names, Some(6..=8), None), "# 6-7");
+        assert_eq!(gaps(names, Some(6..=8), None), "# 5-7, # 9-9");
     }
 
     #[test]
@@ -298,6 +474,9 @@ mod tests {
             ("1_ch1 1_ch2 2_ch2 3_ch1 3_ch2", "#_ch1 2-2"),
             ("s1/1 s1/2 s1/3 s3/1 s3/2", "s#/* 2-2"),
             ("ab_1 cd_3", "*#* 2-2"),
+            ("i_1_a7 i_3_b8", "*#* 2-2, i_#* 2-2"),
+            ("i_1_aa i_2_aa i_4_bb", "i_#* 3-3"),
+            ("s1/1 s1/2 s2/1 s2/2 s2/3", "s1/# 3-3"),
         ] {
             assert_eq!(gaps(names, None, None), expected, "{names}");
         }
@@ -315,5 +494,90 @@ mod tests {
         let names = "img_11_t500.tif img_12_t900.tif img_14_t950.tif dark_13_t0.tif";
         assert_eq!(gaps(names, None, Some("img_#_*")), "img_#_* 13-13");
         assert_eq!(gaps(names, None, Some("*_#_t*.tif")), "");
+        assert_eq!(gaps("a_1 a_2 a_3 b_1 b_3", None, Some("*_#")), "b_# 2-2");
+    }
+
+    #[test]
+    fn an_expectation_that_may_mean_another_number_asks_for_a_pattern() {
+        assert_eq!(gaps("r0_0 r1_0 r2_0", Some(0..=1), None), ASKS);
+        assert_eq!(
+            gaps("001_ch1 001_ch2 001_ch3 002_ch1 002_ch2 002_ch3", Some(1..=3), None),
+            ASKS
+        );
+        assert_eq!(
+            gaps("001_ch1 001_ch2 002_ch1 002_ch2 003_ch1 003_ch2", Some(1..=3), None),
+            ASKS
+        );
+    }
+
+    /// The model is a full grid of random sides and names, from which it takes frames away.
+    #[test]
+    fn a_grid_of_any_shape_passes_only_if_it_is_whole() {
+        for seed in 0..5000 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let sides = Vec::from_iter((0..rng.random_range(1..=3)).map(|_| {
+                let first = [0, 0, 1, 8][rng.random_range(0..4)];
+                first..=first + rng.random_range(1..=5)
+            }));
+            // The index is the last number, or else is written with more digits than the others.
+            let (index, last) = (rng.random_range(0..sides.len()), sides.len() - 1);
+            let digits = Vec::from_iter((0..sides.len()).map(|side| match index {
+                _ if index == last => rng.random_range(1..=4),
+                _ => [2, 5][usize::from(side == index)],
+            }));
+            let words = ["/", "_", "-row", ".", "/img_", "_ch"];
+            let words = Vec::from_iter(sides.iter().map(|_| words[rng.random_range(0..6)]));
+            let end = ["", ".cbf", ".h5", "/data.bz2"][rng.random_range(0..4)];
+            let write = |number: &dyn Fn(usize) -> String| {
+                String::from_iter(
+                    (0..sides.len()).map(|it| format!("x{}{}", words[it], number(it))),
+                ) + end
+            };
+            let check = |cells: &[Vec<u64>], expect, pattern| {
+                let name = |cell: &Vec<u64>| write(&|it| format!("{:01$}", cell[it], digits[it]));
+                let names = Vec::from_iter(cells.iter().map(name)).join(" ");
+                (gaps(&names, expect, pattern), names)
+            };
+            let cells_of = |sides: &[RangeInclusive<u64>]| {
+                sides.iter().fold(vec![vec![]], |cells: Vec<Vec<u64>>, side| {
+                    let longer =
+                        |cell: Vec<u64>| side.clone().map(move |it| [&cell[..], &[it]].concat());
+                    cells.into_iter().flat_map(longer).collect()
+                })
+            };
+            let expect = Some(sides[index].clone());
+            let pattern = write(&|it| if it == index { "#" } else { "*" }.into());
+
+            let whole = cells_of(&sides);
+            assert_eq!(check(&whole, None, None).0, "", "seed {seed}");
+            assert_eq!(check(&whole, expect.clone(), Some(&pattern)).0, "", "seed {seed}");
+            if index == last && digits.iter().all(|&it| it.max(2) <= digits[last]) {
+                assert_eq!(check(&whole, expect.clone(), None).0, "", "seed {seed}");
+            }
+
+            // A few frames go, or a line or a slice of the grid.
+            let mut left = whole.clone();
+            for _ in 0..rng.random_range(1..=3) {
+                let cell = &whole[rng.random_range(0..whole.len())];
+                let is_free = Vec::from_iter(sides.iter().map(|_| rng.random_ratio(1, 4)));
+                left.retain(|other| (0..=last).any(|it| !is_free[it] && other[it] != cell[it]));
+            }
+            let span = |side: usize| {
+                let values = left.iter().map(|cell| cell[side]);
+                Some(values.clone().min()?..=values.max()?)
+            };
+            let Some(mut seen) = (0..=last).map(span).collect::<Option<Vec<_>>>() else { continue };
+            let lacks_any = |sides: &[_], before: &Vec<u64>| {
+                cells_of(sides).iter().any(|cell| cell < before && !left.contains(cell))
+            };
+            let (found, names) = check(&left, None, None);
+            let has_hole = lacks_any(&seen, left.last().unwrap());
+            assert!(!has_hole || !found.is_empty(), "seed {seed} hides a gap in {names}");
+
+            seen[index] = sides[index].clone();
+            let lacks = lacks_any(&seen, &vec![u64::MAX]);
+            let found = check(&left, expect, None).0;
+            assert!(!lacks || !found.is_empty(), "seed {seed} hides a gap in {names}");
+        }
     }
 }

@@ -14,6 +14,7 @@ mod follow;
 mod gaps;
 mod ingest;
 mod local_files;
+mod lost_files;
 mod nodes;
 mod output;
 mod recover;

@@ -22,7 +22,7 @@ use self::census::Census;
 use crate::connection::{Connection, run_tasks, seconds};
 use crate::deleting::confirm;
 use crate::exit::bad_input;
-use crate::output;
+use crate::{lost_files, output};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -256,6 +256,8 @@ fn report(
     };
     let can_list = complete && status.custody.foreign.is_empty();
     let lost = if can_list { chunks_without_a_copy(client, status)? } else { Vec::new() };
+    let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
+    files.lost.retain(|id| lost.binary_search(id).is_err());
     let names = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ToString::to_string));
     if json {
         output::json(&json!({
@@ -265,11 +267,13 @@ fn report(
             "retirements": status.custody.retirements,
             "unheard_servers": names(unheard),
             "chunks_without_a_copy": lost,
+            "files_that_lost_a_part": files.lost,
+            "files_not_checked": files.unchecked,
             "unverified_retirements": Vec::from_iter(inherited.unverified.iter().map(ToString::to_string)),
             "unreadable_archives": names(&inherited.unreadable),
         }))?;
     } else {
-        lost.iter().try_for_each(output::line)?;
+        lost.iter().chain(&files.lost).try_for_each(output::line)?;
     }
     output::note(format_args!(
         "The new log has {} chunks and {} retirements.",
@@ -282,6 +286,7 @@ fn report(
             HumanCount(lost.len() as u64)
         ));
     }
+    files.explain();
     output::note(
         "A chunk that lost all its copies and is in no surviving voter's table cannot be named; \
          check your runs with `chunkcast ls --missing`.",

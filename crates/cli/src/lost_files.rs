@@ -1,0 +1,114 @@
+//! Files that are listed, but cannot be read whole because one of their chunks is lost.
+//!
+//! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
+//! record at all, and then nothing else counts it as missing.
+
+use std::collections::BTreeMap;
+
+use chunkcast_client::{ChunkId, Client, Error, Located, Record, ServerId};
+use chunkcast_files::{Files, is_internal, resume_after};
+use chunkcast_wire::{Holder, Member};
+use tokio::task::JoinSet;
+
+use crate::connection::run_tasks;
+use crate::output;
+
+const LOOKUPS_IN_FLIGHT: usize = 32;
+
+#[derive(Default)]
+pub struct Found {
+    /// These need a chunk that has no record, or no copy.
+    pub lost: Vec<ChunkId>,
+    /// The manifests or part lists of these are out of reach.
+    pub unchecked: Vec<ChunkId>,
+}
+
+/// Goes through the files whose IDs start with `prefix`. It reads no part, only its record.
+pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
+    run_tasks(async {
+        let mut search = Search { files: Files::new(client.clone()), members: BTreeMap::new() };
+        let (mut found, mut after) = (Found::default(), None);
+        loop {
+            let page = client.list(prefix, after).await?;
+            after = page.records.last().map(|record| resume_after(&record.chunk.id));
+            for record in page.records.into_iter().filter(|it| !is_internal(&it.chunk.id)) {
+                let id = record.chunk.id.clone();
+                match search.is_whole(record).await {
+                    Ok(true) | Err(Error::Retired) => {}
+                    Ok(false) => found.lost.push(id),
+                    Err(Error::Unavailable) => found.unchecked.push(id),
+                    Err(error) => return Err(error),
+                }
+            }
+            if !page.more {
+                return Ok(found);
+            }
+        }
+    })
+}
+
+impl Found {
+    /// For `recover`, which has just printed the lost ones.
+    pub fn explain(&self) {
+        if !self.lost.is_empty() {
+            let count = self.lost.len();
+            output::note(format_args!(
+                "Not recovered: the last {count} IDs listed are files that have lost a part."
+            ));
+        }
+        if !self.unchecked.is_empty() {
+            output::note(format_args!(
+                "These files may have lost a part, for their lists of parts are out of reach: {}.",
+                output::list(&self.unchecked)
+            ));
+        }
+    }
+}
+
+struct Search {
+    files: Files,
+    members: BTreeMap<ServerId, Member>,
+}
+
+impl Search {
+    async fn is_whole(&mut self, record: Record) -> Result<bool, Error> {
+        if !self.has_copy(&record).await? {
+            return Ok(false);
+        }
+        let file = self.files.describe(Located { record, confirmed: true }).await?;
+        Ok(self.are_kept(file.part_list_id()).await?
+            && self.are_kept(self.files.internal_ids(&file).await?).await?)
+    }
+
+    async fn are_kept(&mut self, ids: impl IntoIterator<Item = ChunkId>) -> Result<bool, Error> {
+        let (mut ids, mut lookups) = (ids.into_iter(), JoinSet::new());
+        loop {
+            for id in ids.by_ref().take(LOOKUPS_IN_FLIGHT - lookups.len()) {
+                let client = self.files.client().clone();
+                lookups.spawn(async move { client.locate(id).await });
+            }
+            let Some(located) = lookups.join_next().await else { return Ok(true) };
+            match located.map_err(|_| Error::Stopped)? {
+                Ok(Located { record, .. }) if self.has_copy(&record).await? => {}
+                Ok(_) | Err(Error::NotFound | Error::Retired) => return Ok(false),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Whether the disk of some holder is still in the cluster, be its server up or down.
+    async fn has_copy(&mut self, record: &Record) -> Result<bool, Error> {
+        if !self.knows_a_holder(record) {
+            // The record may be newer than what is known of the servers.
+            let servers = self.files.client().status().await?.servers.into_iter();
+            self.members = servers.map(|it| (it.member.location.server, it.member)).collect();
+        }
+        Ok(self.knows_a_holder(record))
+    }
+
+    fn knows_a_holder(&self, record: &Record) -> bool {
+        record.placement.holders.iter().any(|Holder { server, incarnation }| {
+            self.members.get(server).is_some_and(|it| it.incarnations.contains(*incarnation))
+        })
+    }
+}

@@ -1,0 +1,30 @@
+# `ls --missing` passed a grid scan that lacked frames
+
+## How it showed
+
+`scripts/repro/missing-frames-in-a-grid`: 30 rows of 10 frames, five of them missing, and `--expect 0-9` exited 0. `--pattern 'row*_#.cbf'` passed it
+too.
+
+## Cause
+
+The number with the most values was taken for the index, here the row, and `--expect` then limited the check to rows 0 to 9. The other numbers were
+checked only pooled, and so were all names that matched a pattern.
+
+## Fix
+
+The names of one shape are a grid, and every hole between its lowest and highest numbers is a gap. Only the last series may end early without
+`--expect`, as a run of one series may. `--expect` widens the check and never narrows it. It applies to the last number that varies, and where the
+names suggest another, the command exits 2 and asks for `--pattern`. Names that match a pattern are checked series by series once an index comes
+twice. Numbers are also pooled across shapes, for a series whose text varies.
+
+One case cannot be told from names. Nine frames of ten channels are the same names as nine rows of ten frames. If the last number spans exactly what
+is expected, and no earlier one has more digits, it is taken for the index, and the command says so.
+
+## Cost
+
+More false alarms: series of different lengths, or a number that is repeated in folder and name, now need `--pattern`. `--expect` can no longer select
+a part of a run.
+
+## Test
+
+`a_grid_of_any_shape_passes_only_if_it_is_whole` in `crates/cli/src/gaps.rs` compares 5,000 random grids and ways of naming with a plain model.
