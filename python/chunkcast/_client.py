@@ -11,10 +11,10 @@ from typing import BinaryIO, Literal
 from . import _native
 from ._drafts import draft_of
 from ._errors import BadInput, Closed
+from ._sources import read_steadily
 from ._values import Commit, Data, Placement, Record, Status, snapshot
 from ._writer import Writer
 
-_READ_BYTES = 8 << 20
 # The arguments of `_native.Connection`.
 _Settings = tuple[str, str | None, float, int | None, str | None, str | None]
 
@@ -89,13 +89,14 @@ class Client:
     ) -> Placement:
         """Writes a file of any size, from a path or an open binary file, in bounded memory.
 
-        Nobody can read it until all of it is durable. `timeout` is for each part.
+        Nobody can read it until all of it is durable. `timeout` is for each part. A file that
+        changes while it is read raises `BadInput`, and leaves the ID free.
         """
         if isinstance(source, str | os.PathLike):
             with open(source, "rb") as file:
                 return self.upload(id, file, timeout=timeout)
         writer = self._open().create(id, timeout)
-        while (data := source.read(_READ_BYTES)) != b"":
+        for data in read_steadily(source):
             writer.write(data)
         return Placement(*writer.finish())
 

@@ -1,3 +1,4 @@
+import gzip
 import io
 import json
 import multiprocessing
@@ -167,6 +168,39 @@ def test_an_upload_that_breaks_off_leaves_no_file(client, run):
     with pytest.raises(ZeroDivisionError):
         client.upload(f"{run}/movie", Breaking(bytes(80 << 20)))
     assert list(client.list(run)) == []
+
+
+@pytest.mark.parametrize("change", ["grows", "is rewritten", "is rewritten and keeps its time"])
+def test_a_file_that_changes_while_it_is_read_is_refused(client, run, tmp_path, change):
+    path = tmp_path / "movie"
+    path.write_bytes(bytes(9 << 20))
+    os.utime(path, (1, 1))
+
+    class Changing(io.FileIO):
+        def read(self, size):
+            is_first, data = self.tell() == 0, super().read(size)
+            if is_first:
+                with open(path, "ab" if change == "grows" else "r+b") as file:
+                    file.write(b"new")
+                if "keeps" in change:
+                    os.utime(path, (1, 1))
+            return data
+
+    with Changing(path) as source, pytest.raises(chunkcast.BadInput, match="changed"):
+        client.upload(f"{run}/movie", source)
+    client.upload(f"{run}/movie", path)
+    assert client.get(f"{run}/movie") == path.read_bytes()
+
+
+def test_an_open_file_is_uploaded_from_where_it_stands(client, run, tmp_path):
+    with open(tmp_path / "frame", "w+b") as file:
+        file.write(b"head, frame")
+        file.seek(6)
+        client.upload(f"{run}/0", file)
+    (tmp_path / "packed").write_bytes(gzip.compress(b"frame"))
+    with gzip.open(tmp_path / "packed") as file:
+        client.upload(f"{run}/1", file)
+    assert client.get(f"{run}/0") == client.get(f"{run}/1") == b"frame"
 
 
 def test_a_pickled_client_connects_anew_with_the_same_key(cluster, client, run):

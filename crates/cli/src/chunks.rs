@@ -86,10 +86,10 @@ impl Put {
             rate_limit_bits: self.rate_limit.map(|mbit| u64::from(mbit) * 1_000_000),
             ..connection.options(&file, self.transport)?
         };
-        let files = Files::new(connection.connect_with(&file, options)?);
+        let files = Files::new(connection.connect_with(&file, options.clone())?);
         let Some(input) = input else {
             let run = Run::new(self.id.as_str())?;
-            return folders::put(&files, &run, &self.file, &self.parallel, json);
+            return folders::put(&files, &options, &run, &self.file, &self.parallel, json);
         };
         let written = local_files::upload(&files, self.id.clone(), input).inspect_err(|error| {
             if error.downcast_ref().is_some_and(Error::is_transient) {

@@ -1,17 +1,21 @@
 //! `put` and `get` of whole folders: in parallel, with a progress bar, and resumable.
 //!
-//! A file's path within the folder follows the run in its ID. Whatever is at the
-//! other end already, with the same digest, is left as it is, so the same command again resumes.
+//! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
+//! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Run};
+use chunkcast_client::{ChunkId, Error, Options, Run};
 use chunkcast_files::{FileInfo, Files};
 use chunkcast_testbed::block_on;
+use chunkcast_wire::MAX_CHUNK_BYTES;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use walkdir::WalkDir;
@@ -19,7 +23,8 @@ use walkdir::WalkDir;
 use crate::chunks::{no_such_run, pages};
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
-use crate::{local_files, output};
+use crate::local_files::{self, Stamp};
+use crate::output;
 
 const BAR: &str =
     "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta}";
@@ -31,39 +36,82 @@ pub struct Parallel {
     jobs: u16,
 }
 
-pub fn put(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
-    let files = || {
-        let entries = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
-        entries.filter(|entry| entry.as_ref().map_or(true, |it| !it.file_type().is_dir())).map(
-            |entry| {
-                let entry = entry.map_err(bad_input)?;
-                if !entry.file_type().is_file() {
-                    let path = entry.path().display();
-                    return Err(bad_input(format_args!(
-                        "{path} is not a plain file; move it away"
-                    )));
-                }
-                let size = entry.metadata().map_err(bad_input)?.len();
-                Ok((size, (id_of(run, entry.path().strip_prefix(folder)?)?, entry.into_path())))
-            },
-        )
-    };
-    // Also finds every name that cannot be an ID before anything is written.
-    let total = files().map(|file: Result<_>| Ok(file?.0)).sum::<Result<u64>>()?;
-    if files().next().is_none() {
+#[derive(PartialEq)]
+struct LocalFile {
+    id: ChunkId,
+    path: PathBuf,
+    stamp: Stamp,
+}
+
+/// Also finds every name that cannot be an ID, before anything is written.
+fn files_in(folder: &Path, run: &Run) -> Result<Vec<LocalFile>> {
+    let mut files = Vec::new();
+    for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
+        let entry = entry.map_err(bad_input)?;
+        if entry.file_type().is_file() {
+            let stamp = Stamp::of(&entry.metadata().map_err(bad_input)?);
+            let id = id_of(run, entry.path().strip_prefix(folder)?)?;
+            files.push(LocalFile { id, path: entry.into_path(), stamp });
+        } else if !entry.file_type().is_dir() {
+            let path = entry.path().display();
+            return Err(bad_input(format_args!("{path} is not a plain file; move it away")));
+        }
+    }
+    Ok(files)
+}
+
+pub fn put(
+    store: &Files,
+    options: &Options,
+    run: &Run,
+    folder: &Path,
+    how: &Parallel,
+    json: bool,
+) -> Result<()> {
+    let files = files_in(folder, run)?;
+    if files.is_empty() {
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
-    copy_all(files(), total, how, json, |(id, path)| {
-        let write = || -> Result<bool> {
-            let input = local_files::open(&path)?;
-            let is_new = block_on(store.client().locate(id.clone())).is_err();
-            // A record does not show that its holders are alive, and the user may delete the folder
-            // next. Only a write has three holders confirm their copies.
-            local_files::upload(store, id, input)?;
-            Ok(is_new)
-        };
-        write().with_context(|| path.display().to_string())
-    })
+    let mut copying = Copying::new(files.iter().map(|file| file.stamp.size).sum(), how)?;
+    let tally = &copying.tally;
+    let write = |LocalFile { id, path, stamp }: &LocalFile| {
+        let timeout = options.timeout.saturating_add(time_to_send(stamp.size, options));
+        let store = Files::new(store.client().with_timeout(timeout));
+        let written = local_files::open(path)
+            .and_then(|input| local_files::upload(&store, id.clone(), input));
+        written.with_context(|| path.display().to_string())
+    };
+    let recorded = Mutex::new(Vec::new());
+    let untried = files.iter().map(|file| Ok((file, false)));
+    let outcome = for_each(untried, &mut copying.jobs, |(file, is_new)| {
+        *is_new = *is_new || block_on(store.client().locate(file.id.clone())).is_err();
+        if !*is_new {
+            lock(&recorded).push(*file);
+            return Ok(());
+        }
+        write(file).map(|written| tally.count(written.size, true))
+    });
+    // A record does not show that its holders are alive, and the user may delete the folder next.
+    // Only a write has three holders confirm their copies.
+    let outcome = outcome.and_then(|()| {
+        for_each(lock(&recorded).iter().map(Ok), &mut copying.jobs, |file| {
+            write(file).map(|written| tally.count(written.size, false))
+        })
+    });
+    let outcome = outcome.and_then(|()| match files_in(folder, run)? == files {
+        true => Ok(()),
+        false => Err(bad_input(format_args!(
+            "{} changed while it was read, so not all that it now holds may be stored",
+            folder.display()
+        ))),
+    });
+    copying.report(outcome, json)
+}
+
+/// The user's own limit must not make a file time out. It may be sent to each holder by itself.
+fn time_to_send(size: u64, options: &Options) -> Duration {
+    let bits = 3 * 8 * size.min(MAX_CHUNK_BYTES as u64);
+    Duration::from_millis(options.rate_limit_bits.map_or(0, |rate| 1000 * bits / rate))
 }
 
 pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
@@ -82,30 +130,64 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         return Err(no_such_run(store, run));
     }
     // An ID that cannot be a file's name fails the command, but only after the others are copied.
-    let mut unfit = None;
-    let files =
-        listed().filter_map(|file| match file.map(|file| (path_of(run, file.id()), file)) {
-            Ok((Ok(path), file)) => Some(Ok((file.size, (folder.join(path), file)))),
-            Ok((_, file)) if is_folder_marker(&file) => None,
-            Ok((Err(error), _)) => {
-                output::note(format_args!("Left out: {error}"));
-                unfit = Some(error);
-                None
-            }
-            Err(error) => Some(Err(error)),
-        });
-    let outcome = copy_all(files, total_bytes, how, json, |(path, file)| {
-        let read = || -> Result<bool> {
-            if local_files::is_saved(&file, &path)? {
-                return Ok(false);
-            }
+    let unfit = Mutex::new(None);
+    let leave_out = |error: anyhow::Error| {
+        output::note(format_args!("Left out: {error}"));
+        *lock(&unfit) = Some(error);
+    };
+    let absolute = std::path::absolute(folder)?;
+    let top = absolute.ancestors().skip(1).find(|it| it.exists()).unwrap_or(&absolute);
+    let folders = Mutex::new(BTreeSet::new());
+    let mut copying = Copying::new(total_bytes, how)?;
+    let read = |file: &FileInfo, path: &Path| -> Result<()> {
+        let is_saved = local_files::is_saved(file, path)?;
+        if !is_saved {
             let mut reader = run_tasks(store.open(file.id().clone()))?;
-            fs::create_dir_all(path.parent().unwrap_or(folder))?;
-            local_files::download(&mut reader, &path).map(|()| true)
-        };
-        read().with_context(|| path.display().to_string())
+            fs::create_dir_all(path.parent().unwrap_or(top))?;
+            local_files::download(&mut reader, path)?;
+        }
+        let above = path.ancestors().skip(1).take_while(|it| it.starts_with(top));
+        lock(&folders).extend(above.map(Path::to_owned));
+        copying.tally.count(file.size, !is_saved);
+        Ok(())
+    };
+    let outcome = for_each(listed(), &mut copying.jobs, |file| {
+        match path_of(run, file.id()).map(|path| absolute.join(path)) {
+            Ok(path) => match read(file, &path) {
+                Err(error) if is_clash(&error) => leave_out(bad_input(format_args!(
+                    "{} needs one name to be both a file and a folder; get it by itself",
+                    file.id()
+                ))),
+                other => other.with_context(|| path.display().to_string())?,
+            },
+            Err(_) if is_folder_marker(file) => {}
+            Err(error) => leave_out(error),
+        }
+        Ok(())
     });
-    unfit.map_or(outcome, Err)
+    let outcome = outcome.and_then(|()| lock(&folders).iter().try_for_each(|it| sync(it, top)));
+    copying.report(outcome, json)?;
+    lock(&unfit).take().map_or(Ok(()), Err)
+}
+
+/// The run may be retired next, and a power cut can undo a folder until the one above it is synced.
+/// `top` was there before, and may belong to someone else.
+fn sync(folder: &Path, top: &Path) -> Result<()> {
+    match File::open(folder).and_then(|folder| folder.sync_all()).map_err(|it| (it.kind(), it)) {
+        Err((ErrorKind::PermissionDenied | ErrorKind::InvalidInput, _)) if folder == top => Ok(()),
+        other => {
+            other.map_err(|it| it.1).with_context(|| format!("cannot sync {}", folder.display()))
+        }
+    }
+}
+
+/// IDs may be `a` and `a/b`, but paths may not.
+fn is_clash(error: &anyhow::Error) -> bool {
+    let kinds = [ErrorKind::AlreadyExists, ErrorKind::IsADirectory, ErrorKind::NotADirectory];
+    error
+        .chain()
+        .filter_map(|it| it.downcast_ref::<io::Error>())
+        .any(|it| kinds.contains(&it.kind()))
 }
 
 /// S3 tools mark a folder with an empty object whose name ends with a slash.
@@ -113,44 +195,105 @@ fn is_folder_marker(file: &FileInfo) -> bool {
     file.size == 0 && file.id().as_str().ends_with('/')
 }
 
-/// Runs `copy`, which says whether it had to copy, on each sized item. Stops at the first failure.
-fn copy_all<T>(
-    items: impl Iterator<Item = Result<(u64, T)>> + Send,
-    total_bytes: u64,
-    how: &Parallel,
-    json: bool,
-    copy: impl Fn(T) -> Result<bool> + Sync,
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs `work` on each item, `jobs` at once, until one fails for good.
+///
+/// Jobs share a link while each one's timeout runs, so they can make each other fail. Such failures
+/// are repeated with fewer jobs, until an item fails although it had the link to itself.
+fn for_each<T: Send>(
+    mut items: impl Iterator<Item = Result<T>> + Send,
+    jobs: &mut usize,
+    work: impl Fn(&mut T) -> Result<()> + Sync,
 ) -> Result<()> {
-    let bar = ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(BAR)?);
-    let items = Mutex::new(Some(items));
-    let items = || items.lock().unwrap_or_else(PoisonError::into_inner);
-    let (copied, skipped) = (AtomicU64::new(0), AtomicU64::new(0));
-    let work = || -> Result<()> {
-        let next = || items().as_mut()?.next();
-        while let Some((size, item)) = next().transpose()? {
-            (if copy(item)? { &copied } else { &skipped }).fetch_add(1, Relaxed);
-            bar.inc(size);
-        }
-        Ok(())
+    let is_overload = |error: &anyhow::Error| {
+        matches!(error.downcast_ref(), Some(Error::Busy | Error::Unavailable))
     };
-    let outcome = std::thread::scope(|scope| {
-        let worker = |_| scope.spawn(|| work().inspect_err(|_| *items() = None));
-        let workers: Vec<_> = (0..how.jobs).map(worker).collect();
-        workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
-    });
-    bar.finish_and_clear();
-    let (copied, skipped) = (copied.into_inner(), skipped.into_inner());
-    if outcome.is_err() {
-        output::note(format_args!("Stopped after {copied} files. The same command again resumes."));
-        return outcome;
+    let mut again = Vec::new();
+    loop {
+        let waiting = std::iter::from_fn(|| again.pop().map(Ok).or_else(|| items.next()));
+        let (waiting, done) = (Mutex::new(Some(waiting)), AtomicU64::new(0));
+        let next = || lock(&waiting).as_mut()?.next();
+        let worker = || {
+            while let Some(mut item) = next().transpose().map_err(|error| (None, error))? {
+                if let Err(error) = work(&mut item) {
+                    return Err((Some(item), error));
+                }
+                done.fetch_add(1, Relaxed);
+            }
+            Ok(())
+        };
+        let failures: Vec<_> = std::thread::scope(|scope| {
+            let start = |_| scope.spawn(|| worker().inspect_err(|_| *lock(&waiting) = None));
+            let workers: Vec<_> = (0..*jobs).map(start).collect();
+            workers
+                .into_iter()
+                .filter_map(|it| it.join().expect("a worker panicked").err())
+                .collect()
+        });
+        let done = done.into_inner();
+        let was_alone = done == 0 && failures.len() == 1;
+        if failures.is_empty() {
+            return Ok(());
+        }
+        for (item, error) in failures {
+            match item {
+                Some(item) if is_overload(&error) && !was_alone => again.push(item),
+                _ => return Err(error),
+            }
+        }
+        *jobs = if done == 0 { 1 } else { jobs.div_ceil(2) };
     }
-    if json {
-        return output::json(
-            &json!({ "copied": copied, "skipped": skipped, "bytes": total_bytes }),
-        );
+}
+
+struct Copying {
+    jobs: usize,
+    total_bytes: u64,
+    tally: Tally,
+}
+
+struct Tally {
+    bar: ProgressBar,
+    copied: AtomicU64,
+    skipped: AtomicU64,
+}
+
+impl Tally {
+    fn count(&self, size: u64, was_copied: bool) {
+        (if was_copied { &self.copied } else { &self.skipped }).fetch_add(1, Relaxed);
+        self.bar.inc(size);
     }
-    let size = DecimalBytes(total_bytes);
-    output::line(format_args!("{copied} files copied, {skipped} were there already; {size} in all"))
+}
+
+impl Copying {
+    fn new(total_bytes: u64, how: &Parallel) -> Result<Copying> {
+        let bar = ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(BAR)?);
+        let tally = Tally { bar, copied: AtomicU64::new(0), skipped: AtomicU64::new(0) };
+        Ok(Copying { jobs: how.jobs.into(), total_bytes, tally })
+    }
+
+    fn report(self, outcome: Result<()>, json: bool) -> Result<()> {
+        let Copying { total_bytes, tally: Tally { bar, copied, skipped }, .. } = self;
+        bar.finish_and_clear();
+        let (copied, skipped) = (copied.into_inner(), skipped.into_inner());
+        if outcome.is_err() {
+            output::note(format_args!(
+                "Stopped after {copied} files. The same command again resumes."
+            ));
+            return outcome;
+        }
+        if json {
+            return output::json(
+                &json!({ "copied": copied, "skipped": skipped, "bytes": total_bytes }),
+            );
+        }
+        let size = DecimalBytes(total_bytes);
+        output::line(format_args!(
+            "{copied} files copied, {skipped} were there already; {size} in all"
+        ))
+    }
 }
 
 pub fn id_of(run: &Run, path: &Path) -> Result<ChunkId> {
@@ -177,5 +320,30 @@ mod tests {
         let path = |id: &str| path_of(&Run::new("run").unwrap(), &id.parse().unwrap()).ok();
         assert_eq!(path("run/a/..b"), Some("a/..b".into()));
         assert_eq!(["run/../x", "run//etc/x", "run/", "run/a/"].map(path), [const { None }; 4]);
+    }
+
+    #[test]
+    fn items_that_fail_for_overload_are_repeated_with_fewer_jobs() {
+        let (all_began, done) = (std::sync::Barrier::new(16), Mutex::new(BTreeSet::new()));
+        let (mut jobs, items) = (16, (0..100).map(|n| Ok((n, n < 16))));
+        let outcome = for_each(items, &mut jobs, |(n, is_crowded)| {
+            if std::mem::take(is_crowded) {
+                all_began.wait();
+                return Err(Error::Busy.into());
+            }
+            assert!(lock(&done).insert(*n));
+            Ok(())
+        });
+        assert!(outcome.is_ok() && jobs == 1 && lock(&done).len() == 100);
+    }
+
+    #[test]
+    fn a_cluster_that_takes_nothing_is_tried_only_once_more() {
+        let tries = AtomicU64::new(0);
+        let outcome = for_each((0..100).map(Ok), &mut 16, |_| {
+            tries.fetch_add(1, Relaxed);
+            Err(Error::Busy.into())
+        });
+        assert!(outcome.is_err() && tries.into_inner() <= 17);
     }
 }

@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -15,26 +16,73 @@ use crate::exit::bad_input;
 const READ_BYTES: usize = 1 << 20;
 
 /// `-` is standard input.
-pub fn open(path: &Path) -> Result<Box<dyn Read>> {
-    if path == "-" {
-        return Ok(Box::new(io::stdin()));
-    }
+pub fn open(path: &Path) -> Result<File> {
+    let file = match path == "-" {
+        true => io::stdin().as_fd().try_clone_to_owned().map(File::from),
+        false => File::open(path),
+    };
     let name = path.display();
-    let file = File::open(path)
-        .map_err(|error| bad_input(format_args!("cannot read {name}: {error}; check the path")))?;
-    Ok(Box::new(file))
+    file.map_err(|error| bad_input(format_args!("cannot read {name}: {error}; check the path")))
 }
 
-pub fn upload(files: &Files, id: ChunkId, mut input: impl Read) -> Result<Written> {
+/// Stores the rest of `input`. A plain file that changes meanwhile is refused, and its ID stays free.
+pub fn upload(files: &Files, id: ChunkId, mut input: File) -> Result<Written> {
+    let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
+    let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
     let mut buffer = Vec::new();
     loop {
         buffer.clear();
-        let read = input.by_ref().take(READ_BYTES as u64).read_to_end(&mut buffer);
-        if read.map_err(|error| bad_input(format_args!("cannot read the input: {error}")))? == 0 {
-            return Ok(run_tasks(writer.finish())?);
+        if (&input).take(READ_BYTES as u64).read_to_end(&mut buffer).map_err(unreadable)? == 0 {
+            break;
+        }
+        if let Some(watch) = &mut watch {
+            watch.read.update(&buffer);
         }
         run_tasks(writer.write(&buffer))?;
+    }
+    if watch.map(|it| it.saw_change(&mut input)).transpose().map_err(unreadable)? == Some(true) {
+        return Err(bad_input(
+            "the file changed while it was read, and was not stored; put it when it is finished",
+        ));
+    }
+    Ok(run_tasks(writer.finish())?)
+}
+
+/// What a file's metadata says of its content.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stamp {
+    pub size: u64,
+    modified: (i64, i64),
+}
+
+impl Stamp {
+    pub fn of(metadata: &fs::Metadata) -> Stamp {
+        Stamp { size: metadata.len(), modified: (metadata.mtime(), metadata.mtime_nsec()) }
+    }
+}
+
+/// Watches a plain file while it is read.
+struct Watch {
+    start: u64,
+    stamp: Stamp,
+    read: blake3::Hasher,
+}
+
+impl Watch {
+    fn begin(file: &mut File) -> io::Result<Option<Watch>> {
+        let metadata = file.metadata()?;
+        let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
+        let (stamp, read) = (Stamp::of(&metadata), blake3::Hasher::new());
+        Ok(start.map(|start| Watch { start, stamp, read }))
+    }
+
+    /// It reads the file again, because a write through a memory map need not change its time.
+    fn saw_change(self, file: &mut File) -> io::Result<bool> {
+        file.seek(io::SeekFrom::Start(self.start))?;
+        let again =
+            blake3::Hasher::new().update_reader(file.take(self.read.count() + 1))?.finalize();
+        Ok(again != self.read.finalize() || Stamp::of(&file.metadata()?) != self.stamp)
     }
 }
 

@@ -5,6 +5,7 @@ mod bad_input;
 mod benchmarks;
 mod by_hand;
 mod faults;
+mod files;
 mod first_day;
 mod honest_answers;
 mod huge_pages;

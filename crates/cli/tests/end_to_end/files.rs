@@ -1,0 +1,156 @@
+//! Files and folders that change, share parts, lose parts, or have a slow link.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
+
+use chunkcast_client::{ChunkId, Client, ClusterFile, Options};
+use chunkcast_files::{PART_BYTES, Part, internal_id};
+use chunkcast_testbed::block_on;
+use chunkcast_wire::Digest;
+use rustix::process::Signal;
+
+use crate::lab::{Lab, Ran, eventually, frame, signal};
+
+const LARGE: usize = 9 * PART_BYTES;
+
+/// Writes a file by hand, with a manifest of version 1, and leaves out the chunks in `lost`.
+fn put_by_hand(lab: &Lab, id: &str, parts: &[&[u8]], lost: impl Fn(&[u8]) -> bool) {
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let put = |id: ChunkId, bytes: &[u8]| {
+        eventually("it was written", || block_on(client.put(id.clone(), bytes.to_vec())).is_ok());
+    };
+    let id = ChunkId::new(id).unwrap();
+    let listed = parts.iter().map(|it| Part { digest: Digest::of(it), size: it.len() as u32 });
+    let (list, whole) = (Part::encode_list(&Vec::from_iter(listed)), parts.concat());
+    for bytes in parts.iter().copied().chain([&list[..]]).filter(|it| !lost(it)) {
+        put(internal_id(&id, Digest::of(bytes)).unwrap(), bytes);
+    }
+    let manifest = format!(
+        "chunkcast file 1\nid {}\nsize {:020}\nblake3 {}\nparts {}\nnonce {:032}\n",
+        &Digest::of(id.as_str().as_bytes()).to_string()[..32],
+        whole.len(),
+        Digest::of(&whole),
+        Digest::of(&list),
+        0
+    );
+    put(id, manifest.as_bytes());
+}
+
+/// Retires a file with no run, and then the parts that this names. Returns their number.
+fn retire_with_parts(lab: &Lab, id: &str) -> usize {
+    let retire = |id: &str| lab.run(&format!("retire {id} --chunk --yes --json --timeout 60")).ok();
+    let report = retire(id).json();
+    let parts = report["parts_kept"].as_array().unwrap();
+    parts.iter().for_each(|part| drop(retire(part.as_str().unwrap())));
+    parts.len()
+}
+
+#[test]
+fn retiring_a_file_and_its_parts_harms_no_other_file_now_or_later() {
+    let lab = Lab::up("--servers 3");
+    let content = |last| [vec![0; LARGE], vec![last]].concat();
+    lab.put("old", &content(1));
+    lab.put("precious", &content(2));
+    assert_eq!(retire_with_parts(&lab, "old"), 3);
+    lab.assert_holds("precious", &content(2));
+    assert_eq!(retire_with_parts(&lab, "precious"), 3);
+    lab.put("later", &content(3));
+    lab.assert_holds("later", &content(3));
+}
+
+#[test]
+fn a_part_that_older_files_share_is_retired_only_after_the_last_of_them() {
+    let lab = Lab::up("--servers 3");
+    lab.put("a/0", b"a run between them");
+    put_by_hand(&lab, "a", &[b"zeros", b"1"], |_| false);
+    put_by_hand(&lab, "b", &[b"zeros", b"2"], |_| false);
+    assert_eq!(retire_with_parts(&lab, "a"), 2);
+    let shared = internal_id(&"b".parse().unwrap(), Digest::of(b"zeros")).unwrap();
+    lab.run(&format!("retire {shared} --chunk --yes --timeout 60")).fails(2, "is a part of b");
+    lab.put("b", b"zeros2");
+    lab.assert_holds("b", b"zeros2");
+    assert_eq!(retire_with_parts(&lab, "b"), 3);
+}
+
+#[test]
+fn a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing() {
+    let lab = Lab::up("--servers 5");
+    put_by_hand(&lab, "run/0", &[b"a", b"b"], |_| false);
+    lab.run("ls run --missing --expect 0-0 --timeout 60").ok();
+    put_by_hand(&lab, "run/1", &[b"a", b"c"], |bytes| bytes == b"c");
+    // This one has lost the list of its parts.
+    put_by_hand(&lab, "run/2", &[b"a", b"d"], |bytes| bytes.len() > 1);
+    let missing = lab.run("ls run --missing --expect 0-2 --timeout 60").exits(3);
+    assert_eq!(missing.text(), "run/1\tunreadable\nrun/2\tunreadable\n");
+    assert_eq!(lab.run("recover --yes --force --timeout 60").ok().text(), "run/1\nrun/2\n");
+}
+
+/// Runs `change` while a put, held up by a paused server, has read 64 MiB.
+fn put_while(lab: &Lab, line: &str, change: impl FnOnce()) -> Ran {
+    let servers = lab.servers();
+    let follower = servers.iter().find(|it| it["leader"] != true).unwrap();
+    let server = follower["pid"].as_u64().unwrap() as u32;
+    signal(server, Signal::STOP);
+    let mut put = lab.command(&format!("{line} --timeout 120"));
+    let put = put.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let has_read = |descriptor: fs::DirEntry| {
+        let info = fs::read_to_string(descriptor.path()).unwrap_or_default();
+        info.split_whitespace().nth(1).is_some_and(|it| it.parse().unwrap_or(0) >= 64 << 20)
+    };
+    eventually("it has read the start", || {
+        fs::read_dir(format!("/proc/{}/fdinfo", put.id())).unwrap().flatten().any(has_read)
+    });
+    change();
+    signal(server, Signal::CONT);
+    let output = put.wait_with_output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr).into();
+    Ran { code: output.status.code().unwrap(), stdout: output.stdout, stderr }
+}
+
+#[test]
+fn a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored() {
+    let lab = Lab::up("--servers 3 --repair-after 600");
+    fs::create_dir(lab.dir().join("in")).unwrap();
+    let file = File::create(lab.dir().join("in/movie")).unwrap();
+    file.set_len(LARGE as u64).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    // As through a memory map, which need not change the file's time.
+    let rewrite = || {
+        file.write_all_at(b"new", 0).unwrap();
+        file.set_modified(modified).unwrap();
+    };
+    put_while(&lab, "put run/movie in/movie", rewrite).fails(2, "changed while it was read");
+    let grow = || file.set_len(LARGE as u64 + 1).unwrap();
+    put_while(&lab, "put run in", grow).fails(2, "changed while it was read");
+    lab.run("locate run/movie --timeout 60").fails(3, "not-found");
+
+    let add = || fs::write(lab.dir().join("in/late"), b"frame").unwrap();
+    put_while(&lab, "put run in", add).fails(2, "in changed while it was read");
+    lab.assert_holds("run/movie", &fs::read(lab.dir().join("in/movie")).unwrap());
+}
+
+#[test]
+fn a_folder_goes_in_through_a_link_that_is_too_slow_for_all_its_jobs_at_once() {
+    let lab = Lab::up("--servers 3");
+    fs::create_dir(lab.dir().join("in")).unwrap();
+    (0..16).for_each(|n| fs::write(lab.dir().join(format!("in/{n}")), frame(n, 500_000)).unwrap());
+    // On a busy machine a file may time out even by itself. The next attempt then resumes.
+    let put = "put run in --rate-limit 8 --timeout 2";
+    assert!((0..5).any(|_| lab.run(put).code == 0), "it never ended");
+    assert_eq!(lab.run("ls run/ --timeout 60").ok().text().lines().count(), 16);
+}
+
+#[test]
+fn an_id_that_is_also_a_folder_does_not_stop_the_rest_of_a_run() {
+    let lab = Lab::up("--servers 3");
+    for id in ["run/a", "run/a/b", "run/a/c/d", "run/z/y"] {
+        lab.put(id, b"frame");
+    }
+    let got = lab.run("get run -r -o new/out --jobs 1 --timeout 60").exits(2);
+    assert!(got.stderr.contains("Left out: run/a/b") && got.stderr.contains("Left out: run/a/c/d"));
+    for name in ["a", "z/y"] {
+        assert_eq!(fs::read(lab.dir().join("new/out").join(name)).unwrap(), b"frame");
+    }
+}

@@ -1,0 +1,48 @@
+"""Reading a file that another program may still be writing."""
+
+from __future__ import annotations
+
+import hashlib
+import os
+import stat
+from collections.abc import Iterator
+from typing import BinaryIO
+
+from ._errors import BadInput
+
+_READ_BYTES = 8 << 20
+
+
+def read_steadily(source: BinaryIO) -> Iterator[bytes]:
+    """Gives the rest of `source`, and then raises if it is a plain file that changed meanwhile."""
+    pieces = iter(lambda: source.read(_READ_BYTES), b"")
+    stamp = _stamp(source)
+    if stamp is None:
+        yield from pieces
+        return
+    start = source.tell() if source.seekable() else None
+    first, second = hashlib.sha256(), hashlib.sha256()
+    for data in pieces:
+        first.update(data)
+        yield data
+    # A write through a memory map need not change the file's time, so it is read again.
+    if start is not None:
+        end = source.tell()
+        source.seek(start)
+        while source.tell() <= end and (data := source.read(_READ_BYTES)):
+            second.update(data)
+    if _stamp(source) != stamp or (start is not None and first.digest() != second.digest()):
+        raise BadInput("the file changed while it was read; upload it when it is finished")
+
+
+def _stamp(source: BinaryIO) -> tuple[int, int] | None:
+    """The size and time of the plain file that `source` reads, if there is one."""
+    try:
+        descriptor, is_writable = source.fileno(), source.writable()
+    except (AttributeError, OSError):
+        return None
+    if is_writable:
+        # What the caller wrote last may still be in a buffer, and is no change.
+        source.flush()
+    status = os.fstat(descriptor)
+    return (status.st_size, status.st_mtime_ns) if stat.S_ISREG(status.st_mode) else None
