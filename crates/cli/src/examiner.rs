@@ -10,7 +10,7 @@ use chunkcast_links::{Attachment, Heard};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_wire::{
     Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, KeyId, NetOut, Outbox, ServerId, Source,
-    StreamEvent, StreamId, Time, Vitals, codec,
+    StreamEvent, StreamId, Time, Trust, Vitals, codec,
 };
 
 use crate::connection::Connection;
@@ -62,7 +62,9 @@ impl Examiner {
         let endpoint = Endpoint::bind(file, &credential, config).map_err(ConnectError::from)?;
         let (driver, (tell, news)) = (Driver::new(endpoint), mpsc::sync_channel(NEWS_MAX));
         let (handle, spread) = (driver.handle(), rand::random::<u16>().into());
-        let attachment = Attachment::new(file.seed_map(), None, spread, chunkcast_net::now());
+        let trust = Trust::new(credential.verifier(), &file.seed_map());
+        let attachment =
+            Attachment::new(file.seed_map(), None, spread, chunkcast_net::now()).with_trust(trust);
         let core = Messenger { attachment, answers: Vec::new() };
         std::thread::spawn(move || driver.run(core, |news| drop(tell.try_send(news))).map(drop));
         Ok(Examiner { handle, news, map: None, next_token: 0 })
@@ -162,7 +164,8 @@ impl Core for Messenger {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
-        let map = self.attachment.take_new_map().filter(|map| map.version > 0);
+        let map = self.attachment.take_new_map().is_some().then(|| self.attachment.directory());
+        let map = map.filter(|map| map.version > 0);
         out.effects.extend(map.cloned().map(News::Map));
         out.effects.append(&mut self.answers);
         self.attachment.poll(now, false, &mut out.net)

@@ -116,7 +116,8 @@ impl Recover {
             confirm("recover", || Ok("This shuts the old voters out for good.".into()))?;
         }
         let founding = census.founding.successor(rand::random()).context("too many recoveries")?;
-        let map = census.map.clone().for_successor(founding, founder);
+        let mut map = census.map.clone().for_successor(founding, founder);
+        map.warrants.push(client.warrant(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let addr = census.servers[&founder].addr;
         run_tasks(switch(client, addr, &map, from_table, self.timeout)).context(founder)?;

@@ -7,15 +7,22 @@
 //! a leader. A false alarm therefore costs a ping, and a voter that dies or stalls causes no
 //! handshakes, however many nodes were using it. Each node has its own order of preference, so they
 //! spread evenly over the remaining voters, and return to their first choice once it is well.
+//!
+//! # Whose map counts
+//!
+//! Only a voter's, and a successor's only if an admin has signed for it. The map of any other server
+//! is hearsay. It says where to look, for voters whose warrants it shows and for chunks in a
+//! minority, and is forgotten as soon as there is a leader.
 
 mod link;
 mod majority;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_wire::{
-    ClusterMap, FailureDetector, LeaderStatus, MapUpdate, Message, NetOut, Role, ServerId,
-    StreamEvent, StreamId, Time, timeouts,
+    Addr, ClusterMap, FailureDetector, LeaderStatus, MapUpdate, Message, NetOut, Role, ServerId,
+    StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -32,9 +39,14 @@ const MAX_DIAL_STRETCH: u32 = 4;
 pub struct Attachment {
     map: ClusterMap,
     map_changed: bool,
+    trust: Option<Trust>,
+    /// The last map of a server that is no voter, if it claims to be newer than `map`.
+    hearsay: Option<ClusterMap>,
+    /// The voters that such maps have named and shown warrants for, and where they are said to be.
+    rumoured: BTreeMap<ServerId, Addr>,
     own_server: Option<ServerId>,
     spread: usize,
-    /// One for each voter of the map, the most preferred first.
+    /// One for each voter, of the map or rumoured, the most preferred first.
     links: Vec<VoterLink>,
     /// The stream to the voter in use.
     current: Option<StreamId>,
@@ -78,6 +90,9 @@ impl Attachment {
         let mut attachment = Attachment {
             map,
             map_changed: true,
+            trust: None,
+            hearsay: None,
+            rumoured: BTreeMap::new(),
             own_server,
             spread,
             links: Vec::new(),
@@ -97,16 +112,43 @@ impl Attachment {
         attachment
     }
 
-    /// Takes a map that came by some other way than from a voter.
+    /// Without this no warrant can be checked, so the node hears only the voters of its own map, and
+    /// follows no successor.
+    pub fn with_trust(self, trust: Trust) -> Self {
+        Attachment { trust: Some(trust), ..self }
+    }
+
+    /// Takes a map from an admin.
     pub fn offer_map(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
         self.apply(now, update, None, net);
+    }
+
+    /// Takes a map that a server has sent unasked, if that server is one of its voters.
+    pub fn on_announced(&mut self, now: Time, from: ServerId, update: MapUpdate, net: &mut NetOut) {
+        if self.voters_by(&update).contains(&from) {
+            self.apply(now, update, None, net);
+        }
+    }
+
+    /// Whether this map is of the node's log, or of a successor that an admin has ordered.
+    pub fn may_follow(&self, update: &MapUpdate) -> bool {
+        let is_ordered = |trust: &Trust| trust.is_ordered(update.founding, &update.warrants);
+        self.map.is_continued_by(update)
+            && (self.map.founding.is_none_or(|own| Some(own) == update.founding)
+                || self.trust.as_ref().is_some_and(is_ordered))
+    }
+
+    /// Where servers are said to be. With no leader in reach that may be any server's word, so it is
+    /// good only for finding bytes that are verified anyway.
+    pub fn directory(&self) -> &ClusterMap {
+        self.hearsay.as_ref().unwrap_or(&self.map)
     }
 
     pub fn map(&self) -> &ClusterMap {
         &self.map
     }
 
-    /// The map, if it has changed since the last call.
+    /// The map, if it or the directory has changed since the last call.
     pub fn take_new_map(&mut self) -> Option<&ClusterMap> {
         std::mem::take(&mut self.map_changed).then_some(&self.map)
     }
@@ -177,8 +219,8 @@ impl Attachment {
         net: &mut NetOut,
     ) -> Heard {
         if self.seeker.owns(stream) {
-            if let Some(update) = self.seeker.on_stream(now, stream, event, net) {
-                self.apply(now, update, None, net);
+            if let Some((from, update)) = self.seeker.on_stream(now, stream, event, net) {
+                self.on_sought(now, from, update, net);
             }
             return Heard::Handled;
         }
@@ -206,7 +248,7 @@ impl Attachment {
                 self.on_status_changed(now, index, status);
             }
             // A voter sends its map before anything else, so nothing of another log is ever heard.
-            StreamEvent::Message(Message::Map(update)) if !self.map.is_continued_by(&update) => {
+            StreamEvent::Message(Message::Map(update)) if !self.may_follow(&update) => {
                 self.disconnect(now, index, net);
             }
             StreamEvent::Message(Message::Map(update)) => {
@@ -307,6 +349,11 @@ impl Attachment {
             if std::mem::take(&mut connection.wants_ping) && !connection.owes_pong() {
                 connection.ask(now, Message::Ping, net);
             }
+        }
+        if self.leaderless_since.is_none() && self.hearsay.take().is_some() {
+            self.rumoured.clear();
+            self.map_changed = true;
+            self.follow_seats(now, net);
         }
         let mut wake = self.poll_search(now, net);
         wake = wake.min(self.ping_voter_in_use(now, waiting, net));
@@ -440,8 +487,13 @@ impl Attachment {
 
     /// Opens a stream, and uses it at once if no other is in use. Returns whether it could.
     fn connect(&mut self, now: Time, index: usize, net: &mut NetOut) -> bool {
-        let Some(location) = self.map.location(self.links[index].voter) else { return false };
-        let mut connection = Connection::new(net.open(location.voter_addr()), self.crowd_factor());
+        let VoterLink { voter, failed_dials, .. } = self.links[index];
+        let mapped = self.map.location(voter).map(|location| location.voter_addr());
+        let rumoured = self.rumoured.get(&voter).copied();
+        // The map may be old, and the rumour false.
+        let addr = if failed_dials % 2 == 0 { rumoured.or(mapped) } else { mapped.or(rumoured) };
+        let Some(addr) = addr else { return false };
+        let mut connection = Connection::new(net.open(addr), self.crowd_factor());
         let (map_version, founding) = (self.map.version, self.map.founding);
         connection.ask(now, Message::Attach { map_version, founding }, net);
         if self.links.iter().all(|link| link.connection.is_none()) {
@@ -471,13 +523,46 @@ impl Attachment {
         timeouts::STANDBY_DIAL.stretched(stretch).pause(failures, &mut self.rng)
     }
 
+    /// Who may be taken for a voter of the update's log, by what the node knows and the update shows.
+    fn voters_by(&self, update: &MapUpdate) -> BTreeSet<ServerId> {
+        match &self.trust {
+            Some(trust) => trust.voters(&self.map, update.founding, &update.warrants),
+            None => self.map.seats.iter().map(|seat| seat.server).collect(),
+        }
+    }
+
+    fn on_sought(&mut self, now: Time, from: ServerId, update: MapUpdate, net: &mut NetOut) {
+        if !self.map.is_behind(&update) || !self.may_follow(&update) {
+            return;
+        }
+        let voters = self.voters_by(&update);
+        if voters.contains(&from) {
+            return self.apply(now, update, None, net);
+        }
+        let mut hearsay = self.map.clone();
+        hearsay.apply(update);
+        for (&server, &member) in &self.map.members {
+            hearsay.members.entry(server).or_insert(member);
+        }
+        let seated = hearsay.seats.iter().filter(|seat| voters.contains(&seat.server));
+        let locations = seated.filter_map(|seat| hearsay.location(seat.server));
+        self.rumoured.extend(locations.map(|at| (at.server, at.voter_addr())));
+        (self.hearsay, self.map_changed) = (Some(hearsay), true);
+        self.follow_seats(now, net);
+    }
+
     /// `from` is the stream of the voter that brought the update, if a voter did.
     fn apply(&mut self, now: Time, update: MapUpdate, from: Option<StreamId>, net: &mut NetOut) {
         let founding = self.map.founding;
-        if !self.map.apply(update) {
+        if !self.may_follow(&update) || !self.map.apply(update) {
             return;
         }
         self.map_changed = true;
+        self.hearsay
+            .take_if(|it| it.founding != self.map.founding || it.version <= self.map.version);
+        if self.hearsay.is_none() {
+            self.rumoured.clear();
+        }
         // Voters that have answered so far belong to the log that was just replaced.
         if founding.is_some() && self.map.founding != founding {
             let source = from.and_then(|stream| self.index_of(stream));
@@ -491,6 +576,8 @@ impl Attachment {
     /// Makes `links` match the voters of the map, in this node's order of preference.
     fn follow_seats(&mut self, now: Time, net: &mut NetOut) {
         let mut voters: Vec<ServerId> = self.map.seats.iter().map(|seat| seat.server).collect();
+        let is_new = |voter: &&ServerId| self.map.seats.iter().all(|seat| seat.server != **voter);
+        voters.extend(self.rumoured.keys().filter(is_new));
         let count = voters.len();
         if count > 1 {
             let own = voters.iter().position(|&voter| Some(voter) == self.own_server);

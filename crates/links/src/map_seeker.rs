@@ -1,10 +1,11 @@
 //! Getting a newer map when no voter in the present one has a leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    ClusterMap, MapUpdate, Message, NetOut, Reply, Request, ServerId, StreamEvent, StreamId, Time,
-    timeouts,
+    ClusterMap, MapUpdate, Message, NetOut, Reply, Request, Role, ServerId, StreamEvent, StreamId,
+    Time, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -25,7 +26,8 @@ pub fn crowd_factor(map: &ClusterMap, me: Option<ServerId>) -> u32 {
 /// Asks storage servers for their map. So a node finds voters that were all seated after its map
 /// was made, and a client in a minority finds servers that its file does not list.
 pub struct MapSeeker {
-    streams: Vec<StreamId>,
+    /// With the peer at the other end, once that is known.
+    streams: BTreeMap<StreamId, Option<Role>>,
     asked: usize,
     ask_at: Time,
     turn: usize,
@@ -40,7 +42,7 @@ pub struct MapSeeker {
 impl MapSeeker {
     pub fn new(turn: usize) -> MapSeeker {
         MapSeeker {
-            streams: Vec::new(),
+            streams: BTreeMap::new(),
             asked: 0,
             ask_at: Time::ZERO,
             turn,
@@ -52,7 +54,7 @@ impl MapSeeker {
     }
 
     pub fn owns(&self, stream: StreamId) -> bool {
-        self.streams.contains(&stream)
+        self.streams.contains_key(&stream)
     }
 
     pub fn prefer(&mut self, server: ServerId) {
@@ -87,27 +89,34 @@ impl MapSeeker {
         if let Some(location) = server.and_then(|server| map.location(server)) {
             let stream = net.open(location.addr);
             net.send(stream, Message::Request { number: 0, request: Request::Map });
-            self.streams.push(stream);
+            self.streams.insert(stream, None);
         }
         self.ask_at
     }
 
+    /// Returns a map, and whose word it is.
     pub fn on_stream(
         &mut self,
         now: Time,
         stream: StreamId,
         event: StreamEvent,
         net: &mut NetOut,
-    ) -> Option<MapUpdate> {
-        match event {
-            StreamEvent::Up { .. } => None,
-            StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }) => {
+    ) -> Option<(ServerId, MapUpdate)> {
+        match (event, self.streams.get(&stream).copied().flatten()) {
+            (StreamEvent::Up { peer, .. }, _) => {
+                self.streams.insert(stream, Some(peer));
+                None
+            }
+            (
+                StreamEvent::Message(Message::Reply { reply: Reply::Map(update), .. }),
+                Some(Role::Server(from)),
+            ) => {
                 self.end_round(net);
                 self.ask_at = now + self.rest;
-                Some(update)
+                Some((from, update))
             }
             _ => {
-                self.streams.retain(|&open| open != stream);
+                self.streams.remove(&stream);
                 net.close(stream);
                 if self.asked < MAX_QUESTIONS {
                     self.ask_at = now;
@@ -125,6 +134,6 @@ impl MapSeeker {
 
     fn end_round(&mut self, net: &mut NetOut) {
         self.asked = 0;
-        self.streams.drain(..).for_each(|stream| net.close(stream));
+        std::mem::take(&mut self.streams).into_keys().for_each(|stream| net.close(stream));
     }
 }

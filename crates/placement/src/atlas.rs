@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
-    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Seat, SeatId, ServerId,
+    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Seat, SeatId, ServerId, Warrant,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{format3, groups};
+use crate::{format3, format4, groups};
 
 /// A peer that has missed more changes than this gets the whole map.
 const MAX_REMEMBERED_CHANGES: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-enum Change {
+pub(crate) enum Change {
     Member(ServerId),
     Group(GroupId),
+    Warrants,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,8 +52,17 @@ impl Atlas {
             last_seat,
             ..
         } = old;
-        let map = ClusterMap { version, multicast, members, groups, seats, founding: None };
+        let (founding, warrants) = (None, Vec::new());
+        let map = ClusterMap { version, multicast, members, groups, seats, founding, warrants };
         Atlas { map, changes: VecDeque::new(), remembered_since: version, next_group, last_seat }
+    }
+
+    pub(crate) fn from_format4(old: format4::Atlas) -> Atlas {
+        let format4::Atlas { version, multicast, members, groups, seats, founding, .. } = old;
+        let format4::Atlas { changes, remembered_since, next_group, last_seat, .. } = old;
+        let warrants = Vec::new();
+        let map = ClusterMap { version, multicast, members, groups, seats, founding, warrants };
+        Atlas { map, changes, remembered_since, next_group, last_seat }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -73,7 +83,7 @@ impl Atlas {
             return Some(self.map.whole());
         }
         let recent = self.changes.iter().rev().take_while(|(version, _)| *version > since);
-        let (mut members, mut groups) = (Vec::new(), Vec::new());
+        let (mut members, mut groups, mut warrants) = (Vec::new(), Vec::new(), Vec::new());
         for change in recent.map(|(_, change)| change.clone()).collect::<BTreeSet<_>>() {
             match change {
                 Change::Member(server) => members.extend(self.map.members.get(&server)),
@@ -81,10 +91,19 @@ impl Atlas {
                     let gone = Group { members: Vec::new() };
                     groups.push((id, self.map.groups.get(&id).cloned().unwrap_or(gone)));
                 }
+                Change::Warrants => warrants.clone_from(&self.map.warrants),
             }
         }
         let (seats, founding) = (self.map.seats.clone(), self.map.founding);
-        Some(MapUpdate { since, version: self.map.version, members, groups, seats, founding })
+        Some(MapUpdate {
+            since,
+            version: self.map.version,
+            members,
+            groups,
+            seats,
+            founding,
+            warrants,
+        })
     }
 
     pub(crate) fn set_member(&mut self, member: Member) {
@@ -121,6 +140,16 @@ impl Atlas {
             self.last_seat = seats.iter().map(|seat| seat.id).fold(self.last_seat, SeatId::max);
             self.map.seats = seats;
             self.map.version += 1;
+        }
+    }
+
+    /// It takes the place of an earlier one from the same signer, whose key may have been replaced.
+    pub(crate) fn add_warrant(&mut self, warrant: Warrant) {
+        if !self.map.warrants.contains(&warrant) {
+            self.map.warrants.retain(|it| (it.server, it.by) != (warrant.server, warrant.by));
+            self.map.warrants.push(warrant);
+            self.map.version += 1;
+            self.remember(Change::Warrants);
         }
     }
 

@@ -3,7 +3,7 @@
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claims, Founding, Outcome, RecoveryStep, Registration, Retirable,
-    Retirement, Run, ServerId, Session,
+    Retirement, Run, ServerId, Session, Warrant,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,8 @@ pub enum Command {
         server: ServerId,
         complete: bool,
     },
+    /// A voter signs for another. Those who are shown the warrant check its signature.
+    Warrant(Warrant),
 }
 
 impl Command {

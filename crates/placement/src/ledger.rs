@@ -14,10 +14,12 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use self::custody::Custody;
+pub(crate) use self::custody::Custody;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
-use crate::{Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals, format3};
+use crate::{
+    Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals, format3, format4,
+};
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
 const MAX_REPLACED_PER_SERVER: usize = 4096;
@@ -97,6 +99,24 @@ impl Ledger {
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn from_format4(old: format4::Ledger) -> Ledger {
+        Ledger {
+            index: old.index,
+            term: old.term,
+            atlas: Atlas::from_format4(old.atlas),
+            accounts: old.accounts,
+            pending: old.pending,
+            counters: old.counters,
+            last_placing_index: old.last_placing_index,
+            upheavals: old.upheavals,
+            ever_flagged: old.ever_flagged,
+            custody: old.custody,
+            silences: old.silences,
+            replaced: old.replaced,
+            cleared: old.cleared,
         }
     }
 
@@ -223,6 +243,7 @@ impl Ledger {
             Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
             Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
+            Command::Warrant(warrant) => self.atlas.add_warrant(warrant),
             Command::Purge => {}
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {

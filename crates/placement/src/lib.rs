@@ -14,6 +14,7 @@ mod entry;
 mod feed;
 mod fingerprint;
 mod format3;
+mod format4;
 mod groups;
 mod ledger;
 mod pending;

@@ -24,13 +24,13 @@ use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Entry, Ledger, Records, SignatureHash, feed, format3};
+use crate::{Entry, Ledger, Records, SignatureHash, feed, format3, format4};
 
 const LEDGER_KEY: &[u8] = &[0];
 /// No ID sorts before this.
 const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
@@ -86,6 +86,9 @@ impl RecordStore {
         let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
         match row.split_first() {
             Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map(Some).map_err(damaged),
+            Some((&format4::VERSION, old)) => {
+                codec::decode(old).map(Ledger::from_format4).map(Some).map_err(damaged)
+            }
             Some((&format3::VERSION, old)) => {
                 self.upgrade(codec::decode(old).map_err(damaged)?).map(Some)
             }

@@ -82,7 +82,8 @@ impl World {
         };
         let (config, clock) =
             (ClientConfig { sender, may_write: role.may_write() }, self.new_clock());
-        let core = ClientCore::new(config, seed_map(&self.workload), clock.read(self.now));
+        let core = ClientCore::new(config, seed_map(&self.workload), clock.read(self.now))
+            .with_verifier(SimulatedAdmin.verifier(CLUSTER));
         self.client(host);
         let number = self.clients.range(..host).count() as u32;
         let ip = Ipv4Addr::from_bits(CLIENTS.to_bits() + number);

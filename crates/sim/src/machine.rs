@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_disk::sim::{SimDisk, Snapshot};
@@ -10,7 +11,8 @@ use chunkcast_lab::{Host, Workload};
 use chunkcast_server::{ServerConfig, ServerCore, ServerEffect};
 use chunkcast_voter::{self as voter, Genesis, VoterConfig, VoterCore, VoterDisk, VoterEffect};
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, SimulatedAdmin, Time, VOTERS,
+    Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, SimulatedAdmin, SimulatedKey,
+    Time, VOTERS,
 };
 use rand::Rng;
 
@@ -181,6 +183,8 @@ impl World {
             cluster: CLUSTER,
             me: ServerId(number),
             verifier: SimulatedAdmin.verifier(CLUSTER),
+            signer: Arc::new(SimulatedKey(CLUSTER, Role::Server(ServerId(number)))),
+            configured: seed_map(&self.workload),
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
             trust_disk: std::mem::take(&mut self.machine(number).trust_disk),

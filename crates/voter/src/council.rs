@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
-    Addr, ClusterStatus, Message, Record, Retirement, SeatId, ServerId, Space, codec,
+    Addr, ClusterStatus, Founding, Message, Record, Retirement, SeatId, ServerId, Space, Warrant,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,9 @@ pub(crate) enum Council {
     FullServers(Vec<ServerId>),
     /// To the leader, repeated: rot was found in the table of the sender, which has this seat.
     TableDamaged(SeatId),
+    /// Before all else on each stream, if the sender's map has any: for a voter whose map is too old
+    /// to say that the sender is one.
+    Warrants(Founding, Vec<Warrant>),
 }
 
 impl Council {

@@ -27,12 +27,14 @@ mod scrubber;
 mod seating;
 mod snapshot;
 mod spaces;
+mod warrants;
 mod work;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use chunkcast_consensus::{OpenError, seat_on};
-use chunkcast_wire::{ClusterId, RetirementVerifier, ServerId};
+use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, WarrantSigner};
 pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
 pub use work::{LANES, LOG_LANE, VoterDisk, Work, Worked};
@@ -42,6 +44,10 @@ pub struct VoterConfig {
     pub cluster: ClusterId,
     pub me: ServerId,
     pub verifier: RetirementVerifier,
+    /// The server's own key.
+    pub signer: Arc<dyn WarrantSigner>,
+    /// The map of the cluster file, which no server's word has gone into.
+    pub configured: ClusterMap,
     /// Must differ at every opening.
     pub seed: u64,
     /// How long a server or a seat may be silent before it is replaced. The leader's value counts.

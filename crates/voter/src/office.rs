@@ -1,17 +1,19 @@
 //! What a voter does only while it leads. Each leader starts afresh, from what the log says.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chunkcast_consensus::Replica;
+use chunkcast_consensus::{Replica, SeatChange};
 use chunkcast_placement::{Command, Ledger};
 use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
 use chunkcast_wire::{ServerId, Time};
 
+use crate::VoterConfig;
 use crate::healer::Healer;
 use crate::liveness::Liveness;
 use crate::machine::{batch_entry, seating_entry};
 use crate::seating::{Move, Seating, Servers};
+use crate::warrants::Warrants;
 
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
@@ -23,19 +25,22 @@ pub(crate) struct Office {
     pub healer: Healer,
     pub seating: Seating,
     repair_after: Duration,
+    listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
     milestones: VecDeque<(Time, u64)>,
 }
 
 impl Office {
-    pub fn new(now: Time, replica: &Replica, repair_after: Duration) -> Office {
+    pub fn new(now: Time, replica: &Replica, config: &VoterConfig) -> Office {
+        let (repair_after, listed) = (config.repair_after, config.configured.members.iter());
         Office {
             term: replica.term(),
             liveness: Liveness::new(now),
             healer: Healer::new(replica.term()),
             seating: Seating::new(replica.seat(), repair_after),
             repair_after,
+            listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             last_tick: now,
             milestones: VecDeque::new(),
         }
@@ -52,6 +57,7 @@ impl Office {
         now: Time,
         ledger: &Ledger,
         replica: &mut Replica,
+        warrants: &mut Warrants,
         has_room: &dyn Fn(ServerId) -> bool,
         short_of_space: &[ServerId],
     ) {
@@ -74,9 +80,20 @@ impl Office {
             let _ = replica.propose(batch_entry(&batch));
         }
         let is_up = |server| self.liveness.route(now, server).is_some();
-        let servers = Servers { is_up: &is_up, has_room, short_of_space };
+        let servers =
+            Servers { is_up: &is_up, has_room, short_of_space, listed_racks: &self.listed_racks };
         match self.seating.next_move(now, ledger, &replica.peers(), &servers) {
             Some(Move::Change(change, joining)) => {
+                // The warrant comes first in the log, so whoever has the seat can show it.
+                if let SeatChange::AddLearner(_, server) = change
+                    && let Some(warrant) = warrants.owed(ledger.map(), server)
+                {
+                    let mut batch = Vec::new();
+                    Command::Warrant(warrant).append_to(&mut batch);
+                    if replica.propose(batch_entry(&batch)).is_err() {
+                        return;
+                    }
+                }
                 match replica.change_seats(change, seating_entry(joining)) {
                     Ok(index) => tracing::info!(?change, index, "changing the seats"),
                     Err(reason) => tracing::debug!(?change, %reason, "the seats cannot change yet"),

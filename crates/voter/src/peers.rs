@@ -120,6 +120,9 @@ impl Peers {
             if lane == Lane::Control {
                 net.prioritize(id);
             }
+            if let Some(founding) = map.founding.filter(|_| !map.warrants.is_empty()) {
+                net.send(id, Council::Warrants(founding, map.warrants.clone()).message());
+            }
             if let Some(mine) = map.location(self.me) {
                 net.send(id, Council::Hello(mine.voter_addr(), lane).message());
             }

@@ -42,6 +42,8 @@ pub(crate) struct Servers<'a> {
     pub has_room: &'a dyn Fn(ServerId) -> bool,
     /// Those whose voters say that they are short of space.
     pub short_of_space: &'a [ServerId],
+    /// The racks of the cluster file. A server must not win a seat by naming an empty rack as its own.
+    pub listed_racks: &'a BTreeMap<ServerId, u16>,
 }
 
 /// What this leader has seen of a seat.
@@ -94,7 +96,7 @@ impl Seating {
         peers: &[PeerStatus],
         servers: &Servers<'_>,
     ) -> Option<Move> {
-        let Servers { is_up, has_room, .. } = servers;
+        let Servers { is_up, has_room, listed_racks, .. } = servers;
         let map = ledger.map();
         self.known.retain(|id, _| map.seats.iter().any(|seat| seat.id == *id));
         self.damaged.retain(|id| map.seats.iter().any(|seat| seat.id == *id));
@@ -135,7 +137,8 @@ impl Seating {
         }
 
         let fit = || seats.iter().filter(|(fitness, _)| *fitness == Fitness::Fit);
-        let rack = |server| map.location(server).map(|location| location.rack);
+        let rack =
+            |server| listed_racks.get(&server).copied().or(map.location(server).map(|it| it.rack));
         let rack_mates =
             |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
         if seats.len() > VOTERS {
@@ -165,6 +168,7 @@ impl Seating {
             let better = free.filter(|member| {
                 let server = member.location.server;
                 all_caught_up
+                    && listed_racks.contains_key(&server)
                     && rack_mates(server) + 1 < most_crowded
                     && has_room(server)
                     && failures(server) == 0
@@ -174,7 +178,12 @@ impl Seating {
         }
         let best = free.min_by_key(|member| {
             let server = member.location.server;
-            (!has_room(server), failures(server), rack_mates(server))
+            (
+                !has_room(server),
+                failures(server),
+                rack_mates(server),
+                !listed_racks.contains_key(&server),
+            )
         });
         let working = seats.iter().filter(|(fitness, _)| *fitness >= Fitness::ShortOfSpace);
         let only_space_is_short = working.count() == VOTERS;
@@ -281,7 +290,12 @@ mod tests {
             caught_up: false,
         }];
         let mut seating = Seating::new(SeatId(1), Duration::from_secs(10));
-        let servers = Servers { is_up: &|_| true, has_room: &|_| true, short_of_space: &[] };
+        let servers = Servers {
+            is_up: &|_| true,
+            has_room: &|_| true,
+            short_of_space: &[],
+            listed_racks: &BTreeMap::new(),
+        };
         let mut at =
             |s| seating.next_move(Time::ZERO + Duration::from_secs(s), &ledger, &peers, &servers);
         assert_eq!(

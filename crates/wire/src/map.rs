@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Founding, Incarnation, Incarnations, ServerId};
+use crate::{Addr, Founding, Incarnation, Incarnations, ServerId, Warrant};
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -83,6 +83,8 @@ pub struct ClusterMap {
     pub seats: Vec<Seat>,
     /// The log whose versions these are. `None` until the node has heard from one.
     pub founding: Option<Founding>,
+    /// For every server that the log has seated, but for the founders of a log that `init` made.
+    pub warrants: Vec<Warrant>,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -95,6 +97,8 @@ pub struct MapUpdate {
     pub groups: Vec<(GroupId, Group)>,
     pub seats: Vec<Seat>,
     pub founding: Option<Founding>,
+    /// All of them, or none if they have not changed.
+    pub warrants: Vec<Warrant>,
 }
 
 impl ClusterMap {
@@ -108,6 +112,7 @@ impl ClusterMap {
             members: servers.iter().map(|at| (at.server, member(*at))).collect(),
             groups: BTreeMap::new(),
             founding: None,
+            warrants: Vec::new(),
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -120,14 +125,20 @@ impl ClusterMap {
         update.founding.map_or(self.founding.is_none(), |it| it.continues(self.founding))
     }
 
-    /// Applies `update` if it is newer and leaves no gap. Returns whether it did.
-    pub fn apply(&mut self, update: MapUpdate) -> bool {
-        let fits = match update.founding == self.founding {
+    /// Whether `update` is newer and leaves no gap.
+    pub fn is_behind(&self, update: &MapUpdate) -> bool {
+        match update.founding == self.founding {
             true => update.since <= self.version && update.version > self.version,
             // The versions of two logs cannot be compared.
-            false => update.since == 0 && self.is_continued_by(&update),
-        };
-        if !fits {
+            false => update.since == 0 && self.is_continued_by(update),
+        }
+    }
+
+    /// Applies `update` if it is newer and leaves no gap. Returns whether it did.
+    ///
+    /// It does not ask whose word the update is. [`Trust`](crate::Trust) does.
+    pub fn apply(&mut self, update: MapUpdate) -> bool {
+        if !self.is_behind(&update) {
             return false;
         }
         if update.since == 0 {
@@ -137,6 +148,9 @@ impl ClusterMap {
         self.members.extend(update.members.iter().map(|member| (member.location.server, *member)));
         self.groups.extend(update.groups);
         self.groups.retain(|_, group| !group.members.is_empty());
+        if update.since == 0 || !update.warrants.is_empty() {
+            self.warrants = update.warrants;
+        }
         self.seats = update.seats;
         self.founding = update.founding;
         self.version = update.version;
@@ -152,6 +166,7 @@ impl ClusterMap {
             groups: self.groups.iter().map(|(id, group)| (*id, group.clone())).collect(),
             seats: self.seats.clone(),
             founding: self.founding,
+            warrants: self.warrants.clone(),
         }
     }
 
@@ -185,7 +200,8 @@ mod tests {
     fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
-        MapUpdate { since, version, members: vec![], groups, seats: vec![], founding: None }
+        let (members, seats, warrants) = Default::default();
+        MapUpdate { since, version, members, groups, seats, founding: None, warrants }
     }
 
     #[test]

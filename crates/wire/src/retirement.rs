@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, ClusterId, Run};
+use crate::{ChunkId, ClusterId, Founding, Role, Run, SimulatedKey, Warrant};
 
 /// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
 pub const MAX_PAGE_RETIREMENTS: usize = 48;
@@ -86,12 +86,12 @@ pub struct Retirement {
     pub signature: Bytes,
 }
 
-/// Checks admins' signatures. A check takes about 0.1 ms.
+/// Checks that a key of this role has signed. A check takes about 0.1 ms.
 pub trait SignatureCheck: fmt::Debug + Send + Sync {
-    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;
+    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;
 }
 
-/// Decides whether a retirement was signed by an admin of one cluster.
+/// Decides whether a retirement was signed by an admin of one cluster, and checks its warrants.
 #[derive(Clone, Debug)]
 pub struct RetirementVerifier {
     cluster: ClusterId,
@@ -105,8 +105,18 @@ impl RetirementVerifier {
 
     pub fn verify(&self, Retirement { target, certificate, signature }: &Retirement) -> bool {
         target.is_valid()
-            && certificate.len() + signature.len() <= MAX_SIGNATURE_BYTES
-            && self.check.is_admins(&target.statement(self.cluster), certificate, signature)
+            && self.is_by(Role::Admin, &target.statement(self.cluster), certificate, signature)
+    }
+
+    /// Whether it is signed by the key that it names. That key need not have any authority.
+    pub(crate) fn verify_warrant(&self, founding: Founding, warrant: &Warrant) -> bool {
+        let statement = Warrant::statement(self.cluster, founding, warrant.server);
+        self.is_by(warrant.by, &statement, &warrant.certificate, &warrant.signature)
+    }
+
+    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+        certificate.len() + signature.len() <= MAX_SIGNATURE_BYTES
+            && self.check.is_by(role, statement, certificate, signature)
     }
 }
 
@@ -118,7 +128,7 @@ pub struct SimulatedAdmin;
 impl SimulatedAdmin {
     pub fn retire(self, cluster: ClusterId, target: Retirable) -> Retirement {
         let signature = blake3::hash(&target.statement(cluster)).as_bytes().to_vec().into();
-        Retirement { target, certificate: Bytes::from_static(b"admin"), signature }
+        Retirement { target, certificate: SimulatedKey::certificate(Role::Admin), signature }
     }
 
     pub fn verifier(self, cluster: ClusterId) -> RetirementVerifier {
@@ -127,8 +137,9 @@ impl SimulatedAdmin {
 }
 
 impl SignatureCheck for SimulatedAdmin {
-    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
-        certificate == b"admin" && signature == blake3::hash(statement).as_bytes()
+    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+        certificate == SimulatedKey::certificate(role)
+            && signature == blake3::hash(statement).as_bytes()
     }
 }
 

@@ -16,7 +16,7 @@ use chunkcast_links::{Attachment, Fetcher, Heard};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    ServerId, Source, StreamEvent, StreamId, Time, Verdict, timeouts,
+    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, Verdict, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -150,6 +150,12 @@ impl ClientCore {
             reviewed: (0, 0),
             had_leader: false,
         }
+    }
+
+    /// Lets the client check warrants, and so follow voters that its first map does not name.
+    pub fn with_verifier(self, verifier: RetirementVerifier) -> ClientCore {
+        let trust = Trust::new(verifier, self.attachment.map());
+        ClientCore { attachment: self.attachment.with_trust(trust), ..self }
     }
 
     pub fn counters(&self) -> SenderCounters {
@@ -416,9 +422,9 @@ impl Core for ClientCore {
         if !was_waiting && !self.asked_of_voter.is_empty() {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
-        let looking = self.fallback.poll(now, self.attachment.map(), &mut out.net);
+        let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);
         let sending = self.sender.poll(now, &mut out.net);
-        let fetching = self.fetcher.poll(now, self.attachment.map(), &mut out.net);
+        let fetching = self.fetcher.poll(now, self.attachment.directory(), &mut out.net);
         self.take_news(now);
         let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
         let agenda = self.agenda.first().map_or(Time::NEVER, |&(at, _)| at.max(now));

@@ -156,7 +156,8 @@ impl Errand {
     }
 
     fn ask_server(&mut self, server: ServerId, turn: &Turn, means: &mut Means<'_>) -> Ending {
-        let map = means.attachment.map();
+        let own = means.attachment.map();
+        let map = if own.version > 0 { own } else { means.attachment.directory() };
         match map.location(server) {
             Some(location) => self.ask_at(location.addr, turn, means),
             None if map.version > 0 => Ending::Now(Err(Error::UnknownServer)),

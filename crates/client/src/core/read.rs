@@ -209,7 +209,7 @@ impl Read {
             let request = Request::Lookup(vec![self.id.clone()]);
             means.net.send(stream, Message::Request { number: turn.token, request });
         }
-        let servers = means.attachment.map().members.len() as u32;
+        let servers = means.attachment.directory().members.len() as u32;
         self.fallback =
             Fallback::AskingVoter { until: turn.now + timeouts::LOOKUP_DELAY_PER_SERVER * servers };
     }

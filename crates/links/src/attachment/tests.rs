@@ -340,3 +340,5 @@ fn only_the_voter_in_use_is_believed_about_full_servers() {
         assert_eq!(matches!(heard, Heard::FromVoter(_)), voter == 0);
     }
 }
+
+mod authority;

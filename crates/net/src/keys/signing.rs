@@ -1,14 +1,17 @@
-//! Signing retirements with the key of an admin's certificate, and checking such signatures.
+//! Signing retirements and warrants with the key of a certificate, and checking such signatures.
 
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck};
+use chunkcast_wire::{
+    ClusterId, Founding, Retirable, Retirement, Role, ServerId, SignatureCheck, Warrant,
+    WarrantSigner,
+};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
-use super::credential::CredentialFile;
+use super::credential::{Credential, CredentialFile};
 
 pub(super) struct Signer {
     key: Ed25519KeyPair,
@@ -28,7 +31,16 @@ impl Signer {
     }
 }
 
-/// Accepts the signatures of keys that the cluster's authority certified as an admin's.
+impl WarrantSigner for Credential {
+    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant {
+        let Signer { key, certificate } = &*self.signer;
+        let signature = key.sign(&Warrant::statement(self.cluster(), founding, server));
+        let signature = Bytes::copy_from_slice(signature.as_ref());
+        Warrant { server, by: self.role(), certificate: certificate.clone(), signature }
+    }
+}
+
+/// Accepts the signatures of keys that the cluster's authority certified for the role in question.
 #[derive(Clone, Debug)]
 pub(super) struct AdminCheck(TrustAnchor<'static>);
 
@@ -55,19 +67,19 @@ impl AdminCheck {
 }
 
 impl SignatureCheck for AdminCheck {
-    fn is_admins(&self, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
         let certificate = CertificateDer::from(certificate);
-        super::role_in(&certificate) == Some(Role::Admin)
+        super::role_in(&certificate) == Some(role)
             && self.verify(statement, &certificate, signature).is_ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::ServerId;
+    use chunkcast_wire::{ClusterMap, Trust};
 
     use super::*;
-    use crate::keys::{self, Credential};
+    use crate::keys;
 
     #[test]
     fn only_this_clusters_admin_can_sign_and_only_for_the_run_named() {
@@ -95,5 +107,27 @@ mod tests {
         for (number, forgery) in forgeries.iter().enumerate() {
             assert!(!verifier.verify(forgery), "forgery {number}");
         }
+    }
+
+    #[test]
+    fn a_warrant_counts_only_as_the_word_of_the_key_that_signed_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = keys::create(&folder, ClusterId(7)).unwrap();
+        let [founder, thief] = [0, 1].map(|n| {
+            Credential::load(authority.issue(Role::Server(ServerId(n))).unwrap()).unwrap()
+        });
+        let admin = Credential::load(keys::path(&folder, Role::Admin)).unwrap();
+        let seed = ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[ServerId(0)]);
+        let (trust, log) = (Trust::new(founder.verifier(), &seed), Founding::first(1));
+        let seats_it = |it| trust.voters(&seed, Some(log), &[it]).contains(&ServerId(1));
+        let own = thief.warrant(log, ServerId(1));
+        for key in [founder, admin] {
+            let genuine = key.warrant(log, ServerId(1));
+            let certificate = genuine.certificate.clone();
+            assert!(!seats_it(Warrant { by: genuine.by, ..own.clone() }));
+            assert!(!seats_it(Warrant { by: genuine.by, certificate, ..own.clone() }));
+            assert!(seats_it(genuine));
+        }
+        assert!(!seats_it(own));
     }
 }

@@ -8,7 +8,8 @@
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    MapUpdate, Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, StreamId, Time,
+    MapUpdate, Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, StreamId,
+    Time,
 };
 
 use super::jobs::Purpose;
@@ -70,7 +71,7 @@ impl ServerCore {
         net: &mut NetOut,
     ) -> Reply {
         let successor = update.founding.filter(|founding| founding.recoveries > 0);
-        if successor.is_none() || !self.attachment.map().is_continued_by(&update) {
+        if successor.is_none() || !self.attachment.may_follow(&update) {
             return Reply::Refused(Refusal::Unavailable);
         }
         // Only the request that brings the news founds the log, so that a repeat never does again.
@@ -91,10 +92,16 @@ impl ServerCore {
     }
 
     /// From another server. Only a successor's map is news that cannot wait to be asked for.
-    pub(super) fn on_announced(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
+    pub(super) fn on_announced(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        update: MapUpdate,
+        net: &mut NetOut,
+    ) {
         let foundings = update.founding.zip(self.attachment.map().founding);
         if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
-            self.attachment.offer_map(now, update, net);
+            self.attachment.on_announced(now, from, update, net);
         }
     }
 

@@ -50,13 +50,11 @@ impl ServerCore {
             StreamEvent::Up { peer, key } => {
                 self.connections.insert(stream, Connection { role: peer, key, has_map: false });
             }
-            StreamEvent::Message(Message::Map(update))
-                if self
-                    .connections
-                    .get(&stream)
-                    .is_some_and(|it| matches!(it.role, Role::Server(_))) =>
-            {
-                self.on_announced(now, update, net);
+            StreamEvent::Message(Message::Map(update)) => {
+                match self.connections.get(&stream).map(|it| it.role) {
+                    Some(Role::Server(from)) => self.on_announced(now, from, update, net),
+                    _ => self.dismiss(stream, net),
+                }
             }
             StreamEvent::Message(Message::Request { number, request }) => {
                 if let Some(reply) = self.on_request(now, stream, number, request, net) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_store::{Job, Recovered, Standing};
 use chunkcast_wire::{
     ClusterMap, DiskNumber, Founding, Group, GroupId, MapUpdate, Member, Retirement, Run, Seat,
-    Time, codec,
+    Time, Warrant, codec,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -19,8 +19,10 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
     disk.standing.founding.or_else(|| (disk.identity.session > 0).then(fallback))
 }
 
-/// Starts a saved map. The older format starts with a 0, and lists the retired runs.
-const MAP_FORMAT: u8 = 2;
+/// Starts a saved map. The first format starts with a 0, and lists the retired runs.
+const MAP_FORMAT: u8 = 3;
+/// It lacks the warrants, which come last.
+const SECOND_MAP_FORMAT: u8 = 2;
 
 pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
     let mut bytes = vec![MAP_FORMAT];
@@ -34,8 +36,12 @@ pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
     if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
         return codec::decode(map).ok();
     }
+    if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
+        return codec::decode(&[map, &codec::encode(&Vec::<Warrant>::new())].concat()).ok();
+    }
     let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
-    Some(MapUpdate { since, version, members, groups, seats, founding: Some(Founding::LEGACY) })
+    let (founding, warrants) = (Some(Founding::LEGACY), Vec::new());
+    Some(MapUpdate { since, version, members, groups, seats, founding, warrants })
 }
 
 /// The standing that every working disk should have, and the saving of it.

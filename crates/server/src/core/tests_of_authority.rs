@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use chunkcast_store::{Copy, Identity, Standing};
 use chunkcast_wire::{
     Admission, ClusterId, Incarnations, LeaderStatus, MapUpdate, Mark, Outcome, Request, Retirable,
-    Retirement, Role, Seat, ServerId, SimulatedAdmin, StreamOp,
+    Retirement, Role, Seat, ServerId, SimulatedAdmin, SimulatedKey, StreamOp, WarrantSigner,
 };
 
 use super::tests::{chunk, placement};
 use super::*;
 
 const CLUSTER: ClusterId = ClusterId(1);
+const VOTER: ServerId = ServerId(1);
 const THIEF: ServerId = ServerId(2);
 
 fn location(server: u16) -> Location {
@@ -22,16 +23,26 @@ fn location(server: u16) -> Location {
 #[derive(Default)]
 struct Seen {
     registered: bool,
+    /// The log and the version of the server's map in the end.
+    map: (Option<Founding>, u64),
     deleted: bool,
     unexplained: u64,
 }
 
 /// The real voter is gone. The thief hands out a map of `founding` in which it is the only voter,
 /// makes the server claim its copy again, says that the run is retired, and offers `retirement`.
+/// It has a warrant from the real voter, as if it had once had a seat.
 fn attack(founding: Founding, retirement: Retirement) -> Seen {
-    let map = ClusterMap::seed(location(0).addr, &[0, 1, 2].map(location), &[ServerId(1)]);
+    attack_with(founding, Role::Server(VOTER), retirement)
+}
+
+/// The same, with a warrant that `signer` has signed.
+fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen {
+    let map = ClusterMap::seed(location(0).addr, &[0, 1, 2].map(location), &[VOTER]);
     let seats = vec![Seat { id: SeatId(9), server: THIEF, joining: None }];
-    let forged = MapUpdate { version: 99, seats, founding: Some(founding), ..map.whole() };
+    let warrants = vec![SimulatedKey(CLUSTER, signer).warrant(founding, THIEF)];
+    let forged =
+        MapUpdate { version: u64::MAX, seats, warrants, founding: Some(founding), ..map.whole() };
     let disk = Recovered {
         identity: Identity { incarnation: 1, session: 1, lapses_made_good: 0 },
         standing: Standing { founding: Some(Founding::first(1)), ..Standing::default() },
@@ -41,6 +52,9 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
     let (assembler, mut now) = (chunkcast_store::assembler(), Time::ZERO);
     let mut core = ServerCore::new(config, map, vec![Some(disk)], assembler, now);
     let (mut out, mut seen, mut to_thief) = (Outbox::default(), Seen::default(), BTreeSet::new());
+    let visit = StreamId::Accepted(1);
+    core.on_stream(now, visit, StreamEvent::up_with_usual_key(Role::Server(THIEF)), &mut out);
+    core.on_stream(now, visit, StreamEvent::Message(Message::Map(forged.clone())), &mut out);
     for _ in 0..1000 {
         now += Duration::from_millis(10);
         core.poll(now, &mut out);
@@ -108,6 +122,7 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
             core.on_input(now, JobDone { tag, result: Ok(done) }, &mut out);
         }
     }
+    seen.map = (core.attachment.map().founding, core.attachment.map().version);
     seen
 }
 
@@ -134,4 +149,20 @@ fn a_peers_map_deletes_nothing_without_an_admins_signature() {
 fn another_foundings_log_is_not_heard_at_all() {
     let seen = attack(Founding::first(2), signed(CLUSTER, "run/"));
     assert!(!seen.registered && !seen.deleted);
+}
+
+#[test]
+fn an_ordinary_servers_map_neither_redirects_a_server_nor_uses_up_the_versions() {
+    let seen = attack_with(Founding::first(1), Role::Server(THIEF), signed(CLUSTER, "run/"));
+    assert_eq!((seen.registered, seen.map), (false, (Some(Founding::first(1)), 0)));
+}
+
+#[test]
+fn only_an_admins_signature_replaces_the_log() {
+    let successor = Founding::first(1).successor(1).unwrap();
+    let follows = |signer| attack_with(successor, signer, signed(CLUSTER, "other/")).map.0;
+    for signer in [Role::Server(THIEF), Role::Server(VOTER), Role::Writer] {
+        assert_eq!(follows(signer), Some(Founding::first(1)), "{signer:?}");
+    }
+    assert_eq!(follows(Role::Admin), Some(successor), "the signature alone was missing");
 }

@@ -158,6 +158,8 @@ impl SeatHost<'_> {
             cluster: self.cluster.id,
             me: self.location.server,
             verifier: self.credential.verifier(),
+            signer: Arc::new(self.credential.clone()),
+            configured: self.cluster.seed_map(),
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
             trust_disk: self.trust_disk,

@@ -144,12 +144,26 @@ impl VoterCore {
                 self.on_reported(server, complete, net)
             }
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
-                Some(council) => self.on_council(now, stream, server, council, net),
-                None => return false,
+                Some(Council::Warrants(founding, warrants)) => {
+                    if !self.is_voter(server) {
+                        self.warrants.on_shown(self.machine.ledger.map(), founding, &warrants);
+                    }
+                    return self.is_voter(server);
+                }
+                Some(council) if self.is_voter(server) => {
+                    self.on_council(now, stream, server, council, net)
+                }
+                _ => return false,
             },
             _ => return false,
         }
         true
+    }
+
+    /// Whether the server is known to have a seat, or to have had one. No other is heard in council.
+    fn is_voter(&self, server: ServerId) -> bool {
+        self.replica.seats().all().any(|(_, seated)| seated == server)
+            || self.warrants.is_voter(self.machine.ledger.map(), server)
     }
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {

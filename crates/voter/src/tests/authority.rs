@@ -1,10 +1,11 @@
-//! Who may retire a run.
+//! Who may retire a run, and who is heard as a voter.
 
 use chunkcast_placement::Command;
 use chunkcast_wire::*;
 
 use super::SECOND;
 use super::cluster::{CLUSTER, Cluster, chunk, location};
+use super::upkeep::has_five_seats_without;
 use crate::council::Council;
 
 fn signed(name: &str) -> Retirement {
@@ -49,4 +50,50 @@ fn retiring_what_does_not_exist_leaves_its_name_free() {
     cluster.write(0..1, &[3, 4, 5]);
     assert_eq!(cluster.ask(0, Request::Retire(signed(&format!("{id}/")))), Reply::Located(None));
     assert_eq!((cluster.list(0).len(), cluster.status().custody.retirements), (1, 0));
+}
+
+#[test]
+fn a_server_that_never_had_a_seat_is_not_heard_in_council() {
+    const THIEF: u16 = 5;
+    let mut cluster = Cluster::start(6, 3);
+    let founding = cluster.status().custody.founding.unwrap();
+    let own =
+        SimulatedKey(CLUSTER, Role::Server(ServerId(THIEF))).warrant(founding, ServerId(THIEF));
+    // Every kind of message passes the same check, and this one would be answered.
+    for council in [Council::Probe, Council::Warrants(founding, vec![own]), Council::Probe] {
+        assert_eq!(cluster.say(THIEF, 0, council.message()), StreamEvent::Closed { denied: false });
+    }
+    assert!(matches!(cluster.say(1, 0, Council::Probe.message()), StreamEvent::Message(_)));
+}
+
+/// The first founder sleeps while each of the others is replaced, and then its own seat.
+#[test]
+fn a_voter_hears_those_that_were_all_seated_after_its_time() {
+    let mut cluster = Cluster::start(10, 4);
+    cluster.write(0..3, &[7, 8, 9]);
+    let mut gone = Vec::new();
+    cluster.stop_voter(0);
+    cluster.cut.insert(0);
+    for founder in 0..5 {
+        if founder > 0 {
+            cluster.kill(founder);
+        }
+        gone.push(founder);
+        let seated = |c: &mut Cluster| {
+            let leader = c.leader();
+            let seats = &c.voters[&leader].core.ledger().map().seats;
+            seats.len() == 5 && seats.iter().all(|it| !gone.contains(&it.server.0))
+        };
+        cluster.until("the new seat", seated);
+    }
+    assert!(has_five_seats_without(&cluster.status(), &gone));
+    cluster.cut.clear();
+    cluster.open_voter(0);
+    let leader = cluster.leader();
+    let map = cluster.voters[&leader].core.ledger().map().clone();
+    let mut answer = |council: Council| cluster.say(leader, 0, council.message());
+    assert_eq!(answer(Council::Probe), StreamEvent::Closed { denied: false });
+    let shown = Council::Warrants(map.founding.unwrap(), map.warrants).message();
+    cluster.guest(leader).say_aside(location(0).voter_addr(), shown);
+    assert!(matches!(cluster.say(leader, 0, Council::Probe.message()), StreamEvent::Message(_)));
 }

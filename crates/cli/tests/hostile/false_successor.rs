@@ -1,0 +1,101 @@
+//! A server with no seat announces a successor log that no admin has ordered.
+
+use super::*;
+
+const THIEF: ServerId = ServerId(5);
+const FRAMES: usize = 20;
+
+/// Six servers and some frames. The last server has no seat. It is stopped, and its key is used to
+/// send each of the others one message: a map that names a successor log with the thief as its voter.
+fn announce(recoveries: u16) -> (Cluster, Peer, MapUpdate) {
+    let mut cluster = Cluster::found(6);
+    for n in 0..FRAMES {
+        assert!(within(60, || cluster.put(&format!("run/{n}"), &[n as u8; 1000]).is_ok()));
+    }
+    cluster.stop(THIEF.0.into());
+    let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
+    let listen = Some(cluster.file.location(THIEF).unwrap().voter_addr());
+    let thief = Peer::start(&cluster.file, &key, EndpointConfig { listen, ..Default::default() });
+
+    let victims = Vec::from_iter(cluster.file.servers[..5].iter().map(|at| at.addr));
+    let first = victims[0];
+    thief.order(move |net| {
+        let stream = net.open(first);
+        net.send(stream, Message::Request { number: 0, request: Request::Map });
+    });
+    let answer = thief.heard.recv_timeout(Duration::from_secs(30)).unwrap().1;
+    let Message::Reply { reply: Reply::Map(map), .. } = answer else { panic!("{answer:?}") };
+    assert!(map.seats.iter().all(|seat| seat.server != THIEF));
+
+    let founding = map.founding.map(|founding| Founding { recoveries, ..founding });
+    let seats = vec![Seat { id: SeatId(1 << 48), server: THIEF, joining: None }];
+    let forged = MapUpdate { founding, seats, ..map };
+    let message = Message::Map(forged.clone());
+    thief.order(move |net| {
+        for victim in victims {
+            let stream = net.open(victim);
+            net.send(stream, message.clone());
+        }
+    });
+    (cluster, thief, forged)
+}
+
+#[test]
+fn a_successor_that_no_admin_ordered_deletes_no_copy() {
+    let (mut cluster, thief, forged) = announce(1);
+    // Servers that follow the map report every copy unasked. Each is told that it is not needed.
+    let (end, session) = (Instant::now() + Duration::from_secs(10), 1 << 20);
+    while let Ok((stream, message)) = thief.heard.recv_timeout(end - Instant::now()) {
+        let status = LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() };
+        let pong = Message::Pong { status, majority_age_ms: Some(0) };
+        let answers = match message {
+            Message::Attach { .. } => vec![Message::Map(forged.clone()), pong],
+            Message::Ping | Message::Activate => vec![pong],
+            Message::Register(Registration { nonce, disks, .. }) => {
+                let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
+                let admission = Admission::Welcome { session, incarnations, lapses: 0 };
+                vec![Message::Admitted { nonce, admission }]
+            }
+            Message::Claims(Claims { claims, .. }) => {
+                let holders = [Holder { server: THIEF, incarnation: 1 }; REPLICAS];
+                let surplus = Outcome::Surplus { placement: Placement { generation: 1, holders } };
+                let outcomes = claims.iter().map(|claim| (claim.number, surplus)).collect();
+                vec![Message::Outcomes { session, outcomes }]
+            }
+            _ => continue,
+        };
+        thief.order(move |net| answers.into_iter().for_each(|it| net.send(stream, it)));
+    }
+    cluster.stop(0);
+    let copies_on = |n: u16| {
+        let folder = cluster.room.path().join(format!("data/server-{n}/chunks"));
+        let disk = chunkcast_disk::RealDisk::open(folder).unwrap();
+        chunkcast_store::audit(&disk).unwrap().copies.len()
+    };
+    let copies: usize = (0..5).map(copies_on).sum();
+    assert!(
+        copies >= 2 * FRAMES,
+        "the five honest servers have {copies} copies of {FRAMES} frames"
+    );
+}
+
+/// The thief sends its five messages and leaves. The operator does all that the documents offer.
+#[test]
+fn a_successor_that_no_admin_ordered_does_not_end_the_cluster_for_good() {
+    let (mut cluster, thief, _) = announce(u16::MAX);
+    thread::sleep(Duration::from_secs(3));
+    drop(thief);
+    cluster.stop(0);
+    cluster.start(6);
+    let works = |cluster: &Cluster| cluster.put("run/new", b"frame");
+    if !within(15, || works(&cluster).is_ok()) {
+        let recovered = outcome(cluster.run("recover --force --yes --timeout 3")).map(drop);
+        assert!(
+            within(15, || works(&cluster).is_ok()),
+            "after a restart of every server, put gives {:?}, get gives {:?}, and recover gave \
+             {recovered:?}",
+            works(&cluster),
+            outcome(cluster.run("get run/0 --timeout 5")).map(drop),
+        );
+    }
+}

@@ -1,0 +1,153 @@
+//! Real servers on loopback, against a program that has one of their keys and says what it likes.
+
+mod false_successor;
+mod seatless_voter;
+
+use std::path::Path;
+use std::process::{Child, Command, Output};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_wire::*;
+
+type Order = Box<dyn FnOnce(&mut NetOut) + Send>;
+
+/// A core that sends what the test says, and passes on what it hears on streams.
+struct Puppet(mpsc::Sender<(StreamId, Message)>);
+
+impl Core for Puppet {
+    type Input = Order;
+    type Effect = ();
+
+    fn on_input(&mut self, _: Time, order: Order, out: &mut Outbox<()>) {
+        order(&mut out.net);
+    }
+
+    fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, _: &mut Outbox<()>) {
+        if let StreamEvent::Message(message) = event {
+            let _ = self.0.send((stream, message));
+        }
+    }
+
+    fn poll(&mut self, _: Time, _: &mut Outbox<()>) -> Time {
+        Time::NEVER
+    }
+}
+
+/// A program of our own that has one of the cluster's keys.
+struct Peer {
+    handle: Handle<Order>,
+    heard: mpsc::Receiver<(StreamId, Message)>,
+}
+
+impl Peer {
+    fn start(file: &ClusterFile, key: &Credential, config: EndpointConfig) -> Peer {
+        let driver = Driver::new(Endpoint::bind(file, key, config).unwrap());
+        let (handle, (tell, heard)) = (driver.handle(), mpsc::channel());
+        thread::spawn(move || driver.run(Puppet(tell), |()| {}).map(drop));
+        Peer { handle, heard }
+    }
+
+    fn order(&self, act: impl FnOnce(&mut NetOut) + Send + 'static) {
+        self.handle.send(Box::new(act));
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.handle.stop();
+    }
+}
+
+/// Real servers on loopback addresses of their own, which are stopped when this is dropped.
+struct Cluster {
+    room: tempfile::TempDir,
+    file: ClusterFile,
+    servers: Vec<Child>,
+}
+
+fn command(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_chunkcast"));
+    command.args(line.split_whitespace()).current_dir(dir);
+    command.env("CHUNKCAST_CLUSTER", "cluster.toml").env_remove("CHUNKCAST_KEY");
+    command
+}
+
+impl Cluster {
+    fn found(size: u16) -> Cluster {
+        let room = tempfile::tempdir().unwrap();
+        let run =
+            |line: &str| assert!(command(room.path(), line).output().unwrap().status.success());
+        let network = format!("127.{}.{}", rand::random_range(64..255), rand::random::<u8>());
+        let addresses = Vec::from_iter((1..=size).map(|n| format!("{network}.{n}:27000")));
+        run(&format!("configure . {} --unicast --mtu 9000", addresses.join(" ")));
+        (0..size).for_each(|n| run(&format!("init server-{n}.toml")));
+        let file = ClusterFile::load(room.path().join("cluster.toml")).unwrap();
+        let mut cluster = Cluster { room, file, servers: Vec::new() };
+        cluster.start(size);
+        let is_healthy = || cluster.health() == "healthy";
+        assert!(within(60, is_healthy), "the new cluster did not become healthy");
+        cluster
+    }
+
+    /// Starts the servers below `count`.
+    fn start(&mut self, count: u16) {
+        for n in 0..count {
+            let log = self.room.path().join(format!("server-{n}.log"));
+            let log = fs::File::options().create(true).append(true).open(log).unwrap();
+            let mut server = command(self.room.path(), &format!("server server-{n}.toml"));
+            self.servers.push(server.stderr(log).spawn().unwrap());
+        }
+    }
+
+    /// Stops the servers from `first` on.
+    fn stop(&mut self, first: usize) {
+        for mut server in self.servers.drain(first..) {
+            let _ = server.kill();
+            server.wait().unwrap();
+        }
+    }
+
+    fn run(&self, line: &str) -> Output {
+        command(self.room.path(), line).output().unwrap()
+    }
+
+    fn health(&self) -> String {
+        let status = serde_json::from_slice(&self.run("status --json --timeout 2").stdout);
+        let status: serde_json::Value = status.unwrap_or_default();
+        status["health"].as_str().unwrap_or("no answer").into()
+    }
+
+    fn put(&self, id: &str, bytes: &[u8]) -> Result<(), String> {
+        fs::write(self.room.path().join("input"), bytes).unwrap();
+        outcome(self.run(&format!("put {id} input --timeout 5 --key keys/writer.key"))).map(drop)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop(0);
+    }
+}
+
+/// What a command printed, or else its exit code and last words.
+fn outcome(output: Output) -> Result<Vec<u8>, String> {
+    let words = String::from_utf8_lossy(&output.stderr);
+    match output.status.success() {
+        true => Ok(output.stdout),
+        false => Err(format!("{}: {}", output.status, words.lines().last().unwrap_or_default())),
+    }
+}
+
+fn within(seconds: u64, mut holds: impl FnMut() -> bool) -> bool {
+    let end = Instant::now() + Duration::from_secs(seconds);
+    while !holds() {
+        if Instant::now() > end {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(200));
+    }
+    true
+}

@@ -1,0 +1,206 @@
+//! Who may be taken for a voter.
+//!
+//! Any of hundreds of servers can say that it votes, and a node with an old map cannot know better.
+//! So a voter shows a chain of warrants. The chain starts at a founding voter of the cluster file,
+//! or at an admin, who signs for the first voter of a successor log. Each further link is a voter's
+//! signature for a server that the log has seated. A warrant lasts as long as its log.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, ClusterMap, Founding, RetirementVerifier, Role, ServerId, codec};
+
+/// So many bad signatures end the search for a chain. An honest list has some after new keys are made.
+const MAX_FAILED_CHECKS: usize = 64;
+
+/// The word of `by` that `server` is a voter of one log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Warrant {
+    pub server: ServerId,
+    pub by: Role,
+    pub certificate: Bytes,
+    pub signature: Bytes,
+}
+
+impl Warrant {
+    /// What is signed. Neither a TLS handshake nor a retirement signs anything that begins this way.
+    pub fn statement(cluster: ClusterId, founding: Founding, server: ServerId) -> Vec<u8> {
+        let mut statement = format!("chunkcast 1 warrant\ncluster {cluster}\n").into_bytes();
+        codec::encode_into(&(founding, server), &mut statement);
+        statement
+    }
+}
+
+/// Signs with one node's key. The same warrant always gets the same signature.
+pub trait WarrantSigner: fmt::Debug + Send + Sync {
+    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant;
+}
+
+/// What a node believes before it has heard from anybody: the cluster's authority, and its file.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    verifier: RetirementVerifier,
+    founders: Vec<ServerId>,
+}
+
+impl Trust {
+    /// `seed` is the map of the cluster file.
+    pub fn new(verifier: RetirementVerifier, seed: &ClusterMap) -> Trust {
+        Trust { verifier, founders: seed.seats.iter().map(|seat| seat.server).collect() }
+    }
+
+    /// Whether a node that has this map takes `server` for a voter with no further proof.
+    pub fn knows_as_voter(&self, map: &ClusterMap, server: ServerId) -> bool {
+        self.known_voters(map).any(|voter| voter == server)
+    }
+
+    /// Whom a node that has `map` takes for voters of the log `founding`, once it is shown `warrants`.
+    ///
+    /// The voters of one log have no say in another. So if `founding` would replace the node's log,
+    /// there are none unless an admin has signed for that.
+    pub fn voters(
+        &self,
+        map: &ClusterMap,
+        founding: Option<Founding>,
+        warrants: &[Warrant],
+    ) -> BTreeSet<ServerId> {
+        let is_own_log = map.founding.is_none() || map.founding == founding;
+        let known = self.known_voters(map).filter(|_| is_own_log).collect();
+        self.follow_chain(known, founding, warrants)
+    }
+
+    /// The voters of this map that even a node with the oldest map of all can be shown to be.
+    pub fn provable_voters(&self, map: &ClusterMap) -> BTreeSet<ServerId> {
+        let has_admins = map.warrants.iter().any(|warrant| warrant.by == Role::Admin);
+        let founders = self.founders.iter().copied().filter(|_| !has_admins).collect();
+        self.follow_chain(founders, map.founding, &map.warrants)
+    }
+
+    /// Whether an admin has ordered the log that these warrants are of.
+    pub fn is_ordered(&self, founding: Option<Founding>, warrants: &[Warrant]) -> bool {
+        !self.follow_chain(BTreeSet::new(), founding, warrants).is_empty()
+    }
+
+    fn known_voters(&self, map: &ClusterMap) -> impl Iterator<Item = ServerId> {
+        let is_first_log = map.founding.is_none_or(|founding| founding.recoveries == 0);
+        let founders = self.founders.iter().copied().filter(move |_| is_first_log);
+        let seated = map.seats.iter().map(|seat| seat.server);
+        seated.chain(map.warrants.iter().map(|warrant| warrant.server)).chain(founders)
+    }
+
+    /// Adds those for whom an admin or one of `voters` has signed, and so on. Only signatures that
+    /// would add a voter are checked, the newest first.
+    fn follow_chain(
+        &self,
+        mut voters: BTreeSet<ServerId>,
+        founding: Option<Founding>,
+        warrants: &[Warrant],
+    ) -> BTreeSet<ServerId> {
+        let Some(founding) = founding else { return voters };
+        let mut signers = Vec::from_iter(voters.iter().map(|&voter| Role::Server(voter)));
+        signers.push(Role::Admin);
+        let mut failures = 0;
+        while let Some(signer) = signers.pop() {
+            for warrant in warrants.iter().rev().filter(|warrant| warrant.by == signer) {
+                if voters.contains(&warrant.server) {
+                    continue;
+                }
+                if self.verifier.verify_warrant(founding, warrant) {
+                    voters.insert(warrant.server);
+                    signers.push(Role::Server(warrant.server));
+                } else if failures == MAX_FAILED_CHECKS {
+                    return voters;
+                } else {
+                    failures += 1;
+                }
+            }
+        }
+        voters
+    }
+}
+
+/// A key of a simulated cluster. Like [`SimulatedAdmin`](crate::SimulatedAdmin), it only hashes.
+#[derive(Clone, Copy, Debug)]
+pub struct SimulatedKey(pub ClusterId, pub Role);
+
+impl SimulatedKey {
+    pub(crate) fn certificate(role: Role) -> Bytes {
+        match role {
+            Role::Admin => Bytes::from_static(b"admin"),
+            role => codec::encode(&role).into(),
+        }
+    }
+}
+
+impl WarrantSigner for SimulatedKey {
+    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant {
+        let SimulatedKey(cluster, by) = *self;
+        let hash = blake3::hash(&Warrant::statement(cluster, founding, server));
+        let signature = hash.as_bytes().to_vec().into();
+        Warrant { server, by, certificate: SimulatedKey::certificate(by), signature }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimulatedAdmin;
+
+    const CLUSTER: ClusterId = ClusterId(1);
+
+    /// The only founder is server 0.
+    fn node(founding: Option<Founding>) -> (Trust, ClusterMap) {
+        let seed = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &[], &[ServerId(0)]);
+        (Trust::new(SimulatedAdmin.verifier(CLUSTER), &seed), ClusterMap { founding, ..seed })
+    }
+
+    fn voters(own: Option<Founding>, founding: Founding, warrants: &[Warrant]) -> Vec<u16> {
+        let (trust, map) = node(own);
+        trust.voters(&map, Some(founding), warrants).into_iter().map(|it| it.0).collect()
+    }
+
+    fn warrant(founding: Founding, by: u16, server: u16) -> Warrant {
+        SimulatedKey(CLUSTER, Role::Server(ServerId(by))).warrant(founding, ServerId(server))
+    }
+
+    #[test]
+    fn only_an_unbroken_chain_from_a_founder_makes_a_voter() {
+        let log = Founding::first(1);
+        let warrants = [
+            warrant(log, 1, 2),
+            warrant(log, 0, 1),
+            warrant(log, 3, 3),
+            warrant(log, 3, 4),
+            warrant(Founding::first(2), 0, 5),
+            Warrant { server: ServerId(6), ..warrant(log, 0, 1) },
+            Warrant { by: Role::Admin, ..warrant(log, 7, 7) },
+            SimulatedKey(CLUSTER, Role::Writer).warrant(log, ServerId(8)),
+            SimulatedKey(ClusterId(2), Role::Admin).warrant(log, ServerId(9)),
+        ];
+        assert_eq!(voters(None, log, &warrants), [0, 1, 2]);
+        assert_eq!(voters(Some(log), log, &warrants), [0, 1, 2]);
+    }
+
+    #[test]
+    fn a_successor_has_voters_only_by_an_admins_signature() {
+        let first = Founding::first(1);
+        let next = first.successor(1).unwrap();
+        let mut warrants = vec![warrant(next, 0, 1), warrant(next, 2, 3)];
+        assert!(voters(Some(first), next, &warrants).is_empty());
+        warrants.push(SimulatedKey(CLUSTER, Role::Admin).warrant(next, ServerId(2)));
+        assert_eq!(voters(Some(first), next, &warrants), [2, 3]);
+        assert!(voters(Some(first), Founding { recoveries: 4095, ..next }, &warrants).is_empty());
+    }
+
+    #[test]
+    fn fuzz_warrants() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            if let Ok((warrants, _)) = postcard::take_from_bytes::<Vec<Warrant>>(bytes) {
+                assert_eq!(voters(None, Founding::first(1), &warrants), [0]);
+            }
+        });
+    }
+}
