@@ -149,13 +149,13 @@ impl Receiver {
 }
 
 async fn read(
-    stream: Stream,
+    mut stream: Stream,
     run: &Run,
     delivery: &Arc<Delivery>,
     is_stopping: &AtomicBool,
 ) -> zmq::Result<()> {
     let counters = &delivery.counters;
-    let mut stop_at = None;
+    let (mut stop_at, mut protocol_errors) = (None, 0_u64);
     while stop_at.is_none_or(|stop_at| Instant::now() < stop_at) {
         if is_stopping.load(Relaxed) {
             stop_at.get_or_insert_with(|| Instant::now() + READ_ON_FOR);
@@ -171,6 +171,16 @@ async fn read(
             }
             Arrival::Connected(false) if counters.is_connected.swap(false, Relaxed) => {
                 tracing::warn!("lost the detector, and will connect again");
+            }
+            Arrival::ProtocolError => {
+                protocol_errors += 1;
+                if protocol_errors.is_power_of_two() {
+                    tracing::error!(
+                        protocol_errors,
+                        "the detector sent a message over 1 GiB, or is no ZeroMQ PUSH socket; \
+                         connecting again"
+                    );
+                }
             }
             Arrival::Nothing if stop_at.is_some() => return Ok(()),
             Arrival::Connected(false) | Arrival::Nothing => {}

@@ -1,6 +1,6 @@
 //! The ZeroMQ socket on which a detector's messages arrive.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chunkcast_client::Bytes;
 use zmq::{Context, SocketEvent};
@@ -14,17 +14,24 @@ const MAX_MESSAGE_BYTES: i64 = 1 << 30;
 const KEEPALIVE_SECONDS: i32 = 2;
 const KEEPALIVE_PROBES: i32 = 10;
 const EVENTS_ADDRESS: &str = "inproc://events";
+/// After a broken connection ZeroMQ says at once that it will try again. After a protocol error it
+/// gives up for good and says nothing, so only this much silence shows it.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
 
 /// A connection to a detector, which is made again whenever it breaks.
 pub struct Stream {
     messages: zmq::Socket,
     events: zmq::Socket,
     address: String,
+    /// When the connection broke, unless ZeroMQ has shown since that it is making another.
+    broken_at: Option<Instant>,
 }
 
 pub enum Arrival {
     Message(Bytes),
     Connected(bool),
+    /// The peer broke ZeroMQ's protocol, and a new connection has been begun.
+    ProtocolError,
     Nothing,
 }
 
@@ -48,11 +55,13 @@ impl Stream {
         messages.set_tcp_keepalive_idle(KEEPALIVE_SECONDS)?;
         messages.set_tcp_keepalive_intvl(KEEPALIVE_SECONDS)?;
         messages.set_tcp_keepalive_cnt(KEEPALIVE_PROBES)?;
-        let wanted = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw() | SocketEvent::DISCONNECTED.to_raw();
+        let wanted = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw()
+            | SocketEvent::DISCONNECTED.to_raw()
+            | SocketEvent::CONNECT_RETRIED.to_raw();
         messages.monitor(EVENTS_ADDRESS, wanted.into())?;
         let events = context.socket(zmq::PAIR)?;
         events.connect(EVENTS_ADDRESS)?;
-        Ok(Stream { messages, events, address: address.into() })
+        Ok(Stream { messages, events, address: address.into(), broken_at: None })
     }
 
     /// From now on the detector gives this receiver its share of the messages.
@@ -60,19 +69,38 @@ impl Stream {
         self.messages.connect(&self.address)
     }
 
-    pub(crate) fn next(&self, timeout: Duration) -> zmq::Result<Arrival> {
+    pub(crate) fn next(&mut self, timeout: Duration) -> zmq::Result<Arrival> {
         let mut ready = [&self.events, &self.messages].map(|it| it.as_poll_item(zmq::POLLIN));
-        let arrival = zmq::poll(&mut ready, timeout.as_millis() as i64).and_then(|_| {
-            if ready[0].is_readable() {
-                let connected = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw().to_ne_bytes();
+        let polled = zmq::poll(&mut ready, timeout.as_millis() as i64);
+        let [has_event, has_message] = ready.map(|it| it.is_readable());
+        let arrival = polled.and_then(|_| {
+            if has_event {
                 let event = self.events.recv_multipart(0)?;
-                Ok(Arrival::Connected(event.first().is_some_and(|it| it.starts_with(&connected))))
-            } else if ready[1].is_readable() {
+                let is = |kind: SocketEvent| {
+                    event.first().is_some_and(|it| it.starts_with(&kind.to_raw().to_ne_bytes()))
+                };
+                self.broken_at = is(SocketEvent::DISCONNECTED).then(Instant::now);
+                Ok(Arrival::Connected(is(SocketEvent::HANDSHAKE_SUCCEEDED)))
+            } else if has_message {
                 Ok(Arrival::Message(Bytes::from_owner(Owned(self.messages.recv_msg(0)?))))
+            } else if self.broken_at.is_some_and(|it| it.elapsed() >= GIVEN_UP_AFTER) {
+                // There is no `disconnect` first. If ZeroMQ was only slow, that could throw
+                // messages away, whereas a second connection does no harm.
+                self.connect()?;
+                self.broken_at = None;
+                Ok(Arrival::ProtocolError)
             } else {
                 Ok(Arrival::Nothing)
             }
         });
         if matches!(arrival, Err(zmq::Error::EINTR)) { Ok(Arrival::Nothing) } else { arrival }
+    }
+}
+
+impl Drop for Stream {
+    /// Ends the events. ZeroMQ's thread would wait for ever to send one that nobody can receive.
+    fn drop(&mut self) {
+        while self.events.recv_multipart(zmq::DONTWAIT).is_ok() {}
+        let _ = self.messages.monitor("inproc://no-events", 0);
     }
 }
