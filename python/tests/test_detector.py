@@ -122,11 +122,16 @@ def test_two_receivers_share_a_series_and_keep_what_is_malformed(
 ):
     push, port = detector
     with (
+        push.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED) as handshakes,
         receiving(cluster, port, run, tmp_path) as first,
         receiving(cluster, port, run, tmp_path) as second,
     ):
         first.await_log("connected")
         second.await_log("connected")
+        # The detector may learn of a receiver later than that, and would send all to the other.
+        for _ in (first, second):
+            handshakes.recv_multipart()
+        assert push.poll(flags=zmq.POLLOUT)
         torn = image(99)[:-7]
         for it in [message("start", number_of_images=20), torn, *map(image, range(20))]:
             push.send(it)
