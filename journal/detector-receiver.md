@@ -31,6 +31,8 @@ A receiver that stays silent for ever after its detector restarts is the worst f
 | Give the write up after a second, and spool | A cluster that is merely slow has its work thrown away, and gets it again |
 | **After a second, while the write goes on; and at once when memory is full** | A slow message is written locally for nothing |
 
+The second and the 2 s below have since become [50 ms and 10 ms](bug-41-unspooled-images.md).
+
 These were chosen by argument; only the last was built. Each message is one file, synced in the background every 2 s. Syncing each before the next
 is read would tie the detector to the disk's fsync. A checksum in the file's name keeps a torn file from being sent as a frame, which would hold its ID for ever.
 

@@ -1,6 +1,7 @@
 //! `ingest dectris`: stores a detector's stream.
 
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -64,28 +65,46 @@ impl Ingest {
         let stop = stop_on_signal()?;
         let mut receiver = arguments.start(connection)?;
         let mut report = Report::new(json);
+        let (mut refused, mut is_retired) = (0, false);
         while stop.recv_timeout(CHECK_EVERY).is_err() && !receiver.has_stopped() {
-            report.show_progress(receiver.progress());
+            let progress = receiver.progress();
+            report.show_progress(progress);
+            // A receiver that can never write must not take frames.
+            is_retired = replace(&mut refused, progress.retired) < refused && receiver.is_retired();
+            if is_retired {
+                break;
+            }
             // While the cluster is away there is no verdict to give, and the log says why.
-            report.add(receiver.verdicts().unwrap_or_default());
+            let _ = receiver.verdicts(|verdict| report.add(verdict));
             if arguments.series.is_some_and(|it| report.count >= it) && !receiver.is_resending() {
                 break;
             }
         }
         receiver.stop()?;
-        let checked = receiver.verdicts().map(|verdicts| report.add(verdicts));
+        let checked = receiver.verdicts(|verdict| report.add(verdict));
         let progress = receiver.progress();
         output::note(describe(progress));
+        if is_retired {
+            return Err(Error::Retired).context(format!("{} takes no more series", arguments.run));
+        }
         if progress.in_spool > 0 {
+            let advice = match receiver.is_resending() {
+                true => "start a receiver again to send them",
+                false => "they are damaged or were refused, so copy what you need and remove them",
+            };
             return Err(Error::Unavailable).context(format!(
-                "{} messages are only in the spool; start a receiver again to send them",
+                "{} messages are only in the spool; {advice}",
                 progress.in_spool
             ));
         }
-        checked.context("every message is stored, but the last series could not be checked")?;
+        checked.context("the last series could not be checked, which the next receiver will do")?;
         if !report.incomplete.is_empty() {
             let names = output::list(&report.incomplete);
             return Err(Error::NotFound).context(format!("incomplete: {names}"));
+        }
+        if progress.retired > 0 {
+            return Err(Error::Retired)
+                .context(format!("{} messages were refused", progress.retired));
         }
         Ok(())
     }
@@ -150,8 +169,11 @@ impl Dectris {
 /// Verdicts go to standard output, and progress to standard error.
 struct Report {
     json: bool,
-    /// How many series have had a verdict.
+    /// How many series have had a verdict. Inherited ones do not count, or a receiver that is to
+    /// take one series would leave before it came.
     count: usize,
+    /// The incomplete series that have not been counted.
+    inherited: BTreeSet<String>,
     incomplete: BTreeSet<String>,
     last_complete: Option<String>,
     shown: Progress,
@@ -163,6 +185,7 @@ impl Report {
         Report {
             json,
             count: 0,
+            inherited: BTreeSet::new(),
             incomplete: BTreeSet::new(),
             last_complete: None,
             shown: Progress::default(),
@@ -170,22 +193,25 @@ impl Report {
         }
     }
 
-    fn add(&mut self, verdicts: Vec<Verdict>) {
-        for verdict in verdicts {
-            // An `end` that comes again has its series checked again.
-            let is_repeat = self.last_complete.as_ref() == Some(&verdict.series);
-            if is_repeat && verdict.complete {
-                continue;
+    fn add(&mut self, verdict: Verdict) {
+        // An `end` that comes again has its series checked again.
+        let is_repeat = self.last_complete.as_ref() == Some(&verdict.series);
+        if is_repeat && verdict.complete {
+            return;
+        }
+        // A detector cannot wait, so a reader of the output that has gone does not stop it.
+        let _ = if self.json { output::json(&verdict) } else { output::line(&verdict) };
+        let is_first = !self.incomplete.remove(&verdict.series) && !is_repeat;
+        let is_uncounted = self.inherited.remove(&verdict.series) || is_first;
+        self.count += usize::from(is_uncounted && !verdict.is_inherited);
+        if !verdict.complete {
+            if is_uncounted && verdict.is_inherited {
+                self.inherited.insert(verdict.series.clone());
             }
-            // A detector cannot wait, so a reader of the output that has gone does not stop it.
-            let _ = if self.json { output::json(&verdict) } else { output::line(&verdict) };
-            self.count += usize::from(!self.incomplete.remove(&verdict.series) && !is_repeat);
-            if verdict.complete {
-                self.last_complete = Some(verdict.series);
-            } else {
-                self.last_complete.take_if(|_| is_repeat);
-                self.incomplete.insert(verdict.series);
-            }
+            self.last_complete.take_if(|_| is_repeat);
+            self.incomplete.insert(verdict.series);
+        } else if !verdict.is_inherited {
+            self.last_complete = Some(verdict.series);
         }
     }
 
@@ -204,12 +230,15 @@ impl Report {
     }
 }
 
-fn describe(
-    Progress { received, acknowledged, acknowledged_bytes, in_spool, malformed }: Progress,
-) -> String {
-    let bytes = DecimalBytes(acknowledged_bytes);
+fn describe(progress: Progress) -> String {
+    let Progress { received, acknowledged, in_spool, malformed, dropped, .. } = progress;
+    let bytes = DecimalBytes(progress.acknowledged_bytes);
+    let dropped = match dropped {
+        0 => String::new(),
+        _ => format!(", {dropped} of retired runs DROPPED"),
+    };
     format!(
         "{received} messages received, {acknowledged} acknowledged ({bytes}), {in_spool} in the \
-         spool, {malformed} malformed"
+         spool, {malformed} malformed{dropped}"
     )
 }

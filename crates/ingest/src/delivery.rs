@@ -2,9 +2,10 @@
 //!
 //! A message leaves memory only when it is acknowledged or in the spool, and leaves the spool only
 //! when it is acknowledged. If both are full the receiver stops reading, which leaves the detector's
-//! own buffer as the last reserve. Nothing here ever drops a message.
+//! own buffer as the last reserve. The one exception is a message whose run was retired. It can
+//! never be stored, so it is kept only while the spool has room that no other message needs.
 
-use std::pin::pin;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,11 +15,11 @@ use chunkcast_files::Files;
 use chunkcast_wire::BackoffPolicy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{block_in_place, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::message::short_hash;
 use crate::metrics::Counters;
-use crate::series::{CONFLICT_MARK, Pending, Tracker};
+use crate::series::{CONFLICT_MARK, Pending, Source, Tracker};
 use crate::spool::{Entry, Spool};
 
 /// For messages on their way from the detector, and for those on their way from the spool.
@@ -27,16 +28,20 @@ pub const RESEND_MEMORY_BYTES: u32 = 128 << 20;
 /// Each message counts as this much at least, which bounds how many are under way.
 const LEAST_MESSAGE_BYTES: u64 = 128 << 10;
 /// A message that is not acknowledged after this long is spooled as well, while its write goes on.
-/// So a receiver that is killed loses about this much of the stream at most.
-const SPOOL_AFTER: Duration = Duration::from_secs(1);
+/// That leaves half of the promised 100 ms for writing and syncing it.
+const SPOOL_AFTER: Duration = Duration::from_millis(50);
+/// A busy cluster takes longer than that too. Only a message that waits this long, or whose write
+/// fails, counts as having needed the spool.
+const LATE_AFTER: Duration = Duration::from_secs(1);
 const RETRY: BackoffPolicy = BackoffPolicy::new(Duration::from_millis(100), Duration::from_secs(2));
 /// How often a receiver that has no room at all looks whether the spool has some again.
 const FULL_POLL: Duration = Duration::from_millis(20);
-const SYNC_EVERY: Duration = Duration::from_secs(2);
+const FAILED_POLL: Duration = Duration::from_secs(1);
+const SYNC_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Delivery {
     files: Files,
-    pub spool: Spool,
+    pub spool: Arc<Spool>,
     pub counters: Counters,
     pub tracker: Tracker,
     live_memory: Arc<Semaphore>,
@@ -53,13 +58,18 @@ struct Spooled {
 
 impl Delivery {
     /// Must be called inside a runtime, on which it starts to send what is `left` in the spool.
-    pub fn start(files: Files, spool: Spool, left: Vec<Entry>) -> Arc<Delivery> {
+    pub fn start(
+        files: Files,
+        spool: Arc<Spool>,
+        tracker: Tracker,
+        left: Vec<Entry>,
+    ) -> Arc<Delivery> {
         let (resend, queue) = mpsc::unbounded_channel();
         let delivery = Arc::new(Delivery {
             files,
             spool,
             counters: Counters::default(),
-            tracker: Tracker::default(),
+            tracker,
             live_memory: Arc::new(Semaphore::new(LIVE_MEMORY_BYTES as usize)),
             resend,
         });
@@ -73,12 +83,14 @@ impl Delivery {
 
     /// Takes charge of a message. It waits only if memory and the spool are both full.
     pub async fn accept(self: &Arc<Self>, id: ChunkId, message: Bytes) {
-        let pending = self.tracker.begin(&id);
+        let spool_at = Instant::now() + SPOOL_AFTER;
+        let pending = self.tracker.begin(&id, Source::Detector);
         let need = weight(message.len() as u64, LIVE_MEMORY_BYTES);
         let mut room = self.live_memory.clone().try_acquire_many_owned(need).ok();
         while room.is_none() {
             if let Some(entry) = self.try_spool(&id, &message) {
                 self.counters.set_stalled(false);
+                self.counters.spooled.fetch_add(1, Relaxed);
                 return self.enqueue(Spooled { entry, pending: Some(pending), failures: 0 });
             }
             let waited =
@@ -89,7 +101,7 @@ impl Delivery {
             }
         }
         self.counters.set_stalled(false);
-        tokio::spawn(self.clone().send_live(id, message, pending, room));
+        tokio::spawn(self.clone().send_live(id, message, spool_at, pending, room));
     }
 
     /// The bytes of messages that are in memory and not yet acknowledged.
@@ -99,34 +111,59 @@ impl Delivery {
 
     /// Whether some message in the spool has yet to be sent. Those that were set aside have not.
     pub fn is_resending(&self) -> bool {
-        self.spool.usage().messages > self.counters.set_aside.load(Relaxed)
+        self.spool.holds_more_than(self.counters.set_aside.load(Relaxed))
     }
 
     async fn send_live(
         self: Arc<Self>,
         id: ChunkId,
         message: Bytes,
+        mut spool_at: Instant,
         pending: Pending,
         _room: Option<OwnedSemaphorePermit>,
     ) {
+        let (late_at, mut is_counted) = (Instant::now() + LATE_AFTER, false);
         for failures in 0.. {
-            let mut write = pin!(self.write(&id, &message));
+            // A task of its own, so that hashing a large message does not put off spooling it.
+            let mut write = tokio::spawn({
+                let (delivery, id, message) = (self.clone(), id.clone(), message.clone());
+                async move {
+                    if let Some(earlier) = u32::checked_sub(failures, 1) {
+                        pause(earlier).await;
+                    }
+                    delivery.write(&id, &message).await
+                }
+            });
             let mut entry = None;
-            let outcome = match timeout(SPOOL_AFTER, &mut write).await {
-                Ok(outcome) => outcome,
-                Err(_) => {
-                    entry = self.try_spool(&id, &message);
-                    write.await
+            let outcome = loop {
+                if let Ok(outcome) = timeout_at(spool_at, &mut write).await {
+                    break outcome;
                 }
+                entry = self.try_spool(&id, &message);
+                if entry.is_some() {
+                    if let Ok(outcome) = timeout_at(late_at, &mut write).await {
+                        break outcome;
+                    }
+                    self.counters.spooled.fetch_add(1, Relaxed);
+                    is_counted = true;
+                    break write.await;
+                }
+                // A disk that fails is not asked as often, since each try hashes the message.
+                let is_full = !self.spool.could_take(&id, &message);
+                spool_at = Instant::now() + if is_full { SPOOL_AFTER } else { FAILED_POLL };
             };
-            if outcome.is_ok() {
-                return entry.into_iter().for_each(|entry| self.remove(entry));
-            }
-            match entry.or_else(|| self.try_spool(&id, &message)) {
-                Some(entry) => {
-                    return self.enqueue(Spooled { entry, pending: Some(pending), failures });
+            match outcome.unwrap_or(Err(Error::Stopped)) {
+                Ok(()) => return entry.into_iter().for_each(|entry| self.remove(entry)),
+                Err(Error::Retired) => {
+                    let entry = entry.or_else(|| self.add_to_spool(&id, &message).ok()?);
+                    return self.keep_retired(&id, entry);
                 }
-                None => pause(failures).await,
+                Err(_) => {
+                    if let Some(entry) = entry.or_else(|| self.try_spool(&id, &message)) {
+                        self.counters.spooled.fetch_add((!is_counted).into(), Relaxed);
+                        return self.enqueue(Spooled { entry, pending: Some(pending), failures });
+                    }
+                }
             }
         }
     }
@@ -149,9 +186,10 @@ impl Delivery {
             Ok(read) => read,
             Err(error) => return self.set_aside(&entry, &error),
         };
-        let pending = pending.unwrap_or_else(|| self.tracker.begin(&id));
+        let pending = pending.unwrap_or_else(|| self.tracker.begin(&id, Source::Spool));
         match self.write(&id, &message).await {
             Ok(()) => self.remove(entry),
+            Err(Error::Retired) => self.keep_retired(&id, Some(entry)),
             Err(error) if error.is_transient() => {
                 // It keeps its room while it pauses, so a failing cluster gets few attempts.
                 pause(failures).await;
@@ -174,17 +212,51 @@ impl Delivery {
                 self.counters.conflicts.fetch_add(1, Relaxed);
             }
         }
-        self.counters.count_write(outcome.as_ref().err(), message.len());
+        // A retired run says nothing about the cluster.
+        if outcome != Err(Error::Retired) {
+            self.counters.count_write(outcome.as_ref().err(), message.len());
+        }
         outcome.map(drop)
     }
 
+    /// If there is no room, it takes that of messages whose runs were retired.
     fn try_spool(&self, id: &ChunkId, message: &[u8]) -> Option<Entry> {
-        match block_in_place(|| self.spool.add(id, message)) {
-            Ok(entry) => entry.inspect(|_| _ = self.counters.spooled.fetch_add(1, Relaxed)),
-            Err(error) => {
-                self.report_spool_error("write", &error);
-                None
+        // Thousands of messages may poll a full spool, so this answer costs no thread.
+        while self.spool.could_take(id, message) {
+            match self.add_to_spool(id, message) {
+                Ok(Some(entry)) => return Some(entry),
+                Ok(None) | Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {}
+                Err(_) => return None,
             }
+            match block_in_place(|| self.spool.drop_retired()) {
+                Ok(true) => self.counters.count_dropped(),
+                Ok(false) => return None,
+                Err(error) => self.report_spool_error("remove", &error),
+            }
+        }
+        None
+    }
+
+    fn add_to_spool(&self, id: &ChunkId, message: &[u8]) -> Result<Option<Entry>, ErrorKind> {
+        block_in_place(|| self.spool.add(id, message)).map_err(|error| {
+            self.report_spool_error("write", &error);
+            error.kind()
+        })
+    }
+
+    /// With no `entry`, the spool had no room for the message.
+    fn keep_retired(&self, id: &ChunkId, entry: Option<Entry>) {
+        match entry {
+            Some(entry) => block_in_place(|| self.spool.keep_retired(entry)),
+            None => self.counters.count_dropped(),
+        }
+        let count = self.counters.retired.fetch_add(1, Relaxed) + 1;
+        if count.is_power_of_two() {
+            tracing::error!(
+                count,
+                "{id} cannot be stored, because its run was retired; such messages stay in the \
+                 spool while it has room"
+            );
         }
     }
 
@@ -209,6 +281,9 @@ impl Delivery {
     async fn keep_spool_synced(self: Arc<Self>) {
         loop {
             sleep(SYNC_EVERY).await;
+            if self.spool.is_synced() {
+                continue;
+            }
             let delivery = self.clone();
             if let Ok(Err(error)) = spawn_blocking(move || delivery.spool.sync()).await {
                 self.report_spool_error("sync", &error);
@@ -217,7 +292,7 @@ impl Delivery {
     }
 
     /// A full disk fails every message, so the log gets the 1st, 2nd, 4th, 8th error and so on.
-    fn report_spool_error(&self, action: &str, error: &std::io::Error) {
+    fn report_spool_error(&self, action: &str, error: &io::Error) {
         let count = self.counters.spool_errors.fetch_add(1, Relaxed) + 1;
         if count.is_power_of_two() {
             let folder = self.spool.folder().display();

@@ -25,8 +25,8 @@ use tokio::runtime::{Builder, Runtime};
 use self::delivery::{Delivery, LIVE_MEMORY_BYTES, RESEND_MEMORY_BYTES};
 use self::message::{Header, MAX_SERIES_NAME_BYTES, short_hash};
 pub use self::metrics::Progress;
-use self::series::MALFORMED_FOLDER;
 pub use self::series::Verdict;
+use self::series::{MALFORMED_FOLDER, Tracker};
 use self::spool::Spool;
 use self::stream::Arrival;
 pub use self::stream::Stream;
@@ -64,6 +64,7 @@ pub struct Config {
 pub struct Receiver {
     runtime: Runtime,
     files: Files,
+    run: Run,
     delivery: Arc<Delivery>,
     is_stopping: Arc<AtomicBool>,
     reader: Option<thread::JoinHandle<zmq::Result<()>>>,
@@ -75,15 +76,18 @@ impl Receiver {
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
-        let (spool, left) = Spool::open(&folder, spool_bytes)
-            .map_err(|error| IngestError::Spool { folder, error })?;
+        let unusable = |error| IngestError::Spool { folder: folder.clone(), error };
+        let (spool, left) = Spool::open(&folder, spool_bytes).map_err(unusable)?;
+        let spool = Arc::new(spool);
+        let tracker = Tracker::new(spool.clone()).map_err(unusable)?;
         if !left.is_empty() {
             tracing::info!("sending {} messages that were left in the spool", left.len());
         }
         let runtime =
             Builder::new_multi_thread().worker_threads(WORKER_THREADS).enable_time().build()?;
         let files = Files::new(client);
-        let delivery = runtime.block_on(async { Delivery::start(files.clone(), spool, left) });
+        let delivery =
+            runtime.block_on(async { Delivery::start(files.clone(), spool, tracker, left) });
         if let Some(listener) = metrics {
             let delivery = delivery.clone();
             let serve = move || chunkcast_watch::serve(listener, |path| delivery.respond(path));
@@ -93,10 +97,10 @@ impl Receiver {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let reader = thread::Builder::new().name("detector".into()).spawn({
             let (handle, delivery) = (runtime.handle().clone(), delivery.clone());
-            let is_stopping = is_stopping.clone();
+            let (run, is_stopping) = (run.clone(), is_stopping.clone());
             move || handle.block_on(read(stream, &run, &delivery, &is_stopping))
         })?;
-        Ok(Receiver { runtime, files, delivery, is_stopping, reader: Some(reader) })
+        Ok(Receiver { runtime, files, run, delivery, is_stopping, reader: Some(reader) })
     }
 
     pub fn progress(&self) -> Progress {
@@ -108,29 +112,37 @@ impl Receiver {
         self.reader.as_ref().is_none_or(|reader| reader.is_finished())
     }
 
+    /// Asks whether the run that holds every series was retired, so that nothing can be stored.
+    pub fn is_retired(&self) -> bool {
+        let located = self.runtime.block_on(self.files.client().locate(self.run.first_id()));
+        matches!(located, Err(chunkcast_client::Error::Retired))
+    }
+
     /// Whether some message in the spool has yet to be sent.
     pub fn is_resending(&self) -> bool {
         self.delivery.is_resending()
     }
 
-    /// The verdicts that are new. A series that was incomplete gets another when it has grown.
-    /// After [`Receiver::stop`], this gives the last verdict on every series that is left.
-    pub fn verdicts(&self) -> Result<Vec<Verdict>, chunkcast_client::Error> {
+    /// Reports the verdicts that are new. A series that was incomplete gets another when it has
+    /// grown. After [`Receiver::stop`], this gives the last verdict on every series that is left.
+    pub fn verdicts(&self, mut report: impl FnMut(Verdict)) -> Result<(), chunkcast_client::Error> {
         let (tracker, counters) = (&self.delivery.tracker, &self.delivery.counters);
         let is_stopping = self.reader.is_none();
-        let mut verdicts = self.runtime.block_on(tracker.check(&self.files, is_stopping))?;
-        while is_stopping && !tracker.is_empty() {
-            verdicts.extend(self.runtime.block_on(tracker.check(&self.files, true))?);
-        }
-        for verdict in &verdicts {
+        let mut report = |verdict: Verdict| {
             let counter = if verdict.complete {
                 &counters.complete_series
             } else {
                 &counters.incomplete_series
             };
             counter.fetch_add(1, Relaxed);
+            report(verdict);
+        };
+        loop {
+            self.runtime.block_on(tracker.check(&self.files, is_stopping, &mut report))?;
+            if !is_stopping || tracker.is_empty() {
+                return Ok(());
+            }
         }
-        Ok(verdicts)
     }
 
     /// Leaves the detector, and returns when every message is acknowledged or synced in the spool.

@@ -15,11 +15,13 @@ pub struct Counters {
     pub spooled: AtomicU64,
     pub spool_errors: AtomicU64,
     pub set_aside: AtomicU64,
+    pub retired: AtomicU64,
     pub complete_series: AtomicU64,
     pub incomplete_series: AtomicU64,
     pub is_connected: AtomicBool,
     acknowledged: AtomicU64,
     acknowledged_bytes: AtomicU64,
+    dropped: AtomicU64,
     stalls: AtomicU64,
     is_stalled: AtomicBool,
     is_failing: AtomicBool,
@@ -36,6 +38,13 @@ impl Counters {
         if error.is_none() {
             self.acknowledged.fetch_add(1, Relaxed);
             self.acknowledged_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    pub fn count_dropped(&self) {
+        let dropped = self.dropped.fetch_add(1, Relaxed) + 1;
+        if dropped.is_power_of_two() {
+            tracing::error!(dropped, "the spool is full, so messages of retired runs are dropped");
         }
     }
 
@@ -61,6 +70,10 @@ pub struct Progress {
     pub acknowledged_bytes: u64,
     pub in_spool: u64,
     pub malformed: u64,
+    /// Refused because their runs were retired.
+    pub retired: u64,
+    /// Messages of retired runs for which the spool had no room.
+    pub dropped: u64,
 }
 
 impl Delivery {
@@ -71,6 +84,8 @@ impl Delivery {
             acknowledged_bytes: self.counters.acknowledged_bytes.load(Relaxed),
             in_spool: self.spool.usage().messages,
             malformed: self.counters.malformed.load(Relaxed),
+            retired: self.counters.retired.load(Relaxed),
+            dropped: self.counters.dropped.load(Relaxed),
         }
     }
 
@@ -92,9 +107,11 @@ impl Delivery {
                 &all.acknowledged,
             ),
             ("ingest_acknowledged_bytes", "Bytes of those messages", &all.acknowledged_bytes),
-            ("ingest_spooled", "Messages written to the spool", &all.spooled),
+            ("ingest_spooled", "Messages that had to wait in the spool", &all.spooled),
             ("ingest_spool_errors", "Failures of the spool's disk", &all.spool_errors),
             ("ingest_set_aside", "Spooled messages that can never be sent", &all.set_aside),
+            ("ingest_retired", "Messages whose runs were retired", &all.retired),
+            ("ingest_dropped", "Such messages that the spool had no room for", &all.dropped),
             ("ingest_malformed", "Messages that were not understood", &all.malformed),
             ("ingest_conflicts", "Messages whose IDs held other bytes", &all.conflicts),
             ("ingest_stalls", "Times that the detector was made to wait", &all.stalls),

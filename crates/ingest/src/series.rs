@@ -2,17 +2,21 @@
 //!
 //! The answer comes from the cluster's listing and never from this receiver's counts. Other
 //! receivers may have got the rest of the series, and a spooled message must not count as stored.
+//!
+//! A series is noted in the spool before its first message goes anywhere, and until its last verdict
+//! has been given. So the next receiver inherits those that this one leaves without a verdict.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
+use std::{fmt, io};
 
 use chunkcast_client::{ChunkId, Error};
 use chunkcast_files::Files;
 use serde::Serialize;
 
 use crate::message::{Header, Kind};
+use crate::spool::Spool;
 
 /// Follows the name of a message whose own ID held other bytes.
 pub const CONFLICT_MARK: &str = ".conflict-";
@@ -38,6 +42,10 @@ pub struct Verdict {
     pub expected: Option<u64>,
     /// Messages whose IDs held other bytes, so that the series may be a mixture of two.
     pub conflicts: u64,
+    /// It is given on behalf of an earlier receiver: no message of the series has come to this one
+    /// from the detector, nor has this one finished the series from the spool.
+    #[serde(skip)]
+    pub is_inherited: bool,
 }
 
 impl fmt::Display for Verdict {
@@ -55,9 +63,20 @@ impl fmt::Display for Verdict {
     }
 }
 
-/// The series of which this receiver has seen a message.
-#[derive(Default)]
-pub struct Tracker(Mutex<BTreeMap<String, Watched>>);
+/// The series of which this receiver has seen a message, and those that it has inherited.
+pub struct Tracker {
+    all: Mutex<BTreeMap<String, Watched>>,
+    /// Notes are written and removed only with `all` locked.
+    spool: Arc<Spool>,
+}
+
+/// How a receiver knows of a series, from the least direct way to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    Note,
+    Spool,
+    Detector,
+}
 
 /// Lives as long as one message is neither acknowledged nor given up.
 pub struct Pending(#[expect(dead_code, reason = "only its clones are counted")] Arc<()>);
@@ -72,59 +91,108 @@ struct Watched {
     check_at: Instant,
     last_found: Option<Verdict>,
     last_reported: Option<Verdict>,
+    source: Source,
+    /// Failures to write its note, or `None` once it is written.
+    unnoted: Option<u64>,
+    /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
+    failures: u64,
 }
 
-impl Tracker {
-    pub fn begin(&self, id: &ChunkId) -> Pending {
-        let series = id.as_str().rsplit_once('/').map_or("", |(series, _)| series);
-        if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
-            return Pending(Arc::default());
-        }
-        let now = Instant::now();
-        let mut all = self.lock();
-        let watched = all.entry(series.into()).or_insert_with(|| Watched {
+impl Watched {
+    fn new(source: Source, now: Instant) -> Watched {
+        Watched {
             pending: Arc::default(),
             last_message_at: now,
             changed_at: now,
             check_at: now,
             last_found: None,
             last_reported: None,
-        });
+            source,
+            unnoted: (source != Source::Note).then_some(0),
+            failures: 0,
+        }
+    }
+}
+
+impl Tracker {
+    pub fn new(spool: Arc<Spool>) -> io::Result<Tracker> {
+        let now = Instant::now();
+        let inherited = spool.noted_series()?.into_iter();
+        let all = inherited.map(|series| (series, Watched::new(Source::Note, now))).collect();
+        Ok(Tracker { all: Mutex::new(all), spool })
+    }
+
+    pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
+        let series = id.as_str().rsplit_once('/').map_or("", |(series, _)| series);
+        if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
+            return Pending(Arc::default());
+        }
+        let now = Instant::now();
+        let mut all = self.lock();
+        let watched = all.entry(series.into()).or_insert_with(|| Watched::new(source, now));
+        if let Some(failures) = watched.unnoted {
+            let noted = self.spool.note_series(series);
+            if let (Err(error), 0) = (&noted, failures) {
+                tracing::error!(
+                    "cannot note {series} in the spool, for the next receiver: {error}"
+                );
+            }
+            watched.unnoted = noted.is_err().then_some(failures + 1);
+        }
+        watched.source = watched.source.max(source);
         watched.last_message_at = now;
         watched.changed_at = now;
         watched.check_at = now + FIRST_CHECK_AFTER;
         Pending(watched.pending.clone())
     }
 
-    /// Looks at the series that are due, and returns the verdicts that are new. When the receiver is
+    /// Looks at the series that are due, and reports the verdicts that are new. When the receiver is
     /// `stopping`, every series is due.
-    pub async fn check(&self, files: &Files, stopping: bool) -> Result<Vec<Verdict>, Error> {
+    pub async fn check(
+        &self,
+        files: &Files,
+        stopping: bool,
+        report: &mut impl FnMut(Verdict),
+    ) -> Result<(), Error> {
         let now = Instant::now();
         let (mut due, newest, surplus) = {
             let all = self.lock();
             let is_due = |it: &Watched| Arc::strong_count(&it.pending) == 1 && now >= it.check_at;
             let due = all.iter().filter(|(_, watched)| stopping || is_due(watched));
-            let due: Vec<_> = due.map(|(name, it)| (it.last_message_at, name.clone())).collect();
+            let due: Vec<_> = due
+                .map(|(name, it)| (it.failures, it.last_message_at, name.clone(), it.source))
+                .collect();
             let newest = all.values().map(|watched| watched.last_message_at).max();
             (due, newest, all.len().saturating_sub(MAX_WATCHED_SERIES))
         };
         due.sort();
-        let mut verdicts = Vec::new();
-        for (position, (last_message_at, series)) in due.into_iter().enumerate() {
+        for (position, (_, last_message_at, series, source)) in due.into_iter().enumerate() {
             let is_last_look = stopping || position < surplus;
             // A series whose `end` was lost is over when another one follows it.
             let is_followed = newest > Some(last_message_at);
-            let found = match look(files, &series, is_last_look || is_followed).await {
+            let found = match look(files, &series, source, is_last_look || is_followed).await {
                 Ok(found) => found,
                 Err(Error::Retired) => {
-                    Some(Verdict { series: series.clone(), ..Verdict::default() })
+                    let is_inherited = source == Source::Note;
+                    Some(Verdict { series: series.clone(), is_inherited, ..Verdict::default() })
                 }
-                Err(error) if verdicts.is_empty() => return Err(error),
-                Err(_) => break,
+                Err(error) => {
+                    self.lock().entry(series).and_modify(|watched| watched.failures += 1);
+                    return Err(error);
+                }
             };
-            verdicts.extend(self.judge(&series, last_message_at, found, is_last_look));
+            if let Some(verdict) = self.judge(&series, last_message_at, found, is_last_look) {
+                report(verdict);
+            }
+            // Only now, so that a kill can repeat a verdict but never lose one.
+            let all = self.lock();
+            if !all.contains_key(&series)
+                && let Err(error) = self.spool.forget_series(&series)
+            {
+                tracing::warn!("cannot remove the note of {series} from the spool: {error}");
+            }
         }
-        Ok(verdicts)
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -142,6 +210,7 @@ impl Tracker {
         let mut all = self.lock();
         // A message that came during the look makes it out of date.
         let watched = all.get_mut(series).filter(|it| it.last_message_at == last_message_at)?;
+        watched.failures = 0;
         if watched.last_found != found {
             watched.changed_at = now;
             watched.last_found = found.clone();
@@ -162,24 +231,33 @@ impl Tracker {
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Watched>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.all.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 /// `None` if the series is still going on, in which case it is not listed.
-async fn look(files: &Files, series: &str, is_over: bool) -> Result<Option<Verdict>, Error> {
+async fn look(
+    files: &Files,
+    series: &str,
+    source: Source,
+    is_over: bool,
+) -> Result<Option<Verdict>, Error> {
     let id = |name: &str| ChunkId::new(&format!("{series}/{name}"));
-    match files.client().locate(id("end")?).await {
-        Err(Error::NotFound) if !is_over => return Ok(None),
-        Ok(_) | Err(Error::NotFound) => {}
+    let has_ended = match files.client().locate(id("end")?).await {
+        // The `end` may have died with an earlier receiver, so an inherited series is not waited for.
+        Err(Error::NotFound) if !is_over && source == Source::Detector => return Ok(None),
+        Err(Error::NotFound) => false,
+        Ok(_) => true,
         Err(error) => return Err(error),
-    }
+    };
+    let is_inherited = source == Source::Note || (source == Source::Spool && !has_ended);
     let expected = match files.get(id("start")?).await.map(|start| Header::parse(&start)) {
         Ok(Ok(Header { kind: Kind::Start { images }, .. })) => images,
         Ok(_) | Err(Error::NotFound) => None,
         Err(error) => return Err(error),
     };
-    let mut verdict = Verdict { series: series.into(), expected, ..Verdict::default() };
+    let mut verdict =
+        Verdict { series: series.into(), expected, is_inherited, ..Verdict::default() };
     let (prefix, mut after) = (format!("{series}/"), None);
     loop {
         let page = files.list(&prefix, after).await?;

@@ -3,9 +3,13 @@
 //! Each message is one file: its ID, a newline, and its bytes. The file's name is the time of its
 //! writing and a hash of its content. Receivers may share a spool's root. Each locks a numbered
 //! folder in it, and when it starts, takes over the messages in every folder that is not locked.
+//!
+//! Beside the messages is a note for each series that has had no last verdict, with its name.
 
-use std::fs::{self, File, TryLockError};
+use std::collections::VecDeque;
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
@@ -13,7 +17,17 @@ use std::time::SystemTime;
 use chunkcast_client::{Bytes, ChunkId};
 use chunkcast_wire::Digest;
 
+use crate::message::short_hash;
+
 const EXTENSION: &str = "message";
+/// A message has this extension until all of it is written.
+const DRAFT_EXTENSION: &str = "draft";
+const NOTE_EXTENSION: &str = "series";
+/// Begins the name of a message whose run was retired.
+const RETIRED_MARK: &str = "retired-";
+/// Frames need a key in the cluster, so here they are for the receiver's user alone.
+const FOLDER_MODE: u32 = 0o700;
+const FILE_MODE: u32 = 0o600;
 /// A file takes whole blocks. Counting them also bounds the number of tiny messages.
 const BLOCK_BYTES: u64 = 4096;
 
@@ -29,6 +43,9 @@ pub struct Spool {
 struct State {
     usage: Usage,
     unsynced: Vec<PathBuf>,
+    /// Messages that can never be sent, oldest first. They count in `usage`.
+    retired: VecDeque<Entry>,
+    retired_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,34 +62,48 @@ pub struct Entry {
 }
 
 impl Spool {
-    /// Also returns the messages that earlier receivers left, oldest first.
+    /// Also returns the messages that earlier receivers left to be sent, oldest first.
     pub fn open(root: &Path, capacity_bytes: u64) -> io::Result<(Spool, Vec<Entry>)> {
         let mut number = 0;
         let (folder, handle) = loop {
             let folder = root.join(number.to_string());
-            fs::create_dir_all(&folder)?;
+            create_folder(&folder)?;
             match try_lock(&folder)? {
                 Some(handle) => break (folder, handle),
                 None => number += 1,
             }
         };
+        // An older version may have made the folder.
+        if let Err(error) = handle.set_permissions(Permissions::from_mode(FOLDER_MODE)) {
+            tracing::warn!("cannot keep other users out of {}: {error}", folder.display());
+        }
         for other in fs::read_dir(root)? {
             let other = other?.path();
             if other.is_dir()
                 && let Some(_lock) = try_lock(&other)?
             {
-                for path in messages_in(&other)? {
+                for path in files_in(&other, &[EXTENSION, DRAFT_EXTENSION, NOTE_EXTENSION])? {
                     fs::rename(&path, folder.join(path.file_name().unwrap_or_default()))?;
                 }
             }
         }
-        let mut state = State::default();
+        for draft in files_in(&folder, &[DRAFT_EXTENSION])? {
+            settle_draft(&draft)?;
+        }
+        // A receiver that was killed may not have synced them.
+        let unsynced = files_in(&folder, &[EXTENSION, NOTE_EXTENSION])?;
+        let mut state = State { unsynced, ..State::default() };
         let mut entries = Vec::new();
-        for path in messages_in(&folder)? {
+        for path in files_in(&folder, &[EXTENSION])? {
             let bytes = fs::metadata(&path)?.len().next_multiple_of(BLOCK_BYTES);
             state.usage.messages += 1;
             state.usage.bytes += bytes;
-            entries.push(Entry { path, bytes });
+            if name_of(&path).starts_with(RETIRED_MARK) {
+                state.retired_bytes += bytes;
+                state.retired.push_back(Entry { path, bytes });
+            } else {
+                entries.push(Entry { path, bytes });
+            }
         }
         Ok((Spool { folder, handle, capacity_bytes, state: Mutex::new(state) }, entries))
     }
@@ -81,7 +112,7 @@ impl Spool {
     /// cut after the next [`Spool::sync`], which the detector therefore does not wait for.
     pub fn add(&self, id: &ChunkId, message: &[u8]) -> io::Result<Option<Entry>> {
         let line = format!("{id}\n");
-        let bytes = ((line.len() + message.len()) as u64).next_multiple_of(BLOCK_BYTES);
+        let bytes = room_for(id, message);
         {
             let usage = &mut self.state().usage;
             if usage.bytes + bytes > self.capacity_bytes {
@@ -93,37 +124,90 @@ impl Spool {
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let name = format!("{:020}-{}.{EXTENSION}", now.as_nanos(), checksum(id, message));
         let entry = Entry { path: self.folder.join(name), bytes };
-        let written = File::create_new(&entry.path).and_then(|mut file| {
+        let draft = entry.path.with_extension(DRAFT_EXTENSION);
+        let written = create_file(&draft).and_then(|mut file| {
             let written = file.write_all(line.as_bytes()).and_then(|()| file.write_all(message));
+            let written = written.and_then(|()| fs::rename(&draft, &entry.path));
             // If half a file cannot be removed either, its checksum gives it away at the next start.
-            written.inspect_err(|_| drop(fs::remove_file(&entry.path)))
+            written.inspect_err(|_| drop(fs::remove_file(&draft)))
         });
         written.inspect_err(|_| self.release(&entry))?;
         self.state().unsynced.push(entry.path.clone());
         Ok(Some(entry))
     }
 
+    /// Whether the message fits, or would without those of retired runs.
+    pub fn could_take(&self, id: &ChunkId, message: &[u8]) -> bool {
+        let state = self.state();
+        state.usage.bytes - state.retired_bytes + room_for(id, message) <= self.capacity_bytes
+    }
+
     /// Fails with `InvalidData` if the file is not what was written, as after a power cut.
     pub fn read(&self, entry: &Entry) -> io::Result<(ChunkId, Bytes)> {
-        let content = Bytes::from(fs::read(&entry.path)?);
-        let parse = || {
-            let end = content.iter().position(|&byte| byte == b'\n')?;
-            let id = ChunkId::new(str::from_utf8(&content[..end]).ok()?).ok()?;
-            let message = content.slice(end + 1..);
-            let is_intact = entry.path.file_stem()?.to_str()?.ends_with(&checksum(&id, &message));
-            is_intact.then_some((id, message))
-        };
-        parse().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum"))
+        read_message(&entry.path)
     }
 
     /// For a message that the cluster has acknowledged.
     pub fn remove(&self, entry: Entry) -> io::Result<()> {
-        fs::remove_file(&entry.path)?;
+        remove_file(&entry.path)?;
         self.release(&entry);
         Ok(())
     }
 
-    /// Makes every message that was added before this call durable.
+    /// Keeps a message whose run was retired, until [`Spool::drop_retired`] takes its room.
+    pub fn keep_retired(&self, mut entry: Entry) {
+        let marked = self.folder.join(format!("{RETIRED_MARK}{}", name_of(&entry.path)));
+        // Without the mark, the next receiver learns it from the cluster.
+        if fs::rename(&entry.path, &marked).is_ok() {
+            entry.path = marked;
+        }
+        let mut state = self.state();
+        state.unsynced.push(entry.path.clone());
+        state.retired_bytes += entry.bytes;
+        state.retired.push_back(entry);
+    }
+
+    /// Deletes the oldest message whose run was retired, and says whether there was one.
+    pub fn drop_retired(&self) -> io::Result<bool> {
+        let entry = {
+            let mut state = self.state();
+            let Some(entry) = state.retired.pop_front() else { return Ok(false) };
+            // In one step, so that the spool never looks as if it had more to send, or less room.
+            state.retired_bytes -= entry.bytes;
+            state.usage.messages -= 1;
+            state.usage.bytes -= entry.bytes;
+            entry
+        };
+        remove_file(&entry.path).map(|()| true)
+    }
+
+    /// Notes that a series needs a verdict, for the next receiver if this one gives none.
+    pub fn note_series(&self, series: &str) -> io::Result<()> {
+        let path = self.note_of(series);
+        create_file(&path)?.write_all(format!("{series}\n").as_bytes())?;
+        self.state().unsynced.push(path);
+        Ok(())
+    }
+
+    pub fn forget_series(&self, series: &str) -> io::Result<()> {
+        remove_file(&self.note_of(series))
+    }
+
+    pub fn noted_series(&self) -> io::Result<Vec<String>> {
+        let mut all = Vec::new();
+        for path in files_in(&self.folder, &[NOTE_EXTENSION])? {
+            let series = String::from_utf8_lossy(&fs::read(&path)?).trim_end().to_owned();
+            if self.note_of(&series) == path {
+                all.push(series);
+            } else {
+                tracing::warn!("{} is torn, so a series may get no verdict", path.display());
+                remove_file(&path)?;
+            }
+        }
+        Ok(all)
+    }
+
+    /// Makes every message and note that was added before this call durable.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.state().unsynced);
         let mut outcome = Ok(());
@@ -136,12 +220,26 @@ impl Spool {
         if unsynced.is_empty() { Ok(()) } else { self.handle.sync_all().and(outcome) }
     }
 
+    pub fn is_synced(&self) -> bool {
+        self.state().unsynced.is_empty()
+    }
+
     pub fn usage(&self) -> Usage {
         self.state().usage
     }
 
+    /// Whether it holds more than `count` messages, apart from those of retired runs.
+    pub fn holds_more_than(&self, count: u64) -> bool {
+        let state = self.state();
+        state.usage.messages > state.retired.len() as u64 + count
+    }
+
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    fn note_of(&self, series: &str) -> PathBuf {
+        self.folder.join(format!("{}.{NOTE_EXTENSION}", short_hash(series.as_bytes())))
     }
 
     fn release(&self, entry: &Entry) {
@@ -155,8 +253,59 @@ impl Spool {
     }
 }
 
+fn room_for(id: &ChunkId, message: &[u8]) -> u64 {
+    ((id.as_str().len() + 1 + message.len()) as u64).next_multiple_of(BLOCK_BYTES)
+}
+
 fn checksum(id: &ChunkId, message: &[u8]) -> String {
-    crate::message::short_hash(&[id.as_str().as_bytes(), &Digest::of(message).0].concat())
+    short_hash(&[id.as_str().as_bytes(), &Digest::of(message).0].concat())
+}
+
+fn read_message(path: &Path) -> io::Result<(ChunkId, Bytes)> {
+    let content = Bytes::from(fs::read(path)?);
+    let parse = || {
+        let end = content.iter().position(|&byte| byte == b'\n')?;
+        let id = ChunkId::new(str::from_utf8(&content[..end]).ok()?).ok()?;
+        let message = content.slice(end + 1..);
+        let is_intact = path.file_stem()?.to_str()?.ends_with(&checksum(&id, &message));
+        is_intact.then_some((id, message))
+    };
+    parse().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum"))
+}
+
+/// A receiver was killed while it wrote this message.
+fn settle_draft(draft: &Path) -> io::Result<()> {
+    match read_message(draft) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::warn!("a receiver ended with half a message spooled; see its series' verdict");
+            remove_file(draft)
+        }
+        _ => fs::rename(draft, draft.with_extension(EXTENSION)),
+    }
+}
+
+/// Makes the folder and those above it, so that they outlast a power cut.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+fn create_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(true).mode(FILE_MODE).open(path)
+}
+
+/// A person may have removed it already.
+fn remove_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn name_of(path: &Path) -> &str {
+    path.file_name().and_then(|it| it.to_str()).unwrap_or_default()
 }
 
 fn try_lock(folder: &Path) -> io::Result<Option<File>> {
@@ -168,10 +317,10 @@ fn try_lock(folder: &Path) -> io::Result<Option<File>> {
     }
 }
 
-fn messages_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+fn files_in(folder: &Path, extensions: &[&str]) -> io::Result<Vec<PathBuf>> {
     let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
     let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
+    paths.retain(|path| path.extension().is_some_and(|it| extensions.iter().any(|one| it == *one)));
     paths.sort();
     Ok(paths)
 }
@@ -208,7 +357,37 @@ mod tests {
         let (spool, left) = Spool::open(root.path(), 0).unwrap();
         let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
         assert_eq!(ids, [id("run/0"), id("run/2")]);
-        assert_eq!(messages_in(running.folder()).unwrap().len(), 1);
+        assert_eq!(files_in(running.folder(), &[EXTENSION]).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn a_kill_in_mid_write_leaves_a_whole_message_or_none() {
+        let root = tempfile::tempdir().unwrap();
+        let (spool, _) = Spool::open(root.path(), u64::MAX).unwrap();
+        for (name, written) in [("run/0", &b"run/0\nfra"[..]), ("run/1", b"run/1\nframe")] {
+            let entry = spool.add(&id(name), b"frame").unwrap().unwrap();
+            fs::write(entry.path.with_extension(DRAFT_EXTENSION), written).unwrap();
+            fs::remove_file(entry.path).unwrap();
+        }
+        drop(spool);
+        let (spool, left) = Spool::open(root.path(), u64::MAX).unwrap();
+        let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
+        assert_eq!(ids, [id("run/1")]);
+        assert_eq!(fs::read_dir(spool.folder()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn the_next_receiver_knows_which_messages_were_retired() {
+        let root = tempfile::tempdir().unwrap();
+        let (spool, _) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
+        spool.keep_retired(spool.add(&id("run/0"), b"frame").unwrap().unwrap());
+        drop(spool);
+        let (spool, left) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
+        assert!(left.is_empty() && !spool.holds_more_than(0));
+        assert!(spool.add(&id("next/0"), b"frame").unwrap().is_none());
+        assert!(spool.drop_retired().unwrap());
+        assert!(spool.add(&id("next/0"), b"frame").unwrap().is_some());
+        assert!(!spool.drop_retired().unwrap());
     }
 
     #[test]

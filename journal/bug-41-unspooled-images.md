@@ -1,0 +1,25 @@
+# A killed receiver lost the images of its last second
+
+## How it showed
+
+`scripts/repro/receiver-forgets-unspooled-images`. With the cluster out of reach, all 30 images that came 0.4 to 0.7 s before a kill were lost.
+
+## Cause
+
+A message was spooled only after a second without an acknowledgement, and synced up to 2 s later. One that found the spool full was not offered again until its write failed.
+
+## Fix
+
+A message is spooled 50 ms after it came, by a task that does not wait for its write to be hashed. It is offered again while the spool is full. The spool is synced within 10 ms.
+A kill now often falls in the writing of a file, so a file gets its name only when it is whole, and half a file does not stay behind as a damaged message.
+ZeroMQ has no acknowledgements, so some window must remain.
+
+## Cost
+
+When the cluster takes over 50 ms for a write, as it does at full load, the stream is also hashed again, written to the local disk and synced. Its effect on goodput was not measured.
+`spool_bytes` is now often above zero in a healthy cluster. `spooled_total` keeps its meaning, so alert on that.
+
+## Test
+
+`test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner` in python/tests/test_receiver_faults.py, whose limit is 0.4 s so that it holds on a loaded machine, and
+`a_kill_in_mid_write_leaves_a_whole_message_or_none`. No test cuts the power.
