@@ -21,7 +21,7 @@ from numpy.typing import DTypeLike, NDArray
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype
 
-from . import BadInput, Client, MissingFrames, NotFound
+from . import BadInput, Client, Conflict, MissingFrames, NotFound
 
 __all__ = ["RunStore", "open_array"]
 
@@ -50,6 +50,10 @@ def open_array(
         frames: The array's length. By default, the highest index so far plus one.
         missing: Reading a frame that is not there raises `MissingFrames`. With "fill" it gives the
             type's largest value, or NaN. A frame that exists but cannot be read is always an error.
+
+    Raises:
+        Conflict: A detector used the series' IDs twice, so its frames may be a mixture. Reading a
+            frame that came after the array was opened checks this again.
     """
     store = RunStore(client, run, shape, dtype, encoding, channel, frames, missing)
     return zarr.open_array(store, path="data", mode="r", zarr_format=3)
@@ -84,6 +88,8 @@ class RunStore(Store):
         self._is_series = shape is None
         # The lengths of the frames' names, which tell how an index is padded.
         self._widths: set[int] = set()
+        # The frames of a series that were listed while it had no conflict.
+        self._checked: frozenset[str] = frozenset()
         last = self._find_last()
         if last is None:
             with suppress(NotFound):
@@ -144,8 +150,15 @@ class RunStore(Store):
             yield name
 
     def _names(self) -> Iterable[str]:
-        names = (record.id[len(self._run) + 1 :] for record in self._client.list(f"{self._run}/"))
-        return (name for name in names if name.isascii() and name.isdigit())
+        names = [record.id[len(self._run) + 1 :] for record in self._client.list(f"{self._run}/")]
+        frames = [name for name in names if name.isascii() and name.isdigit()]
+        if self._is_series:
+            if conflict := next((name for name in names if ".conflict-" in name), None):
+                self._checked = frozenset()
+                words = f"{self._run} may be a mixture of two series"
+                raise Conflict(f"{words}; see {self._run}/{conflict}")
+            self._checked = frozenset(frames)
+        return frames
 
     def _find_last(self) -> str | None:
         last = None
@@ -183,7 +196,10 @@ class RunStore(Store):
         for name in sorted({f"{index:0{width}}" for width in self._widths | {1}}, key=len)[::-1]:
             id = f"{self._run}/{name}"
             with suppress(NotFound):
-                return self._decode(id, self._client.get(id))
+                stored = self._client.get(id)
+                if self._is_series and name not in self._checked:
+                    self._names()
+                return self._decode(id, stored)
         if self._missing == "fill":
             return None
         words = f'{self._run} lacks frame {index}; wait for it, or pass missing="fill"'
