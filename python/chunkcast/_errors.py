@@ -73,12 +73,16 @@ class CursorTooOld(Error):
 
 
 class WriteFailed(Error):
-    """A writer gave up on some frames."""
+    """A writer gave up on some frames.
 
-    @property
-    def frames(self) -> list[FailedFrame]:
-        """The frames, with their bytes. The writer no longer has them."""
-        return cast("list[FailedFrame]", self.args[1])
+    `frames` has them, with their bytes, and the writer no longer does. It lacks those that another
+    thread was handed, so it may be empty.
+    """
+
+    def __init__(self, words: str, frames: list[FailedFrame]) -> None:
+        super().__init__(words, frames)
+        # Not a property, in which Ctrl-C could fall before the caller has them.
+        self.frames = frames
 
 
 class MissingFrames(Error):

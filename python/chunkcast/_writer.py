@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import warnings
 
-from . import _native
+from . import _exit, _native
 from ._errors import Closed, WriteFailed
 from ._values import Data, FailedFrame, Progress, snapshot
 
@@ -18,10 +18,13 @@ class Writer:
 
     Leaving its `with` block closes it, even on an exception or Ctrl-C, so that stopping throws
     away no frame. A second Ctrl-C ends that wait, and `abandon` then gives back what is left.
+
+    If the interpreter exits first, it waits for the frames, and reports those that it must drop.
     """
 
     def __init__(self, native: _native.Writer) -> None:
         self._native = native
+        _exit.watch(self, native)
 
     def put(self, id: str, data: Data, *, wait: float | None = None) -> None:
         """Takes a frame and returns, before it is durable. The caller may reuse `data` at once.
@@ -33,18 +36,36 @@ class Writer:
                 was not taken.
         """
         self._native.put(id, snapshot(data), wait)
+        if _exit.has_begun:
+            # Nothing would wait for this frame later.
+            self.flush()
 
     def flush(self) -> None:
         """Waits for the frames put so far. Each that was not handed back is then durable.
 
+        It also fails for a frame that another thread was handed, if this thread put that frame or
+        was waiting for it here.
+
         Raises:
             WriteFailed: With the frames that failed. The writer can still be used.
         """
-        self._native.settle()
-        if failed := self.take_failed():
-            first = failed[0]
-            words = f"{len(failed)} frames were not acknowledged, first {first.id}: {first.error}"
-            raise WriteFailed(words, failed)
+        failures = self._native.no_failures()
+        try:
+            self._native.flush(failures)
+            if failed := [FailedFrame(*fields) for fields in failures.frames()]:
+                first = f"first {failed[0].id}: {failed[0].error}"
+                words = f"{len(failed)} frames were not acknowledged, {first}"
+                if failures.elsewhere:
+                    words += "; another call handed back more"
+                raise WriteFailed(words, failed)
+            if failures.elsewhere:
+                words = f"{failures.elsewhere} frames were not acknowledged"
+                raise WriteFailed(f"{words}, and another call handed them back", [])
+        except WriteFailed:
+            raise
+        except BaseException:
+            failures.put_back()
+            raise
 
     def close(self) -> None:
         """Takes no more frames, and flushes."""
@@ -53,7 +74,13 @@ class Writer:
 
     def take_failed(self) -> list[FailedFrame]:
         """Hands back the frames that have failed so far, and frees their room. It never waits."""
-        return [FailedFrame(*fields) for fields in self._native.take_failed()]
+        failures = self._native.no_failures()
+        try:
+            self._native.take_failed(failures)
+            return [FailedFrame(*fields) for fields in failures.frames()]
+        except BaseException:
+            failures.put_back()
+            raise
 
     def abandon(self) -> list[FailedFrame]:
         """Closes at once, and hands back every frame that is not acknowledged."""
@@ -76,6 +103,8 @@ class Writer:
         # In a forked child, the frames are still the parent's business.
         with contextlib.suppress(Closed):
             _, pending, failed, _ = self._native.progress()
-            if pending or failed:
+            if not (pending or failed):
+                _exit.forget(self._native)
+            else:
                 words = f"a writer was dropped with {pending + failed} frames unacknowledged"
                 warnings.warn(f"{words}; close it first", RuntimeWarning, stacklevel=1)

@@ -19,5 +19,6 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;
+    module.add_class::<writer::Failures>()?;
     module.add_class::<writer::Writer>()
 }

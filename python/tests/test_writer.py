@@ -70,7 +70,7 @@ def test_an_outage_fills_the_buffer_and_loses_nothing(own_cluster):
     follower = client.follow("run/")
     frames = {f"run/{index}": os.urandom(1000) for index in range(4)}
     patient, hasty = client.writer(buffer_bytes=4000), client.writer(timeout=1)
-    abandoned, forgotten = client.writer(), client.writer()
+    abandoned, forgotten = client.writer(), client.writer(timeout=5)
 
     own_cluster.dev("fault", "partition", "writer:0")
     for id, data in frames.items():

@@ -1,0 +1,111 @@
+"""What becomes of writers' frames when the interpreter exits."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import os
+import sys
+import threading
+import time
+import weakref
+from typing import Any
+
+from . import _native
+from ._errors import Closed
+
+# A daemon thread that has just been handed failed frames gets this long to save or report them.
+_GRACE_SECONDS = 1.0
+
+has_begun = False
+# A writer that was dropped with frames stays here, so that they are still sent.
+_writers: dict[_native.Writer, weakref.ref[Any]] = {}
+_watched_child: int | None = None
+
+
+def watch(owner: object, writer: _native.Writer) -> None:
+    """Has the exit wait for `writer`, whose Python face is `owner`."""
+    global _watched_child
+    for other, its_owner in _writers.copy().items():
+        if its_owner() is None:
+            _, pending, failed, _ = other.progress()
+            if not pending and _writers.pop(other, None) is not None:
+                _report(other, failed)
+    _writers[writer] = weakref.ref(owner)
+    # A child of multiprocessing may end without `atexit`.
+    if "multiprocessing" in sys.modules and _watched_child != os.getpid():
+        from multiprocessing import parent_process, util
+
+        _watched_child = os.getpid()
+        if parent_process():
+            util.Finalize(None, _finish, exitpriority=0)
+
+
+def forget(writer: _native.Writer) -> None:
+    _writers.pop(writer, None)
+
+
+def _finish() -> None:
+    global has_begun
+    has_begun = True
+    # A frame that is handed back from now on counts as dropped, since its thread may be cut short.
+    before = {}
+    for writer, owner in _writers.copy().items():
+        failures, uncollected = writer.failures()
+        before[writer] = failures - uncollected, owner() is not None
+    is_settled = False
+    # Ctrl-C ends the wait.
+    with contextlib.suppress(KeyboardInterrupt, SystemExit):
+        for writer in before:
+            writer.settle()
+        is_settled = True
+    is_loss = False
+    for writer, (handed_back, is_owned) in before.items():
+        if not is_settled:
+            writer.abandon()
+        lost = writer.failures()[0] - handed_back
+        # A writer that was dropped has warned already, and its program chose to go on.
+        is_loss |= is_owned and lost > 0
+        _report(writer, lost)
+        forget(writer)
+    if is_loss:
+        sys.stderr = _Unflushable(sys.stderr)
+        deadline = time.monotonic() + _GRACE_SECONDS
+        for thread in threading.enumerate():
+            # Some cannot be joined, such as this one.
+            with contextlib.suppress(RuntimeError, AssertionError):
+                thread.join(max(0, deadline - time.monotonic()))
+
+
+def _report(writer: _native.Writer, lost: int) -> None:
+    """Not a warning, which a filter could hide."""
+    if lost and sys.stderr:
+        first = f", first {id}" if (id := writer.first_open()) else ""
+        words = f"chunkcast: a writer that was not closed DROPPED {lost} unacknowledged frames"
+        with contextlib.suppress(OSError, ValueError):
+            print(f"{words}{first}", file=sys.stderr, flush=True)
+
+
+class _Unflushable:
+    """Makes the exit status 120, which is Python's own for buffered data that it could not write.
+
+    An exit handler has no other way to set the status without skipping the rest of the cleanup.
+    """
+
+    closed = False
+
+    def __init__(self, stream: Any) -> None:
+        self._stream, self._is_finalizing = stream, sys.is_finalizing
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._stream, name)
+
+    def flush(self) -> None:
+        self._stream.flush()
+        if self._is_finalizing():
+            raise Closed("a writer dropped frames")
+
+
+atexit.register(_finish)
+# The frames are still the parent's business.
+os.register_at_fork(after_in_child=_writers.clear)
