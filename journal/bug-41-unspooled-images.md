@@ -12,11 +12,13 @@ A message was spooled only after a second without an acknowledgement, and synced
 
 A message is spooled 50 ms after it came, by a task that does not wait for its write to be hashed. It is offered again while the spool is full. The spool is synced within 10 ms.
 A kill now often falls in the writing of a file, so a file gets its name only when it is whole, and half a file does not stay behind as a damaged message.
-ZeroMQ has no acknowledgements, so some window must remain.
+ZeroMQ has no acknowledgements, so some window must remain. Killed in streams of 20 to 2,000 images a second, with a spool in memory, it lost none older than 55 ms.
 
 ## Cost
 
-When the cluster takes over 50 ms for a write, as it does at full load, the stream is also hashed again, written to the local disk and synced. Its effect on goodput was not measured.
+When the cluster takes over 50 ms for a write, as it does at full load, the stream is also hashed again, written to the local disk and synced.
+On three cores, with a development build and everything in memory, goodput with a spool was 94% of that with none for 4 MB frames, and 81% for 16 kB frames
+(medians of three runs of `python/bench/goodput.py`). A real disk and a release build were not measured.
 `spool_bytes` is now often above zero in a healthy cluster. `spooled_total` keeps its meaning, so alert on that.
 
 ## Test
