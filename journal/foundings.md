@@ -32,7 +32,7 @@ A new client has no identity to compare, so it would believe the new log's `not-
 while there is one it answers `unavailable` for unknown IDs and for listings. It still takes writes. Otherwise one forgotten machine from a test
 installation, switched on a month later, would stop a facility's ingest.
 
-A moment remains between the second founding and the first such server's call. Closing it would need every new cluster to wait for all its servers.
+That left the time before the first such server's call, and let a second founding change IDs. A new log now [waits for its servers](bug-22-second-init-changes-a-chunk.md).
 
 ## No record is not a release
 

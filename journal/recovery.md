@@ -37,12 +37,12 @@ The successor starts with one voter, and the leader adds four as it would replac
 
 Our first plan had one report for each server. It would have opened the log to `not-found` while unmarked copies were still waiting.
 
-Each step waits for every server that is in touch, and until fewer than three others are missing.
+Each step waits for every server and disk that is not declared lost. At first it [tolerated two](bug-17-recover-denies-an-absent-servers-chunks.md).
 
 ## Why two logs are never live
 
-A server durably names the successor before it reports, and from then on never hears the old log. A commit needs three servers. So when fewer than three are missing, the old log can commit
-nothing; and while three are missing, the successor accepts no unknown ID. Only an operator who declares living servers lost can break that.
+A server durably names the successor before it reports, and from then on never hears the old log. While any is missing, the successor accepts no unknown ID.
+Of two successors of one log, [one yields](bug-19-two-successors.md). Only an operator who declares living servers lost can break that.
 
 We expected old voters to learn of the successor as any server does, by asking for maps when it has no leader. Three old voters that were merely cut off *have* a leader, and would never ask. So
 the successor's leader keeps sending its map to every server that has not registered.

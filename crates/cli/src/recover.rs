@@ -5,29 +5,35 @@
 
 mod archives;
 mod census;
+mod loss;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::{
-    Addr, ClusterMap, Founding, Holder, RecoveryRequest, RecoveryStage, RecoveryStatus,
-    RecoveryStep, Refusal, Reply, VOTERS,
+    Addr, ClusterMap, Founding, Holder, MAX_STEP_SERVERS, REPLICAS, RecoveryRequest, RecoveryStage,
+    RecoveryStatus, RecoveryStep, Refusal, Reply, VOTERS,
 };
 use indicatif::HumanCount;
 use serde_json::json;
 
 use self::census::Census;
+use self::loss::Loss;
 use crate::connection::{Connection, run_tasks, seconds};
 use crate::deleting::confirm;
 use crate::exit::bad_input;
+use crate::status::custody::awaited;
 use crate::{lost_files, output};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// How long the new log may be without a leader before the command gives up.
 const LEADER_WITHIN: Duration = Duration::from_secs(60);
+/// How long the command waits while the new log needs only servers that have stopped meanwhile.
+const STOPPED_SERVERS_WITHIN: Duration = Duration::from_secs(15);
 /// A leader that has lost its majority has stepped down by then.
 const RESIGNS_WITHIN: Duration = Duration::from_secs(2);
 
@@ -36,12 +42,16 @@ const RESIGNS_WITHIN: Duration = Duration::from_secs(2);
 Use it when three or more voters' folders are gone for good. First start every server that can run,
 with empty folders where disks were lost, and do not run `init`. docs/runbooks.md has the steps.
 
-It prints the ID of each chunk that the log knows and that has no good copy left. It exits 4 if three
-or more servers are unheard, because writes then stay refused; start them or pass --lost, and repeat it.")]
+It prints the ID of each chunk that the log knows and that has no good copy left. It exits 4 if any
+server or disk is unheard, because writes then stay refused; start it or pass --lost, and repeat this.")]
 pub struct Recover {
-    /// Servers whose disks are gone for good, like server:3,server:7. They are not waited for
+    /// Servers or single disks that are gone for good, like server:3,server:7/disk:1. They are not
+    /// waited for. Disk 0 is `data`, and those of `more_data` follow
     #[arg(long, value_name = "SERVERS", value_delimiter = ',')]
-    lost: Vec<ServerId>,
+    lost: Vec<Loss>,
+    /// How many servers the cluster has. It is asked for when too few are left to know
+    #[arg(long, value_name = "COUNT")]
+    servers: Option<usize>,
     /// Replace the log although it has a leader, because it has lost commits
     #[arg(long)]
     force: bool,
@@ -57,13 +67,19 @@ impl Recover {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let seed = connection.file()?.seed_map();
         let census = Census::take(&connection.connect(self.timeout)?, seed)?;
-        self.check_lost(&census)?;
+        self.lost.iter().try_for_each(|loss| loss.check(&census))?;
+        self.check_count(&census)?;
         let client = connection.connect(self.timeout)?;
         await_majority_or_resignation(&client)?;
         let live = block_on(client.status()).ok().filter(|status| {
             status.leader.is_some() && status.custody.founding == Some(census.founding)
         });
-        let (founding, heard) = match live.filter(|_| !self.force) {
+        let live = live.filter(|_| !self.force);
+        let doubt = match self.servers {
+            Some(_) => Some(false),
+            None => (live.is_none() && self.may_lack_servers(&census)).then_some(true),
+        };
+        let (founding, heard) = match live {
             None => self.found_successor(&client, &census)?,
             Some(status) if status.custody.recovery.is_some() || !self.lost.is_empty() => {
                 output::note("The log has a leader; carrying on with it");
@@ -78,25 +94,52 @@ impl Recover {
 
         // This client has never had the map of an older log.
         let client = connection.connect(self.timeout)?;
-        await_status(&client, founding, |_| Ok(()))?;
-        let inherited = archives::inherit(&client, &census)?;
-        for step in [RecoveryStep::Adopt { heard }, RecoveryStep::DeclareLost(self.lost)] {
-            block_on(client.recovery(None, RecoveryRequest::Step(step)))?;
-        }
-        let status = await_status(&client, founding, progress)?;
+        let status = await_status(&client, founding, |_| Ok(()))?;
+        let take = |step| block_on(client.recovery(None, RecoveryRequest::Step(step))).map(drop);
+        doubt.filter(|&doubt| doubt).map(RecoveryStep::DoubtCount).map_or(Ok(()), take)?;
+        let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
+        let inherited = archives::inherit(&client, &census, outlived)?;
+        let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));
+        let known = census.map.members.values().map(|member| member.location);
+        let strangers = Vec::from_iter(known.filter(|at| !listed.contains(&at.server)));
+        let (servers, disks) = loss::split(&self.lost);
+        in_steps(&strangers, RecoveryStep::Introduce).try_for_each(take)?;
+        take(RecoveryStep::Adopt { heard })?;
+        in_steps(&servers, RecoveryStep::DeclareLost).try_for_each(take)?;
+        in_steps(&disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
+        doubt.filter(|&doubt| !doubt).map(RecoveryStep::DoubtCount).map_or(Ok(()), take)?;
+
+        let mut last_busy = Instant::now();
+        let status = await_status(&client, founding, |status| {
+            progress(status).inspect_err(|_| last_busy = Instant::now())?;
+            let is_patient = last_busy.elapsed() < STOPPED_SERVERS_WITHIN;
+            let stopped = stopped_servers(status);
+            match is_patient && !stopped.is_empty() {
+                true => Err(format!("Waiting for {}", output::list(stopped))),
+                false => Ok(()),
+            }
+        })?;
         report(&client, &status, &inherited, json)
     }
 
-    fn check_lost(&self, census: &Census) -> Result<()> {
-        for server in &self.lost {
-            if !census.map.members.contains_key(server) {
-                return Err(Error::UnknownServer).context(*server);
-            }
-            if census.servers.contains_key(server) {
-                return Err(bad_input(format_args!("{server} answers, so it is not lost")));
-            }
+    fn check_count(&self, census: &Census) -> Result<()> {
+        let known = census.map.members.len();
+        match self.servers.filter(|&count| count > known) {
+            None => Ok(()),
+            Some(count) => Err(bad_input(format_args!(
+                "only {known} of the {count} servers are known; list the others in the cluster file"
+            ))),
         }
-        Ok(())
+    }
+
+    /// A server can be added without a change to the cluster file. Nothing proves that the others
+    /// heard of it, but with a voter's table or three servers' maps it is taken that one did.
+    fn may_lack_servers(&self, census: &Census) -> bool {
+        let lost = BTreeSet::from_iter(loss::split(&self.lost).0);
+        let is_gone =
+            |id| lost.contains(id) || census.servers.get(id).is_some_and(|it| it.is_new());
+        let witnesses = census.map.members.keys().filter(|id| !is_gone(id)).count();
+        witnesses < REPLICAS && !census.choose_founder().1
     }
 
     /// Returns the new log, and the servers that have durably left the old one for it.
@@ -112,11 +155,24 @@ impl Recover {
         };
         let (answering, all) = (census.servers.len(), census.map.members.len());
         output::note(format_args!("{answering} of {all} servers answer. The new log {source}."));
-        if !self.yes {
-            confirm("recover", || Ok("This shuts the old voters out for good.".into()))?;
+        let empty = Vec::from_iter(census.servers.iter().filter(|(_, it)| it.is_new()));
+        if !empty.is_empty() {
+            let empty = output::list(empty.into_iter().map(|(server, _)| server));
+            output::note(format_args!("Empty, and taken to have lost their disks: {empty}."));
         }
-        let founding = census.founding.successor(rand::random()).context("too many recoveries")?;
-        let mut map = census.map.clone().for_successor(founding, founder);
+        if !self.yes {
+            confirm("recover", || {
+                Ok(format!(
+                    "If the cluster has more than {all} servers, list them in the cluster file \
+                     first. If a disk is only not mounted, mount it first.\n\
+                     This shuts the old voters out for good."
+                ))
+            })?;
+        }
+        // If this is run on both sides of a cut, the smaller side's log yields.
+        let nonce = u16::from(2 * answering > all) << 15 | rand::random::<u16>() >> 1;
+        let founding = census.founding.successor(nonce).context("too many recoveries")?;
+        let mut map = census.map_as_of_now(client, founder)?.for_successor(founding, founder);
         map.warrants.push(client.warrant(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let addr = census.servers[&founder].addr;
@@ -129,6 +185,13 @@ impl Recover {
         });
         Ok((founding, switched.into_iter().flatten().collect()))
     }
+}
+
+fn in_steps<T: Clone>(
+    items: &[T],
+    step: fn(Vec<T>) -> RecoveryStep,
+) -> impl Iterator<Item = RecoveryStep> {
+    items.chunks(MAX_STEP_SERVERS).map(move |some| step(some.to_vec()))
 }
 
 /// `status` names a leader whose followers have just died until that leader notices. A lookup needs
@@ -178,11 +241,20 @@ fn await_founder(client: &Client, map: &ClusterMap, founder: ServerId) -> Result
 fn await_status(
     client: &Client,
     founding: Founding,
-    is_done: impl Fn(&ClusterStatus) -> Result<(), String>,
+    mut is_done: impl FnMut(&ClusterStatus) -> Result<(), String>,
 ) -> Result<ClusterStatus> {
     let (mut leader_seen, mut last_told) = (Instant::now(), Instant::now());
     loop {
         let status = block_on(client.status()).ok();
+        if status
+            .as_ref()
+            .and_then(|it| it.custody.founding)
+            .is_some_and(|it| it.succeeds(founding))
+        {
+            return Err(Error::Unavailable).context(
+                "another `recover` has replaced this log; run this again to carry on with that",
+            );
+        }
         if let Some(status) =
             status.filter(|it| it.leader.is_some() && it.custody.founding == Some(founding))
         {
@@ -199,26 +271,34 @@ fn await_status(
     }
 }
 
+/// Those of the servers that are not up for which the log would otherwise go on waiting.
+fn stopped_servers(status: &ClusterStatus) -> Vec<ServerId> {
+    match &status.custody.recovery {
+        Some(recovery) if !recovery.reporting.is_empty() => recovery.reporting.clone(),
+        Some(recovery) if recovery.lacks_only_voters() => {
+            let down = status.servers.iter().filter(|it| !it.up && it.member.could_vote());
+            down.map(|it| it.member.location.server).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 fn progress(status: &ClusterStatus) -> Result<(), String> {
-    let up = status.servers.iter().filter(|it| it.up && it.member.takes_writes()).count();
+    let up = status.servers.iter().filter(|it| it.up);
+    let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
+    let reporting = up.clone().filter(|it| reporting.contains(&it.member.location.server)).count();
+    let up = up.filter(|it| it.member.could_vote()).count();
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
     match &status.custody.recovery {
-        // With three or more unheard, a server that has an unmarked copy waits for them too.
-        Some(recovery) if !recovery.reporting.is_empty() && !status.healing.surveyed => {
-            Err(format!(
-                "{} chunks so far; {} servers are still verifying and reporting their copies",
-                HumanCount(status.chunks),
-                recovery.reporting.len()
-            ))
-        }
-        Some(recovery)
-            if recovery.stage == RecoveryStage::Complete && !recovery.reporting.is_empty() =>
-        {
-            Err(format!("Waiting for {} to report", output::list(&recovery.reporting)))
-        }
+        Some(_) if reporting > 0 => Err(format!(
+            "{} chunks so far; {reporting} servers are still verifying and reporting their copies",
+            HumanCount(status.chunks),
+        )),
         _ if voters < up.min(VOTERS) => {
             Err(format!("{voters} voters so far; copying the table to more"))
         }
+        // Healing, and so the count, waits for the servers that have stopped.
+        Some(recovery) if !recovery.reporting.is_empty() => Ok(()),
         _ if !status.healing.surveyed => Err("Counting the chunks that are short of copies".into()),
         _ => Ok(()),
     }
@@ -253,7 +333,7 @@ fn report(
         Some(RecoveryStatus { stage, unheard, .. }) => {
             (*stage == RecoveryStage::Complete, &unheard[..])
         }
-        None => (true, &[][..]),
+        None => (status.custody.unheard.is_empty(), &status.custody.unheard[..]),
     };
     let can_list = complete && status.custody.foreign.is_empty();
     let lost = if can_list { chunks_without_a_copy(client, status)? } else { Vec::new() };
@@ -267,6 +347,7 @@ fn report(
             "chunks": status.chunks,
             "retirements": status.custody.retirements,
             "unheard_servers": names(unheard),
+            "missing_disks": crate::status::custody::missing_disks(&status.custody),
             "chunks_without_a_copy": lost,
             "files_that_lost_a_part": files.lost,
             "files_not_checked": files.unchecked,
@@ -298,20 +379,25 @@ fn report(
             output::list(&inherited.unverified)
         ));
     }
+    if !inherited.overtaken.is_empty() {
+        output::note(format_args!(
+            "Not recovered: the retirements of {} came after those names were free again.",
+            output::list(&inherited.overtaken)
+        ));
+    }
     if !inherited.unreadable.is_empty() {
         output::note(format_args!(
             "The retirements archived on {} could not be read; any that only they knew are forgotten.",
             output::list(&inherited.unreadable)
         ));
     }
-    let unheard = output::list(unheard);
     if !complete {
-        return Err(Error::Unavailable).context(format!(
-            "{unheard} are unheard and may hold chunks that no other server has, so unknown IDs \
-             are still refused. Start them, or repeat this with --lost"
-        ));
+        let awaited = awaited(status).unwrap_or_default();
+        return Err(Error::Unavailable)
+            .context(format!("unknown IDs are still refused: {awaited}"));
     }
     if !unheard.is_empty() {
+        let unheard = output::list(unheard);
         output::note(format_args!("Unheard: {unheard}. Their copies are adopted if they return."));
     }
     Ok(())

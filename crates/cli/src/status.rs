@@ -1,6 +1,6 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
-mod custody;
+pub mod custody;
 mod page;
 pub mod space;
 
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_testbed::block_on;
-use chunkcast_wire::{Healing, ServerStatus};
+use chunkcast_wire::{Healing, ServerStatus, VOTERS};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -51,7 +51,7 @@ impl Status {
             output::line(format_args!(
                 "{}\n{}\n{}",
                 summary(&status),
-                custody::lines(&status.custody),
+                custody::lines(&status),
                 server_table(&status, self.all)
             ))
         };
@@ -83,10 +83,12 @@ fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
 
 fn health(status: &ClusterStatus) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
+    let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
         _ if status.leader.is_none() => "no-majority",
         _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
+        _ if !status.custody.unheard.is_empty() => "founding",
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if ClusterSpace::of(status).is_full() => "full",
         _ if status.log_is_full => "voters-full",
@@ -95,6 +97,7 @@ fn health(status: &ClusterStatus) -> &'static str {
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
+        _ if status.seats.len() < could_vote.take(VOTERS).count() => "degraded",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ => "healthy",
     }

@@ -131,6 +131,18 @@ pub(crate) struct Report {
 const MAX_NUMBER: u64 = 1 << 62;
 
 impl PeerMessage {
+    /// Whether only a leader or a candidate says this.
+    pub fn claims_the_lead(&self) -> bool {
+        matches!(
+            self.body,
+            Body::Append { .. }
+                | Body::Heartbeat { .. }
+                | Body::StandNow
+                | Body::AskVote { .. }
+                | Body::Confirm { .. }
+        )
+    }
+
     /// The bytes of commands that it carries, for callers that account for queues.
     pub fn command_bytes(&self) -> usize {
         match &self.body {

@@ -59,12 +59,23 @@ pub enum Command {
     },
     /// A voter signs for another. Those who are shown the warrant check its signature.
     Warrant(Warrant),
+    /// `Found`, for a log that then waits to hear from its servers. Old logs have `Found`.
+    FoundAnew(Founding),
+    /// `Reported`, for the disks with which the server opened this session. Old logs have that.
+    Report {
+        server: ServerId,
+        session: Session,
+        complete: bool,
+    },
+    /// `Retire`, for a retirement that an earlier log committed. It does nothing if it would delete
+    /// a chunk of a log that is open, which may have been acknowledged while the name was free.
+    Inherit(Retirement),
 }
 
 impl Command {
     /// Whether the command counts only in an entry that the leader made after verifying it.
     pub fn needs_verifying(&self) -> bool {
-        matches!(self, Command::Retire(_))
+        matches!(self, Command::Retire(_) | Command::Inherit(_))
     }
 
     /// Appends the command to a batch. Batches have no frame, so two join by concatenation.

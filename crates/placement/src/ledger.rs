@@ -1,6 +1,7 @@
 //! The rule itself.
 
 mod custody;
+mod opening;
 mod recovery;
 mod retiring;
 
@@ -15,6 +16,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::custody::Custody;
+use self::opening::Opening;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{
@@ -61,6 +63,7 @@ pub struct Ledger {
     /// Suspects that have answered a suspicion with a fresh claim, and the index of that claim.
     /// They expire as pending claims do.
     cleared: BTreeMap<(ChunkId, ServerId, Suspicion), u64>,
+    opening: Option<Opening>,
 }
 
 impl Ledger {
@@ -80,6 +83,7 @@ impl Ledger {
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
+            opening: None,
         }
     }
 
@@ -99,6 +103,7 @@ impl Ledger {
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
+            opening: None,
         }
     }
 
@@ -117,6 +122,7 @@ impl Ledger {
             silences: old.silences,
             replaced: old.replaced,
             cleared: old.cleared,
+            opening: None,
         }
     }
 
@@ -194,6 +200,7 @@ impl Ledger {
     /// Mirrors a change of the log's membership in the map.
     pub fn set_seats(&mut self, seats: Vec<Seat>) {
         self.atlas.set_seats(seats);
+        self.review_recovery();
     }
 
     /// Fails only if `records` cannot be read. The ledger is then of no further use.
@@ -237,10 +244,18 @@ impl Ledger {
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
             Command::Found(founding) => self.set_founding(founding, records),
+            Command::FoundAnew(founding) => self.found_anew(founding, records),
+            Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
+            Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(step) => self.take_step(step),
             Command::Reported { server, complete } => self.on_reported(server, complete),
+            Command::Report { server, session, complete } => {
+                if self.session(server).0 == session {
+                    self.on_reported(server, complete);
+                }
+            }
             Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
             Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
             Command::Warrant(warrant) => self.atlas.add_warrant(warrant),
@@ -252,6 +267,7 @@ impl Ledger {
                     if member.draining && !draining {
                         self.lapse(server, notices);
                     }
+                    self.review_recovery();
                 }
             }
         }
@@ -288,8 +304,7 @@ impl Ledger {
         let server = request.location.server;
         let old = self.map().members.get(&server).copied();
         let mut incarnations = old.map(|member| member.incarnations).unwrap_or_default();
-        let base = self.counter_base();
-        let first = Account { session: base, last_incarnation: base, ..Account::default() };
+        let first = self.first_account(&request);
         let mut account = self.accounts.get(&server).copied().unwrap_or(first);
         let repeated = account.open
             && account.nonce == request.nonce
@@ -303,10 +318,10 @@ impl Ledger {
             self.accounts.insert(server, account);
             self.silences.remove(&server);
             self.custody.foreign.remove(&server);
-            self.set_in_touch(server, true);
             self.pending.take(|claim| claim.holder.server == server);
             let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
             self.set_member(Member { location, incarnations, fenced: false, draining });
+            self.on_registered(server, old.is_none(), &request.disks);
         } else if !repeated {
             return Admission::Outdated { newest: account.session };
         }
@@ -349,7 +364,7 @@ impl Ledger {
                     self.adopt(id, claim, kind, records, notices)?
                 }
                 // A server that has not reported may hold other bytes under this ID.
-                (None, _) if self.recovery_stage() != RecoveryStage::Complete => Outcome::Expired,
+                (None, _) if !self.takes_new_ids() => Outcome::Expired,
                 (None, ClaimKind::Damaged | ClaimKind::Absent) => {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired

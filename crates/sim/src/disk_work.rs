@@ -58,6 +58,7 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         | Job::SaveIdentity(_)
         | Job::SaveMap(_)
         | Job::SaveScrubCursor(_)
+        | Job::ClearArchive
         | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::Lookup(_) | Job::ReadArchive { .. } | Job::List { .. } | Job::Measure => (LOOKUPS, 0),

@@ -155,7 +155,7 @@ impl HollowStore {
                 self.identity = identity;
                 Ok(Done::Saved)
             }
-            Job::ReadArchive { .. } => Err(Failure::Missing),
+            Job::ReadArchive { .. } | Job::ClearArchive => Err(Failure::Missing),
             Job::SaveStanding { standing, .. } => {
                 self.standing = standing;
                 Ok(Done::Saved)

@@ -51,6 +51,8 @@ pub enum Job {
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
     /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].
     ReadArchive { offset: u64 },
+    /// Durably forgets every archived retirement. Ends in [`Done::Saved`].
+    ClearArchive,
 }
 
 impl Job {

@@ -1,7 +1,7 @@
 //! Which log this disk belongs to, and the retirements that it has heard of.
 //!
-//! `standing` is a small file that is replaced whole. `retirements` is only ever appended to. Only
-//! `recover` reads it back: it is there so that retired runs stay retired if the voters' disks
+//! `standing` is a small file that is replaced whole. `retirements` is appended to. Only
+//! a recovery reads it back: it is there so that retired runs stay retired if the voters' disks
 //! are lost. A record in it is a CRC-32C, a length (u16), and the target, signature and certificate.
 //! The certificate is left out if it is that of the record before.
 
@@ -86,6 +86,14 @@ impl SavedStanding {
         let mut content = vec![VERSION];
         codec::encode_into(&next, &mut content);
         label::replace(disk, STANDING_FILE, &content)?;
+        *self = next;
+        Ok(())
+    }
+
+    /// If it fails, nothing has changed.
+    pub fn clear_archive(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let mut next = SavedStanding::default();
+        next.save(disk, self.standing, 0, &[])?;
         *self = next;
         Ok(())
     }

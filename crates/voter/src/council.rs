@@ -76,6 +76,21 @@ pub(crate) enum Council {
     /// Before all else on each stream, if the sender's map has any: for a voter whose map is too old
     /// to say that the sender is one.
     Warrants(Founding, Vec<Warrant>),
+    /// `Retire`, for a retirement that an earlier log committed.
+    Inherit(Retirement),
+    /// After `Hello`, and again before anything else whenever it has changed.
+    Belongs(Allegiance),
+}
+
+/// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
+/// not tell two of them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Allegiance {
+    To(Founding),
+    /// It has not applied its log's identity yet.
+    Unknown {
+        last_index: u64,
+    },
 }
 
 impl Council {

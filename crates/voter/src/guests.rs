@@ -9,6 +9,8 @@ use chunkcast_wire::{
     Session, StreamId, Time, timeouts,
 };
 
+use crate::council::Allegiance;
+
 const MAX_GUESTS: usize = 16_384;
 /// When hundreds of servers register at once, each guest gets a few updates, not hundreds.
 const MAP_PUSH_GAP: Duration = Duration::from_millis(50);
@@ -23,6 +25,8 @@ struct Guest {
     founding: Option<Founding>,
     /// It has attached and uses this voter, so it is told of changes unasked.
     active: bool,
+    /// Of a voter, once it has said.
+    allegiance: Option<Allegiance>,
 }
 
 #[derive(Default)]
@@ -54,7 +58,15 @@ impl Guests {
         if self.streams.len() < MAX_GUESTS {
             self.streams.insert(
                 stream,
-                Guest { role, key, heard: now, map_version: None, founding: None, active: false },
+                Guest {
+                    role,
+                    key,
+                    heard: now,
+                    map_version: None,
+                    founding: None,
+                    active: false,
+                    allegiance: None,
+                },
             );
         } else {
             net.close(stream);
@@ -79,6 +91,14 @@ impl Guests {
         let guest = self.streams.get_mut(&stream)?;
         guest.heard = now;
         Some((guest.role, guest.key))
+    }
+
+    pub fn allegiance(&self, stream: StreamId) -> Option<Allegiance> {
+        self.streams.get(&stream)?.allegiance
+    }
+
+    pub fn set_allegiance(&mut self, stream: StreamId, allegiance: Allegiance) {
+        self.streams.entry(stream).and_modify(|guest| guest.allegiance = Some(allegiance));
     }
 
     pub fn attach(

@@ -9,7 +9,7 @@ use chunkcast_wire::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::council::{Council, Lane};
+use crate::council::{Allegiance, Council, Lane};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
@@ -26,6 +26,7 @@ struct Stream {
     id: StreamId,
     opened_at: Time,
     up: bool,
+    told: Option<Allegiance>,
     /// When each unanswered probe was sent. The stream is given up before many gather.
     probes: VecDeque<Time>,
     bytes_since_probe: usize,
@@ -50,6 +51,7 @@ impl Stream {
 
 pub(crate) struct Peers {
     me: ServerId,
+    pub allegiance: Option<Allegiance>,
     links: BTreeMap<(ServerId, Lane), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
     addresses: BTreeMap<ServerId, Addr>,
@@ -62,6 +64,7 @@ impl Peers {
     pub fn new(me: ServerId, seed: u64) -> Peers {
         Peers {
             me,
+            allegiance: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
@@ -130,12 +133,18 @@ impl Peers {
                 id,
                 opened_at: now,
                 up: false,
+                told: None,
                 probes: VecDeque::new(),
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
             });
         }
-        link.stream.as_mut()
+        let stream = link.stream.as_mut()?;
+        if let Some(allegiance) = self.allegiance.filter(|&it| stream.told.replace(it) != Some(it))
+        {
+            net.send(stream.id, Council::Belongs(allegiance).message());
+        }
+        Some(stream)
     }
 
     pub fn on_hello(&mut self, from: ServerId, addr: Addr) {

@@ -18,7 +18,7 @@ pub struct Founding {
     pub lineage: u64,
     /// How many recoveries lie between `init` and this log.
     pub recoveries: u16,
-    /// Drawn at random by `recover`, to tell apart two successors of the same log.
+    /// Drawn by `recover`. Of two successors of the same log, the one with the lower yields.
     pub nonce: u16,
 }
 
@@ -31,9 +31,9 @@ impl Founding {
         Founding { lineage: random.max(1), recoveries: 0, nonce: 0 }
     }
 
-    /// Whether this log has replaced `other`, directly or not.
+    /// Whether this log replaces `other`. Of any two logs of one lineage, one replaces the other.
     pub fn succeeds(self, other: Founding) -> bool {
-        self.lineage == other.lineage && self.recoveries > other.recoveries
+        self.lineage == other.lineage && self > other
     }
 
     /// Whether a node that has followed `earlier` so far may follow this log.
@@ -60,6 +60,9 @@ pub struct CustodyStatus {
     pub unexplained: Vec<(ServerId, u64)>,
     /// For a log that `recover` made.
     pub recovery: Option<RecoveryStatus>,
+    /// For a log that `init` made: the servers of the cluster file that it has not heard from, for
+    /// as long as it refuses unknown IDs because of them.
+    pub unheard: Vec<ServerId>,
 }
 
 #[cfg(test)]
@@ -73,7 +76,8 @@ mod tests {
         assert!(first.continues(None) && first.continues(Some(first)));
         assert!(successor.continues(Some(first)));
         assert!(!first.continues(Some(successor)));
-        assert!(!successor.continues(Some(Founding { nonce: 2, ..successor })));
+        let sibling = Founding { nonce: 2, ..successor };
+        assert!(!successor.continues(Some(sibling)) && sibling.continues(Some(successor)));
         assert!(!successor.continues(Some(Founding::first(8))));
         assert!(!Founding::first(0).continues(Some(Founding::LEGACY)));
     }

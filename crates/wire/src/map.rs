@@ -35,6 +35,15 @@ pub struct Member {
 }
 
 impl Member {
+    /// A voter's folder is on its server's first disk.
+    pub fn could_vote(&self) -> bool {
+        self.incarnations.first() != 0 && !self.draining
+    }
+
+    pub fn unregistered(location: Location) -> Member {
+        Member { location, incarnations: Incarnations::default(), fenced: false, draining: false }
+    }
+
     pub fn takes_writes(&self) -> bool {
         !self.fenced && !self.draining
     }
@@ -104,12 +113,10 @@ pub struct MapUpdate {
 impl ClusterMap {
     /// All that a configuration file knows: servers, and which of them voted at the founding.
     pub fn seed(multicast: Addr, servers: &[Location], voters: &[ServerId]) -> ClusterMap {
-        let incarnations = Incarnations::default();
-        let member = |location| Member { location, incarnations, fenced: false, draining: false };
         ClusterMap {
             version: 0,
             multicast,
-            members: servers.iter().map(|at| (at.server, member(*at))).collect(),
+            members: servers.iter().map(|at| (at.server, Member::unregistered(*at))).collect(),
             groups: BTreeMap::new(),
             founding: None,
             warrants: Vec::new(),

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, MapUpdate, Member, Outcome, Record,
-    RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement, Run, RunPage, Seat,
-    ServerId, Session, Space, Vitals,
+    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, MapUpdate, Member,
+    Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement, Run,
+    RunPage, Seat, ServerId, Session, Space, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -87,7 +87,10 @@ pub enum Message {
     /// From a server to a successor log, repeated: all its marked copies have been settled, and if
     /// `complete`, its unmarked ones too.
     Reported {
+        session: Session,
         complete: bool,
+        /// Servers that it knew of before, and that the successor's map lacks.
+        strangers: Vec<Location>,
     },
     /// The log has committed the end of the server's report.
     ReportTaken,

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, DiskNumber, Founding, Incarnations, MapUpdate, Retirable, Retirement, Seat, SeatId,
-    ServerId,
+    ClusterMap, DiskNumber, Founding, Incarnations, Location, MapUpdate, Retirable, Retirement,
+    Seat, SeatId, ServerId,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -13,6 +13,9 @@ use crate::{
 const COUNTER_BITS: u32 = 20;
 /// The same for the 64 bits of a seat's ID and of a follower's cursor.
 const WIDE_COUNTER_BITS: u32 = 48;
+
+/// The most servers that one [`RecoveryStep`] names, so that it fits in an entry of the log.
+pub const MAX_STEP_SERVERS: usize = 2048;
 
 /// A successor cannot know how far the counters of the log before it had come, because the disks
 /// that knew are lost. So each of its counters starts far beyond anything that log could reach.
@@ -30,6 +33,11 @@ impl Founding {
     /// Where this log's generations, sessions and incarnations start.
     pub fn counter_base(self) -> u32 {
         u32::from(self.recoveries) << COUNTER_BITS
+    }
+
+    /// Whether a session or an incarnation is well within the range that this log counts in.
+    pub fn could_have_counted_to(self, counter: u32) -> bool {
+        counter.checked_sub(self.counter_base()).is_some_and(|it| it < 1 << (COUNTER_BITS - 1))
     }
 
     /// The cursor before this log's first commit.
@@ -59,7 +67,7 @@ impl ClusterMap {
     }
 }
 
-/// Only an admin may ask these.
+/// Only an admin may ask these, except that a server may ask to `Inherit`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
     /// To a server or a voter, which needs no majority to answer.
@@ -83,6 +91,12 @@ pub enum RecoveryStep {
     Adopt { heard: Vec<ServerId> },
     /// These servers' disks are gone for good. Do not wait for them.
     DeclareLost(Vec<ServerId>),
+    /// The same for single disks of servers that run.
+    DeclareDisksLost(Vec<(ServerId, DiskNumber)>),
+    /// Whether there may be servers that the map does not name. While so, the log does not open.
+    DoubtCount(bool),
+    /// Wait for these servers too, which some map or cluster file names.
+    Introduce(Vec<Location>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +114,8 @@ pub enum RecoveryReply {
     Archive(ArchivePage),
     /// Nothing was inherited, because these have no valid signature.
     Unverified(Vec<Retirable>),
+    /// All were inherited but these, whose names have been free since.
+    Overtaken(Vec<Retirable>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,8 +151,25 @@ pub enum RecoveryStage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryStatus {
     pub stage: RecoveryStage,
-    /// Servers that are in touch and have not finished reporting.
+    /// Servers that are in touch, have not finished reporting, and are not waiting for others.
     pub reporting: Vec<ServerId>,
     /// Servers that are not in touch, have not reported and are not declared lost.
     pub unheard: Vec<ServerId>,
+    /// Configured disks that have failed or did not open, and are not declared lost.
+    pub missing_disks: Vec<(ServerId, DiskNumber)>,
+    /// The log waits for an admin to say how many servers there are.
+    pub count_is_in_doubt: bool,
+    /// Servers without which an earlier log opened. Their archives of retirements do not count.
+    pub outlived: Vec<ServerId>,
+}
+
+impl RecoveryStatus {
+    /// Whether every report is in, and the log is still shut because too few servers vote.
+    pub fn lacks_only_voters(&self) -> bool {
+        self.stage == RecoveryStage::AdoptingUnmarked
+            && self.reporting.is_empty()
+            && self.unheard.is_empty()
+            && self.missing_disks.is_empty()
+            && !self.count_is_in_doubt
+    }
 }

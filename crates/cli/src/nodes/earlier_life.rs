@@ -14,17 +14,17 @@ use chunkcast_wire::{
     Core, Location, Message, Outbox, Reply, Request, Role, ServerId, StreamEvent, StreamId, Time,
 };
 
-const MAX_SERVERS_ASKED: usize = 32;
+const MAX_ASKED_AT_ONCE: usize = 256;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
-/// A running server whose map shows that `file`'s server has registered with a log, if one answers.
+/// A running server whose map shows that `file`'s server has registered with a log, or that the
+/// cluster has been recovered, if one answers.
 pub fn witness(file: &ServerFile) -> Result<Option<ServerId>> {
     let (cluster, me) = (ClusterFile::load(&file.cluster)?, file.id);
     let key = file.key.clone().unwrap_or_else(|| keys::path(&cluster.keys, Role::Server(me)));
     let endpoint = Endpoint::bind(&cluster, &Credential::load(key)?, EndpointConfig::default())?;
-    // Voters come first in the file, and are the likeliest to have lost their disks as well.
-    let others = cluster.servers.iter().rev().filter(|at| at.server != me);
-    let unasked: Vec<Location> = others.take(MAX_SERVERS_ASKED).copied().collect();
+    // They are asked from the back. Voters come first, and are the likeliest to be empty as well.
+    let unasked = Vec::from_iter(cluster.servers.iter().copied().filter(|at| at.server != me));
     let (count, (tell, answers)) = (unasked.len(), mpsc::channel());
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
@@ -58,10 +58,12 @@ impl Core for Inquiry {
     ) {
         let remembers = match event {
             StreamEvent::Up { .. } => return,
-            StreamEvent::Message(Message::Reply { reply: Reply::Map(map), .. }) => map
-                .members
-                .iter()
-                .any(|it| it.location.server == self.me && !it.incarnations.is_empty()),
+            StreamEvent::Message(Message::Reply { reply: Reply::Map(map), .. }) => {
+                let me = map.members.iter().find(|it| it.location.server == self.me);
+                // A successor has forgotten which servers had registered with the lost log.
+                map.founding.is_some_and(|founding| founding.recoveries > 0)
+                    || me.is_some_and(|me| !me.incarnations.is_empty())
+            }
             _ => false,
         };
         for (_, server) in self.open.extract_if(.., |(open, _)| *open == stream) {
@@ -71,7 +73,9 @@ impl Core for Inquiry {
     }
 
     fn poll(&mut self, _: Time, out: &mut Outbox<Self::Effect>) -> Time {
-        for Location { server, addr, .. } in self.unasked.drain(..) {
+        while self.open.len() < MAX_ASKED_AT_ONCE
+            && let Some(Location { server, addr, .. }) = self.unasked.pop()
+        {
             let stream = out.net.open(addr);
             out.net.send(stream, Message::Request { number: 0, request: Request::Map });
             self.open.push((stream, server));

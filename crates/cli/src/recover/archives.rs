@@ -16,6 +16,8 @@ use super::census::{Census, ask_each};
 pub struct Inherited {
     /// Retirements that the log does not have, and would not take.
     pub unverified: BTreeSet<Retirable>,
+    /// Those that came after the log had opened, and would delete chunks.
+    pub overtaken: BTreeSet<Retirable>,
     pub unreadable: Vec<ServerId>,
 }
 
@@ -38,8 +40,9 @@ impl Archive {
 
 /// Nearly all disks have the same archive, so only one of each length and checksum is read. If it
 /// is damaged, the reading goes on from the same byte of an equal one.
-pub fn inherit(client: &Client, census: &Census) -> Result<Inherited> {
-    let archives = census.servers.iter().flat_map(|(&server, described)| {
+pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
+    let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
+    let archives = servers.flat_map(|(&server, described)| {
         described.disks.iter().map(move |&disk| Archive { server, addr: described.addr, disk })
     });
     let measured = ask_each(archives, |archive| {
@@ -73,27 +76,24 @@ pub fn inherit(client: &Client, census: &Census) -> Result<Inherited> {
                 });
             }
             for page in retirements.chunks(MAX_PAGE_RETIREMENTS) {
-                submit(client, page.to_vec(), &mut inherited.unverified)?;
+                submit(client, page.to_vec(), &mut inherited)?;
             }
         }
     }
     Ok(inherited)
 }
 
-fn submit(
-    client: &Client,
-    mut page: Vec<Retirement>,
-    unverified: &mut BTreeSet<Retirable>,
-) -> Result<()> {
+fn submit(client: &Client, mut page: Vec<Retirement>, inherited: &mut Inherited) -> Result<()> {
     match block_on(client.recovery(None, RecoveryRequest::Inherit(page.clone())))? {
         // A run that was retired under old keys may have been signed for again.
-        Reply::Done => page.iter().for_each(|it| _ = unverified.remove(&it.target)),
+        Reply::Done => page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target)),
+        Reply::Recovery(RecoveryReply::Overtaken(targets)) => inherited.overtaken.extend(targets),
         Reply::Recovery(RecoveryReply::Unverified(_)) if page.len() > 1 => {
             let second_half = page.split_off(page.len() / 2);
-            submit(client, page, unverified)?;
-            submit(client, second_half, unverified)?;
+            submit(client, page, inherited)?;
+            submit(client, second_half, inherited)?;
         }
-        Reply::Recovery(RecoveryReply::Unverified(targets)) => unverified.extend(targets),
+        Reply::Recovery(RecoveryReply::Unverified(targets)) => inherited.unverified.extend(targets),
         other => bail!("a voter gave an unexpected answer: {other:?}"),
     }
     Ok(())

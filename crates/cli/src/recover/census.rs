@@ -14,6 +14,9 @@ use crate::connection::run_tasks;
 use crate::exit::bad_input;
 use crate::output;
 
+/// Each takes a file descriptor, and its time to answer must not run while it waits for one.
+const MAX_ASKED_AT_ONCE: usize = 512;
+
 pub struct Census {
     /// The newest log that any server belongs to.
     pub founding: Founding,
@@ -31,12 +34,29 @@ pub struct Server {
     voter: Option<(Option<Founding>, u64)>,
 }
 
-/// Runs `ask` for all at once. There is at most one for each disk of the cluster.
+impl Server {
+    /// Whether its disks have never belonged to a log.
+    pub fn is_new(&self) -> bool {
+        self.map.founding.is_none()
+    }
+}
+
+/// Runs `ask` for many at once. The answers come in any order.
 pub fn ask_each<I, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     items: impl Iterator<Item = I>,
     ask: impl Fn(I) -> F,
 ) -> Vec<T> {
-    run_tasks(async { items.map(ask).collect::<JoinSet<_>>().join_all().await })
+    run_tasks(async {
+        let (mut open, mut answers) = (JoinSet::new(), Vec::new());
+        for item in items {
+            if open.len() == MAX_ASKED_AT_ONCE {
+                answers.extend(open.join_next().await.map(|it| it.expect("no task panics")));
+            }
+            open.spawn(ask(item));
+        }
+        answers.extend(open.join_all().await);
+        answers
+    })
 }
 
 /// `None` if nobody answers. A key that is refused is an error.
@@ -105,6 +125,20 @@ impl Census {
         Ok(Census { founding, map: ClusterMap { members, ..map }, servers })
     }
 
+    /// The map, with what `server` has heard since it was asked. A log that is replaced by force
+    /// may have been taking drains and new servers all the while.
+    pub fn map_as_of_now(&self, client: &Client, server: ServerId) -> Result<ClusterMap> {
+        let mut map = self.map.clone();
+        let reply = run_tasks(describe(client, self.servers[&server].addr))?;
+        if let Some(RecoveryReply::Server { map: newer, .. }) = reply
+            && newer.founding == map.founding
+            && newer.version > map.version
+        {
+            map.members.extend(newer.members.iter().map(|it| (it.location.server, *it)));
+        }
+        Ok(map)
+    }
+
     /// The server on which the successor starts, and whether it has a table to start from. A table
     /// holds only what was committed, so the one that has come furthest has all that any other has.
     pub fn choose_founder(&self) -> (ServerId, bool) {
@@ -112,7 +146,7 @@ impl Census {
             let (founding, applied) = server.voter?;
             // A voter that has had no leader since it was upgraded has no identity yet.
             let founding = founding.unwrap_or(Founding::LEGACY);
-            (founding.lineage == self.founding.lineage).then_some((founding.recoveries, applied))
+            (founding.lineage == self.founding.lineage).then_some((founding, applied))
         };
         let stays = |id| self.map.members.get(id).is_some_and(|member| !member.draining);
         let rank =
@@ -122,8 +156,8 @@ impl Census {
     }
 }
 
-fn age(map: &MapUpdate) -> (Option<u16>, u64) {
-    (map.founding.map(|founding| founding.recoveries), map.version)
+fn age(map: &MapUpdate) -> (Option<Founding>, u64) {
+    (map.founding, map.version)
 }
 
 fn describe_lineages(servers: &BTreeMap<ServerId, Server>) -> String {

@@ -1,26 +1,78 @@
 //! The part of `status` about data that the log cannot account for.
 
-use chunkcast_wire::{CustodyStatus, RecoveryStage, RecoveryStatus};
+use chunkcast_wire::{ClusterStatus, CustodyStatus, RecoveryStage, RecoveryStatus, ServerId};
 use indicatif::HumanCount;
 use serde_json::json;
 
 use crate::output;
 
+const NAMES_SHOWN_MAX: usize = 32;
+
 pub fn unfinished_recovery(status: &CustodyStatus) -> Option<&RecoveryStatus> {
     status.recovery.as_ref().filter(|recovery| recovery.stage != RecoveryStage::Complete)
 }
 
-/// One line for each kind of trouble, with its remedy.
-pub fn lines(status: &CustodyStatus) -> String {
-    let mut lines = Vec::new();
-    if let Some(RecoveryStatus { reporting, unheard, .. }) = unfinished_recovery(status) {
-        lines.push(format!(
-            "Recovery unknown IDs are refused while {} servers report and {} are unheard. \
-             `chunkcast recover` carries on, and names them",
-            reporting.len(),
-            unheard.len()
+pub fn missing_disks(status: &CustodyStatus) -> Vec<String> {
+    let disks = status.recovery.iter().flat_map(|recovery| &recovery.missing_disks);
+    disks.map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
+}
+
+fn names(servers: &[ServerId]) -> String {
+    let shown = output::list(servers.iter().take(NAMES_SHOWN_MAX));
+    match servers.len().saturating_sub(NAMES_SHOWN_MAX) {
+        0 => shown,
+        more => format!("{shown} and {more} more, which --json lists"),
+    }
+}
+
+/// What a new log waits for before it takes unknown IDs, and the remedy.
+pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
+    const REMEDY: &str = "or name what is gone for good with `chunkcast recover --lost`";
+    let status = &cluster.custody;
+    if !status.unheard.is_empty() {
+        return Some(format!(
+            "a new log cannot know that it is the first while it has not heard from {}. Start \
+             them, {REMEDY}",
+            names(&status.unheard)
         ));
     }
+    let recovery = unfinished_recovery(status)?;
+    let mut reasons = Vec::new();
+    if !recovery.reporting.is_empty() {
+        reasons.push(format!("{} have not finished reporting", names(&recovery.reporting)));
+    }
+    if !recovery.unheard.is_empty() {
+        reasons.push(format!(
+            "unheard, and may have a chunk's last copy: {}. Start them, {REMEDY}",
+            names(&recovery.unheard)
+        ));
+    }
+    if !recovery.missing_disks.is_empty() {
+        reasons.push(format!(
+            "failed or did not open, and may have a chunk's last copy: {}. Mend them and restart \
+             their servers, {REMEDY}",
+            output::list(missing_disks(status))
+        ));
+    }
+    if recovery.count_is_in_doubt {
+        reasons.push(format!(
+            "too few servers are left to know whether the cluster had more than these {0}. List \
+             any others in the cluster file, and give the count: `chunkcast recover --servers {0}`",
+            cluster.servers.len()
+        ));
+    }
+    if recovery.stage == RecoveryStage::InheritingRetirements {
+        reasons = vec!["`chunkcast recover` is at work, or must be run again".into()];
+    } else if recovery.lacks_only_voters() {
+        reasons.push(format!("too few servers vote so far. Start any that are down, {REMEDY}"));
+    }
+    Some(reasons.join("; "))
+}
+
+/// One line for each kind of trouble, with its remedy.
+pub fn lines(cluster: &ClusterStatus) -> String {
+    let (status, mut lines) = (&cluster.custody, Vec::new());
+    lines.extend(awaited(cluster).map(|it| format!("Waiting  unknown IDs are refused: {it}")));
     if !status.foreign.is_empty() {
         lines.push(format!(
             "Foreign  {} hold chunks of another founding, so nothing is listed or called not-found. \
@@ -41,9 +93,11 @@ pub fn lines(status: &CustodyStatus) -> String {
 pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
     let unexplained = status.unexplained.iter().map(|(at, count)| (at.to_string(), json!(count)));
     let unheard = status.recovery.iter().flat_map(|recovery| &recovery.unheard);
+    let unheard = unheard.chain(&status.unheard);
     json!({
         "recovering": unfinished_recovery(status).is_some(),
         "unheard_servers": unheard.map(ToString::to_string).collect::<Vec<_>>(),
+        "missing_disks": missing_disks(status),
         "founding": status.founding.map(|founding| founding.to_string()),
         "retirements": status.retirements,
         "foreign_servers": status.foreign.iter().map(ToString::to_string).collect::<Vec<_>>(),

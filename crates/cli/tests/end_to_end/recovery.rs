@@ -1,6 +1,7 @@
 //! `recover`, after the voters' disks are lost for good.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use serde_json::Value;
 
@@ -182,4 +183,207 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
         let old_folder = lab.data(&format!("server:{number}")).join("voter.removed");
         eventually("the old voter is set aside", || old_folder.exists());
     }
+}
+
+/// Writes until a chunk's holders are as wanted, and returns its ID. Each chunk's bytes are its ID.
+fn chunk_held_by(lab: &Lab, wanted: impl Fn(&[String]) -> bool) -> String {
+    (0..2000).map(|n| format!("run/{n}")).find(|id| wanted(&lab.put(id, id.as_bytes()))).unwrap()
+}
+
+#[track_caller]
+fn assert_neither_denied_nor_changed(lab: &Lab, id: &str) {
+    let read = lab.run(&format!("get {id} --timeout 2"));
+    assert!((4..=6).contains(&read.code) || read.stdout == id.as_bytes(), "{id}: {}", read.code);
+    assert_ne!(lab.feed(&format!("put {id} - --timeout 2"), b"other bytes").code, 0);
+}
+
+fn start_together(lab: &Lab, servers: impl Iterator<Item = u16>) {
+    std::thread::scope(|scope| {
+        for number in servers {
+            scope.spawn(move || lab.run(&format!("dev start . server:{number}")));
+        }
+    });
+}
+
+/// Of the holders, those that do not vote.
+fn beyond_the_voters(holders: &[String]) -> Vec<&str> {
+    holders.iter().map(String::as_str).filter(|&it| it > "server:4").collect()
+}
+
+#[test]
+fn one_server_that_is_switched_off_is_waited_for() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders) == ["server:7"]);
+    lab.kill("server:7");
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..5);
+    lab.run("recover --yes --timeout 3").fails(4, "server:7");
+    assert!(lab.run("status").ok().text().contains("last copy: server:7"));
+    assert_neither_denied_nor_changed(lab, &id);
+
+    start_together(lab, 7..8);
+    lab.await_status("it has reported", |status| status["custody"]["recovering"] == false);
+    lab.assert_holds(&id, id.as_bytes());
+}
+
+#[test]
+fn a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost() {
+    let lab = &Lab::up("--servers 5 --repair-after 600");
+    lab.run("dev down .").ok();
+    (0..5).for_each(|number| add_second_disk(lab, number));
+    lab.run("dev up .").ok();
+    let ids = Vec::from_iter((0..12).map(|n| format!("run/{n}")));
+    ids.iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
+    lab.run(&format!("dev fault . kill {}", names(0..5))).ok();
+    for number in 0..5 {
+        lose_log(lab, number);
+        set_second_disk(lab, number, false);
+    }
+    start_together(lab, 0..5);
+    lab.run("recover --yes").fails(4, "server:4/disk:1");
+    ids.iter().take(4).for_each(|id| assert_neither_denied_nor_changed(lab, id));
+
+    lab.run("recover --lost server:4/disk:0").fails(2, "not lost");
+    for number in 0..4 {
+        lab.kill(&format!("server:{number}"));
+        set_second_disk(lab, number, true);
+        start_together(lab, number..number + 1);
+    }
+    lab.await_status("one disk is left", |status| {
+        status["leader"].is_string()
+            && status["custody"]["missing_disks"] == Value::from(["server:4/disk:1"])
+    });
+    lab.run("get run/never --timeout 2").exits(4);
+    lab.run("recover --yes --lost server:4/disk:1").ok();
+    lab.run("get run/never").fails(3, "not-found");
+    ids.iter().for_each(|id| lab.assert_holds(id, id.as_bytes()));
+}
+
+fn add_second_disk(lab: &Lab, server: u16) {
+    let (config, disk) = (format!("server-{server}/server.toml"), format!("disk-{server}"));
+    let old = fs::read_to_string(lab.dir().join(&config)).unwrap();
+    let new = format!("more_data = [{:?}]\n{old}", lab.dir().join(disk));
+    fs::write(lab.dir().join(config), new).unwrap();
+}
+
+/// With a file in its place, the disk fails to open. The server must be stopped.
+fn set_second_disk(lab: &Lab, server: u16, works: bool) {
+    let [disk, aside] = ["disk", "aside"].map(|name| lab.dir().join(format!("{name}-{server}")));
+    if works && aside.exists() {
+        fs::remove_file(&disk).unwrap();
+        fs::rename(aside, disk).unwrap();
+    } else if !works && !aside.exists() {
+        fs::rename(&disk, aside).unwrap();
+        fs::write(disk, "").unwrap();
+    }
+}
+
+/// The server must be stopped. It keeps its chunks.
+fn lose_log(lab: &Lab, server: u16) {
+    let folder = lab.data(&format!("server:{server}")).join("voter");
+    if folder.exists() {
+        fs::remove_dir_all(folder).unwrap();
+    }
+}
+
+#[test]
+fn of_two_successors_one_yields() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| {
+        beyond_the_voters(holders).is_empty() && holders.contains(&"server:4".into())
+    });
+    lab.run(&format!("dev fault . kill {}", names(4..8))).ok();
+    lab.run(&format!("dev fault . wipe {}", names(0..4))).ok();
+    start_together(lab, 4..5);
+    lab.run("recover --yes --timeout 3").exits(4);
+    lab.kill("server:4");
+    start_together(lab, (0..4).chain(5..8));
+    lab.run("recover --yes --timeout 3");
+
+    start_together(lab, 4..5);
+    lab.await_status("all eight are in one log", |status| {
+        status["custody"]["recovering"] == false
+            && status["servers"].as_array().unwrap().iter().all(|server| server["up"] == true)
+    });
+    lab.assert_holds(&id, id.as_bytes());
+}
+
+#[test]
+fn init_is_refused_beside_a_recovered_cluster() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    lab.run(&format!("recover --yes --timeout 3 --lost {}", names(0..5))).ok();
+    lab.run("init server-0/server.toml").fails(2, "only for a new cluster");
+}
+
+#[test]
+fn a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off() {
+    let lab = &Lab::up("--servers 9 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).len() >= 2);
+    lab.run(&format!("dev fault . kill {}", names(5..9))).ok();
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
+    start_together(lab, 0..5);
+    lab.await_status("the new log runs", |status| status["servers"][0]["up"] == true);
+    assert_neither_denied_nor_changed(lab, &id);
+    assert!(lab.run("status").ok().text().contains("has not heard from server:5, server:6"));
+
+    start_together(lab, 5..9);
+    lab.await_status("they are foreign", |status| status["health"] == "foreign-servers");
+    assert_neither_denied_nor_changed(lab, &id);
+}
+
+#[test]
+fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
+    let lab = &Lab::up("--servers 6 --repair-after 600");
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..5);
+    lab.run("recover --yes").fails(4, "--servers 6");
+    lab.run("recover --yes").fails(4, "--servers 6");
+    lab.run("get run/never --timeout 2").exits(4);
+    lab.run("recover --servers 9").fails(2, "cluster file");
+    lab.run("recover --servers 6").ok();
+    lab.run("get run/never").fails(3, "not-found");
+}
+
+/// Three voters are only cut off, `recover` is run with `options`, and their log retires `run`.
+fn retire_behind_a_cut(options: &str) -> Lab {
+    let lab = Lab::up("--servers 8 --repair-after 600");
+    (0..8).for_each(|n| drop(lab.put(&format!("run/{n}"), b"frame")));
+    lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
+    lab.run(&format!("recover --yes --timeout 3 {options}"));
+    eventually("the old log retires the run", || {
+        lab.feed_at("writer:1", "retire run --yes", b"").code == 0
+    });
+    let archive = lab.data("server:0").join("chunks/retirements");
+    eventually("a server has archived that", || archive.exists());
+    lab
+}
+
+fn await_all_reports(lab: &Lab) {
+    lab.await_status("every server is in the new log", |status| {
+        status["custody"]["recovering"] == false
+            && status["custody"]["founding"].as_str().is_some_and(|it| !it.contains(".0."))
+            && status["servers"].as_array().unwrap().iter().all(|server| server["up"] == true)
+    });
+}
+
+#[test]
+fn a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals() {
+    let lab = &retire_behind_a_cut("");
+    lab.run("dev heal .").ok();
+    await_all_reports(lab);
+    lab.run("get run/0").fails(8, "retired");
+    lab.feed("put run/new -", b"frame").fails(8, "retired");
+}
+
+#[test]
+fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks() {
+    let lab = &retire_behind_a_cut(&format!("--lost {}", names(0..3)));
+    lab.put("run/new", b"frame");
+    lab.run("dev heal .").ok();
+    await_all_reports(lab);
+    lab.assert_holds("run/new", b"frame");
+    lab.run("recover --yes --force").ok();
+    lab.assert_holds("run/new", b"frame");
 }

@@ -45,7 +45,8 @@ pub struct Allowance {
 impl Allowance {
     fn check(self, form: u8, len: usize) -> Result<(), FrameError> {
         let allowed = match (form, self.role) {
-            (ENCODED, Role::Server(_)) => len <= SERVER_MESSAGE_BYTES_MAX,
+            // An admin sends the whole map, in `recover`.
+            (ENCODED, Role::Server(_) | Role::Admin) => len <= SERVER_MESSAGE_BYTES_MAX,
             (ENCODED, _) => len <= CLIENT_MESSAGE_BYTES_MAX,
             (BULK, Role::Server(_)) => self.accepted && (8..=8 + MAX_CHUNK_BYTES).contains(&len),
             _ => false,
@@ -202,7 +203,7 @@ impl SendQueue {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::ServerId;
+    use chunkcast_wire::{ClusterMap, Location, ServerId};
 
     use super::*;
 
@@ -245,6 +246,15 @@ mod tests {
             assert_eq!(deframer.next(&mut &head(form, len)[..]).is_ok(), allowed);
             assert!(deframer.frame.capacity() <= 20);
         }
+    }
+
+    #[test]
+    fn an_admin_can_send_a_map_with_every_name_that_there_can_be() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let at = |number| Location { server: ServerId(number), rack: number, addr };
+        let map = ClusterMap::seed(addr, &Vec::from_iter((0..=u16::MAX).map(at)), &[]);
+        let admin = Allowance { role: Role::Admin, accepted: false };
+        assert_eq!(SendQueue::new(admin).push(Message::Map(map.whole())), Ok(()));
     }
 
     #[test]

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::{
-    CustodyStatus, Founding, RecoveryStage, Retirable, Retirement, Run, ServerId,
-};
+use chunkcast_wire::{CustodyStatus, Founding, Retirable, Retirement, Run, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -40,7 +38,7 @@ impl Ledger {
     /// Whether an ID with no record here may be called `not-found`. A server of another founding is
     /// evidence that the cluster has acknowledged chunks of which this log knows nothing.
     pub fn knows_every_chunk(&self) -> bool {
-        self.custody.foreign.is_empty() && self.recovery_stage() == RecoveryStage::Complete
+        self.custody.foreign.is_empty() && self.takes_new_ids()
     }
 
     pub fn is_foreign(&self, server: ServerId) -> bool {
@@ -55,7 +53,8 @@ impl Ledger {
         CustodyStatus {
             founding: self.founding(),
             retirements: self.custody.retirements,
-            recovery: self.custody.recovery.as_ref().map(Recovery::status),
+            recovery: self.recovery_status(),
+            unheard: self.awaited_at_founding(),
             foreign: self.custody.foreign.iter().copied().collect(),
             unexplained: self.custody.unexplained.iter().map(|(&at, &count)| (at, count)).collect(),
         }

@@ -1,33 +1,38 @@
 //! The rule of a successor log, while it learns from the servers what the lost log had committed.
 //!
-//! Every acknowledged chunk had copies on three servers. So once fewer than three servers have yet
-//! to report, each acknowledged chunk has been reported or has lost a copy with a disk. Until then,
-//! an ID with no record may be one that only the missing servers hold: it is not called
-//! `not-found`, and no other bytes may take it.
+//! Disks are lost already, so any one server, or any one of its disks, may have the last copy of a
+//! chunk. Until each has reported or an admin has declared it lost, an ID with no record is not
+//! called `not-found`, and no other bytes may take it.
 //!
-//! The same count keeps two logs from being live. A server that has reported never hears the old
-//! log again, and the old log can commit nothing with fewer than three servers.
+//! The same rule keeps two logs from being open. A server that has reported never hears an earlier
+//! log again, and stops that log's voter if it has one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use chunkcast_wire::{
-    ChunkId, ClaimKind, ClusterMap, Founding, Holder, Outcome, Placement, REPLICAS, RecoveryStage,
-    RecoveryStatus, RecoveryStep, ServerId,
+    ChunkId, ClaimKind, ClusterMap, DiskState, Founding, Holder, Location, MAX_DISKS, Member,
+    Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep, Registration,
+    Retirable, ServerId, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
 use super::custody::Custody;
+use super::opening::Opening;
 use super::{Counters, Ledger, tell};
+use crate::account::Account;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records};
+
+/// With so many voters, no one or two servers that are cut off are a majority.
+const VOTERS_TO_OPEN: usize = VOTERS - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Recovery {
     stage: RecoveryStage,
-    /// The servers that have not finished reporting, unless they were declared lost.
+    /// The servers that have not finished reporting.
     owing: BTreeMap<ServerId, Owes>,
-    /// Those of them that are in touch. However few they are, the log waits for them.
+    /// Those of them that are in touch, and have something left that they can report.
     awaited: BTreeSet<ServerId>,
 }
 
@@ -46,8 +51,12 @@ impl Recovery {
         self.servers_owing(at_least).any(|server| self.awaited.contains(server))
     }
 
-    fn has_heard_enough_of(&self, at_least: Owes) -> bool {
-        !self.awaits(at_least) && self.servers_owing(at_least).count() < REPLICAS
+    fn has_heard_enough_of(&self, at_least: Owes, opening: Option<&Opening>) -> bool {
+        let mut owing = self.servers_owing(at_least);
+        match opening {
+            Some(it) => !it.count_is_in_doubt && owing.all(|server| it.lost.contains(server)),
+            None => !self.awaits(at_least) && owing.count() < REPLICAS,
+        }
     }
 
     /// Before the servers in touch have reported, every chunk looks short of copies.
@@ -58,11 +67,6 @@ impl Recovery {
             RecoveryStage::AdoptingUnmarked => !self.awaits(Owes::UnmarkedCopies),
             RecoveryStage::Complete => true,
         }
-    }
-
-    pub fn status(&self) -> RecoveryStatus {
-        let (reporting, unheard) = self.owing.keys().partition(|it| self.awaited.contains(it));
-        RecoveryStatus { stage: self.stage, reporting, unheard }
     }
 }
 
@@ -76,6 +80,10 @@ impl Ledger {
         let owing = seed.members.keys().map(|&server| (server, Owes::AllCopies)).collect();
         let stage = RecoveryStage::InheritingRetirements;
         let recovery = Some(Recovery { stage, owing, awaited: BTreeSet::new() });
+        let Opening { mut outlived, count_is_in_doubt, .. } =
+            self.opening.take().unwrap_or_default();
+        let opened = self.custody.recovery.iter().filter(|it| it.stage == RecoveryStage::Complete);
+        outlived.extend(opened.flat_map(|it| it.owing.keys()));
         let Counters { chunks, bytes, .. } = self.counters;
         let mut successor = Ledger {
             counters: Counters {
@@ -86,6 +94,7 @@ impl Ledger {
             },
             ever_flagged: true,
             custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
+            opening: Some(Opening { outlived, count_is_in_doubt, ..Opening::default() }),
             ..Ledger::found(seed)
         };
         // Servers have the seed as version 1, and the groups may just have been planned anew.
@@ -102,20 +111,80 @@ impl Ledger {
         self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
     }
 
-    /// Whether [`Command::Reported`](crate::Command::Reported) would tell the log anything.
+    pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
+        let (recovery, none) = (self.custody.recovery.as_ref()?, Opening::default());
+        let Opening { lost, missing_disks, outlived, count_is_in_doubt, .. } =
+            self.opening.as_ref().unwrap_or(&none);
+        let owing = recovery.owing.keys().filter(|server| !lost.contains(server));
+        let (mut reporting, mut unheard): (Vec<_>, Vec<_>) =
+            owing.partition(|server| recovery.awaited.contains(server));
+        let is_held_up = recovery.stage == RecoveryStage::AdoptingCommitted;
+        reporting.retain(|server| !is_held_up || recovery.owing[server] == Owes::AllCopies);
+        unheard.retain(|&server| !self.lacks_a_disk(server) || !self.session(server).1);
+        let missing_disks = missing_disks.iter().filter(|(server, _)| !lost.contains(server));
+        Some(RecoveryStatus {
+            stage: recovery.stage,
+            reporting,
+            unheard,
+            missing_disks: missing_disks.copied().collect(),
+            count_is_in_doubt: *count_is_in_doubt,
+            outlived: outlived.iter().copied().collect(),
+        })
+    }
+
+    pub fn owes_report(&self, server: ServerId) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|it| it.owing.contains_key(&server))
+    }
+
+    /// Whether [`Command::Report`](crate::Command::Report) would tell the log anything.
     pub fn lacks_report(&self, server: ServerId, complete: bool) -> bool {
-        let owes = self.custody.recovery.as_ref().and_then(|recovery| recovery.owing.get(&server));
-        owes.is_some_and(|&owes| complete || owes == Owes::AllCopies)
+        self.custody.recovery.as_ref().is_some_and(|recovery| match recovery.owing.get(&server) {
+            Some(_) if self.lacks_a_disk(server) => recovery.awaited.contains(&server),
+            owes => owes.is_some_and(|&owes| complete || owes == Owes::AllCopies),
+        })
+    }
+
+    fn lacks_a_disk(&self, server: ServerId) -> bool {
+        let disks = (server, 0)..=(server, u8::MAX);
+        self.opening.as_ref().is_some_and(|it| it.missing_disks.range(disks).next().is_some())
+    }
+
+    /// Whether retirements that only this server has archived may still be in force. They are not
+    /// if an earlier log has opened without them, and so called their names free.
+    pub fn inherits_from(&self, server: ServerId) -> bool {
+        let is_outlived = self.opening.as_ref().is_some_and(|it| it.outlived.contains(&server));
+        self.owes_report(server) && !is_outlived
+    }
+
+    /// Whether it is too late to inherit this retirement, because the log is open and has chunks
+    /// under the name.
+    pub fn has_overtaken(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
+        Ok(self.recovery_stage() == RecoveryStage::Complete && records.totals(target)?.chunks > 0)
     }
 
     pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {
-        match step {
-            RecoveryStep::Adopt { .. } => {
+        let is_over = self.recovery_stage() == RecoveryStage::Complete;
+        match (step, &self.opening) {
+            (RecoveryStep::Adopt { .. }, _) => {
                 self.recovery_stage() > RecoveryStage::InheritingRetirements
             }
-            RecoveryStep::DeclareLost(servers) => {
-                !servers.iter().any(|&it| self.lacks_report(it, true) || self.is_foreign(it))
+            (RecoveryStep::DeclareLost(servers), opening) => servers.iter().all(|&server| {
+                let is_lost = |it: &Opening| {
+                    it.lost.contains(&server) || !self.map().members.contains_key(&server)
+                };
+                !self.is_foreign(server)
+                    && opening.as_ref().map_or(!self.owes_report(server), is_lost)
+            }),
+            (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
+                disks.iter().all(|disk| opening.lost_disks.contains(disk))
             }
+            (RecoveryStep::DoubtCount(doubt), Some(opening)) => {
+                is_over || opening.count_is_in_doubt == *doubt
+            }
+            (RecoveryStep::Introduce(servers), _) => {
+                is_over || servers.iter().all(|at| self.map().members.contains_key(&at.server))
+            }
+            (RecoveryStep::DeclareDisksLost(_) | RecoveryStep::DoubtCount(_), None) => true,
         }
     }
 
@@ -129,26 +198,119 @@ impl Ledger {
         self.founding().map_or(0, Founding::counter_base)
     }
 
-    pub(super) fn take_step(&mut self, step: RecoveryStep) {
-        if let RecoveryStep::DeclareLost(servers) = &step {
-            self.custody.foreign.retain(|server| !servers.contains(server));
+    /// The account of a server that has yet to register. Two successors of one log count from the
+    /// same base, so a server that comes from the other goes on from where it was there.
+    pub(super) fn first_account(&self, request: &Registration) -> Account {
+        let base = self.counter_base();
+        let mut account = Account { session: base, last_incarnation: base, ..Account::default() };
+        if let Some(founding) = self.founding().filter(|_| self.opening.is_some() && base > 0) {
+            let of_sibling = |&counter: &u32| founding.could_have_counted_to(counter);
+            let incarnations = request.disks.iter().flatten().map(|disk| disk.incarnation);
+            account.session = Some(request.replaces).filter(of_sibling).unwrap_or(base);
+            account.last_incarnation = incarnations.filter(of_sibling).fold(base, u32::max);
         }
-        self.change_recovery(|recovery| match step {
-            RecoveryStep::Adopt { heard } => {
+        account
+    }
+
+    pub(super) fn on_registered(
+        &mut self,
+        server: ServerId,
+        is_new: bool,
+        disks: &[Option<DiskState>],
+    ) {
+        if let Some(opening) = &mut self.opening {
+            opening.unheard.remove(&server);
+            opening.lost.remove(&server);
+            opening.missing_disks.retain(|&(owner, _)| owner != server);
+            if let Some(recovery) = &mut self.custody.recovery {
+                recovery.owing.extend(is_new.then_some((server, Owes::AllCopies)));
+                let owed = if recovery.owing.contains_key(&server) { MAX_DISKS } else { 0 };
+                let failed = (0..).zip(disks).take(owed).filter(|(_, disk)| disk.is_none());
+                let failed = failed.map(|(number, _)| (server, number));
+                opening.missing_disks.extend(failed.filter(|it| !opening.lost_disks.contains(it)));
+            }
+        }
+        self.set_in_touch(server, true);
+    }
+
+    pub(super) fn take_step(&mut self, step: RecoveryStep) {
+        let is_over = self.recovery_stage() == RecoveryStage::Complete;
+        match (step, &mut self.opening) {
+            (RecoveryStep::Adopt { heard }, _) => self.change_recovery(|recovery| {
                 recovery.stage = recovery.stage.max(RecoveryStage::AdoptingCommitted);
                 recovery.awaited.extend(heard);
+            }),
+            (RecoveryStep::DeclareLost(servers), _) => self.declare_lost(&servers),
+            (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
+                opening.lost_disks.extend(&disks);
+                let missed = disks.into_iter().filter(|disk| opening.missing_disks.remove(disk));
+                for (server, _) in Vec::from_iter(missed) {
+                    self.set_in_touch(server, self.session(server).1);
+                }
             }
-            RecoveryStep::DeclareLost(servers) => {
-                recovery.owing.retain(|server, _| !servers.contains(server));
+            (RecoveryStep::DoubtCount(doubt), Some(opening)) if !is_over => {
+                opening.count_is_in_doubt = doubt;
+                self.review_recovery();
+            }
+            (RecoveryStep::Introduce(servers), _) if !is_over => self.introduce(servers),
+            _ => {}
+        }
+    }
+
+    fn declare_lost(&mut self, servers: &[ServerId]) {
+        let members = &self.atlas.map().members;
+        for server in servers {
+            self.custody.foreign.remove(server);
+            if let Some(opening) = self.opening.as_mut().filter(|_| members.contains_key(server)) {
+                opening.unheard.remove(server);
+                opening.lost.insert(*server);
+            }
+        }
+        let forgets = self.opening.is_none();
+        self.change_recovery(|recovery| {
+            for server in servers {
+                recovery.awaited.remove(server);
+                if forgets {
+                    recovery.owing.remove(server);
+                }
             }
         });
     }
 
+    fn introduce(&mut self, servers: Vec<Location>) {
+        for location in servers {
+            if !self.map().members.contains_key(&location.server) {
+                self.set_member(Member::unregistered(location));
+                self.change_recovery(|it| _ = it.owing.insert(location.server, Owes::AllCopies));
+            }
+        }
+    }
+
+    /// A report that leaves out a disk does not count. The server makes another when it is back.
     pub(super) fn on_reported(&mut self, server: ServerId, complete: bool) {
+        if self.lacks_a_disk(server) {
+            return self.set_in_touch(server, false);
+        }
+        if let Some(opening) = self.opening.as_mut().filter(|_| complete) {
+            opening.outlived.remove(&server);
+        }
         self.change_recovery(|recovery| match recovery.owing.get_mut(&server) {
             Some(owes) if !complete => *owes = Owes::UnmarkedCopies,
             _ => drop(recovery.owing.remove(&server)),
         });
+    }
+
+    /// Whether the seats are as many as the log needs to open, or as its servers allow.
+    fn has_enough_voters(&self) -> bool {
+        let Some(Opening { lost, .. }) = &self.opening else { return true };
+        let members = self.map().members.iter();
+        let could_vote = members.filter(|(server, it)| it.could_vote() && !lost.contains(server));
+        let voters = self.map().seats.iter().filter(|seat| seat.joining.is_none()).count();
+        voters >= could_vote.take(VOTERS_TO_OPEN).count()
+    }
+
+    pub(super) fn review_recovery(&mut self) {
+        self.change_recovery(|_| {});
     }
 
     /// A server is waited for from its registration until it is fenced.
@@ -161,18 +323,24 @@ impl Ledger {
 
     fn change_recovery(&mut self, change: impl FnOnce(&mut Recovery)) {
         use RecoveryStage::{AdoptingCommitted, AdoptingUnmarked, Complete};
-        let Some(recovery) = &mut self.custody.recovery else { return };
+        let Some(mut recovery) = self.custody.recovery.take() else { return };
         let allowed_healing = recovery.allows_healing();
-        change(recovery);
+        change(&mut recovery);
         recovery.awaited.retain(|server| recovery.owing.contains_key(server));
-        if recovery.stage == AdoptingCommitted && recovery.has_heard_enough_of(Owes::AllCopies) {
+        let opening = self.opening.as_ref();
+        if recovery.stage == AdoptingCommitted
+            && recovery.has_heard_enough_of(Owes::AllCopies, opening)
+        {
             recovery.stage = AdoptingUnmarked;
         }
-        if recovery.stage == AdoptingUnmarked && recovery.has_heard_enough_of(Owes::UnmarkedCopies)
+        if recovery.stage == AdoptingUnmarked
+            && recovery.has_heard_enough_of(Owes::UnmarkedCopies, opening)
+            && self.has_enough_voters()
         {
             recovery.stage = Complete;
         }
         self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
+        self.custody.recovery = Some(recovery);
     }
 
     /// Settles a [`ClaimKind::Inherited`] on an ID that has no record.

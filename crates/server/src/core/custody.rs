@@ -48,7 +48,13 @@ impl ServerCore {
 
     /// Call only with a session.
     pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
-        if let Some(request) = self.retirements.take_request(now, self.attachment.route_changes()) {
+        let request = match self.reporting.handover.poll(now, &mut self.jobs) {
+            None if self.reporting.handover.is_done() => {
+                self.retirements.take_request(now, self.attachment.route_changes())
+            }
+            request => request,
+        };
+        if let Some(request) = request {
             net.send(route, request);
         }
         self.send_report_progress(now, route, net);

@@ -39,6 +39,7 @@ pub enum Purpose {
         stream: StreamId,
         number: u64,
     },
+    Handover(u64),
     Standing(DiskNumber),
     Identity(DiskNumber),
     Map,

@@ -5,13 +5,16 @@
 //! record. The copies that are marked committed come first. The others are claimed all along, but
 //! the log leaves them pending until no marked rival can appear.
 
+use std::collections::BTreeMap;
+
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    MapUpdate, Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, StreamId,
-    Time,
+    Location, MAX_STEP_SERVERS, MapUpdate, Member, Message, NetOut, RecoveryReply, RecoveryRequest,
+    Refusal, Reply, ServerId, StreamId, Time,
 };
 
+use super::handover::Handover;
 use super::jobs::Purpose;
 use super::patrol::Errand;
 use super::{ServerCore, ServerEffect};
@@ -24,8 +27,18 @@ pub struct Reporting {
     marked_are_settled: bool,
     send_at: Time,
     open_archive_reads: usize,
+    pub handover: Handover,
+    /// Every server that the cluster file or a map has named. A successor may lack some of them, if
+    /// nobody who knew of them answered `recover`.
+    known: BTreeMap<ServerId, Location>,
     /// For the shell.
     pub effect: Option<ServerEffect>,
+}
+
+impl Reporting {
+    pub fn remember<'a>(&mut self, members: impl Iterator<Item = &'a Member>) {
+        self.known.extend(members.map(|member| (member.location.server, member.location)));
+    }
 }
 
 impl ServerCore {
@@ -42,7 +55,8 @@ impl ServerCore {
             _ if self.disks.is_broken() => Reply::Refused(Refusal::Unavailable),
             RecoveryRequest::Describe => {
                 let founding = self.standings.founding();
-                let map = MapUpdate { founding, ..self.attachment.map().whole() };
+                let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
+                map.members.extend(self.strangers().map(Member::unregistered));
                 Reply::Recovery(RecoveryReply::Server { map, disks: self.standings.disks() })
             }
             RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),
@@ -123,6 +137,7 @@ impl ServerCore {
     pub(super) fn begin_report_if_owed(&mut self) {
         if self.standings.owes_report() {
             self.reporting.marked_are_settled = false;
+            self.reporting.handover.begin(self.standings.disks());
             self.patrol.abandon_walk();
             self.copies.begin_report(&mut self.jobs);
         }
@@ -130,7 +145,8 @@ impl ServerCore {
 
     /// The walk that the log is waiting for, if any.
     pub(super) fn report_errand(&self) -> Option<Errand> {
-        let is_due = self.standings.owes_report() && !self.reporting.marked_are_settled;
+        let Reporting { marked_are_settled, handover, .. } = &self.reporting;
+        let is_due = self.standings.owes_report() && handover.is_done() && !marked_are_settled;
         self.registrar.lapses().filter(|_| is_due).map(|lapses| Errand::Report { lapses })
     }
 
@@ -138,13 +154,24 @@ impl ServerCore {
         self.reporting.marked_are_settled = true;
     }
 
-    /// Call only with a session.
+    /// The servers that the successor has yet to be told of.
+    pub(super) fn strangers(&self) -> impl Iterator<Item = Location> {
+        let (members, owes) = (&self.attachment.map().members, self.standings.owes_report());
+        let known = self.reporting.known.values().take_while(move |_| owes);
+        known.filter(|at| !members.contains_key(&at.server)).copied()
+    }
+
     pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
-        let reporting = &mut self.reporting;
-        if self.standings.owes_report() && reporting.marked_are_settled && now >= reporting.send_at
+        let Reporting { marked_are_settled, send_at, .. } = self.reporting;
+        if let Some(session) = self.registrar.session()
+            && self.standings.owes_report()
+            && marked_are_settled
+            && now >= send_at
         {
-            reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
-            net.send(route, Message::Reported { complete: !self.copies.has_unsettled_inherited() });
+            self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
+            let complete = !self.copies.has_unsettled_inherited();
+            let strangers = self.strangers().take(MAX_STEP_SERVERS).collect();
+            net.send(route, Message::Reported { session, complete, strangers });
         }
     }
 

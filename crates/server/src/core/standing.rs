@@ -66,7 +66,7 @@ impl Standings {
         let standing = |disk: &Recovered| Standing { founding: founding_of(disk), ..disk.standing };
         let saved: BTreeMap<_, _> = opened.map(|(number, it)| (number, standing(it))).collect();
         let bound = || saved.values().filter(|disk| disk.founding.is_some());
-        let founding = bound().filter_map(|it| it.founding).max_by_key(|it| it.recoveries);
+        let founding = bound().filter_map(|it| it.founding).max();
         let reported =
             founding.is_some() && bound().all(|it| it.founding == founding && it.reported);
         let swept = |disk: &Standing| if disk.founding == founding { disk.swept } else { 0 };

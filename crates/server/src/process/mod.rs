@@ -223,7 +223,7 @@ fn check_one_lineage(
     let disks = [&file.data].into_iter().chain(&file.more_data).zip(stores);
     let bound: Vec<_> =
         disks.filter_map(|(path, it)| Some((path, founding_of(&it.as_ref()?.1)?))).collect();
-    let Some(&(path, newest)) = bound.iter().max_by_key(|(_, it)| it.recoveries) else {
+    let Some(&(path, newest)) = bound.iter().max_by_key(|(_, founding)| founding) else {
         return Ok(());
     };
     match bound.iter().find(|&&(_, founding)| !newest.continues(Some(founding))) {

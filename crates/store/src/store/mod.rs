@@ -73,6 +73,7 @@ pub(crate) enum Errand {
     SaveMap(Bytes),
     SaveScrubCursor(Chunk),
     ReadArchive { offset: u64 },
+    ClearArchive,
     SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
     Measure,
 }
@@ -98,6 +99,7 @@ impl From<Job> for Task {
             Job::SaveScrubCursor(chunk) => Task::Errand(Errand::SaveScrubCursor(chunk)),
             Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
             Job::ReadArchive { offset } => Task::Errand(Errand::ReadArchive { offset }),
+            Job::ClearArchive => Task::Errand(Errand::ClearArchive),
             Job::SaveStanding { standing, first, retirements } => {
                 Task::Errand(Errand::SaveStanding { standing, first, retirements })
             }
@@ -167,6 +169,11 @@ impl Store {
                     None
                 });
                 page.map(Done::Archive).ok_or(Failure::Damaged)
+            }
+            Errand::ClearArchive => {
+                self.check_writable()?;
+                let cleared = crate::lock(&self.standing).clear_archive(&*self.disk);
+                cleared.map(|()| Done::Saved).map_err(|e| self.fail_unless_full(e))
             }
             Errand::SaveStanding { standing, first, retirements } => {
                 self.check_writable()?;

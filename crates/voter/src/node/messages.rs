@@ -6,12 +6,12 @@ use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::{LIVENESS_REPORT_COVERS, VOTER_ABSENT};
 use chunkcast_wire::{
-    ClusterStatus, Healing, Message, NetOut, Refusal, Reply, Request, Requester, Role, ServerId,
-    ServerStatus, StreamEvent, StreamId, Time,
+    ClusterStatus, Healing, Message, NetOut, RecoveryRequest, Refusal, Reply, Request, Requester,
+    Role, ServerId, ServerStatus, StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
-use crate::council::{Council, Lane};
+use crate::council::{Allegiance, Council, Lane};
 use crate::queries::Asker;
 
 /// How many replaced copies a server is reminded of in answer to one ping.
@@ -140,8 +140,8 @@ impl VoterCore {
                     self.share_spaces(now, net);
                 }
             }
-            (Message::Reported { complete }, Role::Server(server)) => {
-                self.on_reported(server, complete, net)
+            (Message::Reported { session, complete, strangers }, Role::Server(server)) => {
+                self.on_reported((server, session), complete, strangers, net)
             }
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(Council::Warrants(founding, warrants)) => {
@@ -168,6 +168,12 @@ impl VoterCore {
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
+            Request::Recovery(RecoveryRequest::Inherit(page))
+                if let Role::Server(server) = role
+                    && self.queries.has_room(asker) =>
+            {
+                return self.on_archive_page(asker, server, page, net);
+            }
             Request::Drain { .. }
             | Request::Retire(_)
             | Request::FindRetirable(_)
@@ -223,6 +229,19 @@ impl VoterCore {
         }
     }
 
+    /// A voter that does not know its log's identity yet may follow this one. But if it leads, or
+    /// wants to, with less than this one has applied, then it is of a new log.
+    fn is_of_another_log(&self, stream: StreamId, council: &Council) -> bool {
+        let ledger = &self.machine.ledger;
+        match (ledger.founding(), self.guests.allegiance(stream), council) {
+            (Some(ours), Some(Allegiance::To(theirs)), _) => ours != theirs,
+            (Some(_), Some(Allegiance::Unknown { last_index }), Council::Raft(message)) => {
+                last_index < ledger.index() && message.claims_the_lead()
+            }
+            _ => false,
+        }
+    }
+
     fn on_council(
         &mut self,
         now: Time,
@@ -234,6 +253,8 @@ impl VoterCore {
         let leads = self.replica.leader() == Some(from);
         let seated = leads || self.replica.seats().all().any(|(_, server)| server == from);
         match council {
+            Council::Belongs(allegiance) => self.guests.set_allegiance(stream, allegiance),
+            _ if self.is_of_another_log(stream, &council) => {}
             Council::Hello(addr, lane) => {
                 self.peers.on_hello(from, addr);
                 if lane == Lane::Control {
@@ -252,9 +273,11 @@ impl VoterCore {
                     self.guests.expel(stream, net);
                 }
             }
-            Council::Retire(retirement) if seated && self.replica.is_leader() => {
-                if self.config.verifier.verify(&retirement) {
-                    self.pass_on_retirement(now, retirement, net);
+            Council::Retire(ref retirement) | Council::Inherit(ref retirement)
+                if seated && self.replica.is_leader() =>
+            {
+                if self.config.verifier.verify(retirement) {
+                    self.pass_on_retirement(now, council, net);
                 } else {
                     tracing::error!(%from, "a voter passed on a retirement that no admin signed");
                 }

@@ -3,8 +3,9 @@
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Message, NetOut, RecoveryReply, RecoveryRequest, Refusal, Reply, Request, ServerId, StreamId,
-    Time,
+    Location, MAX_PAGE_RETIREMENTS, MAX_STEP_SERVERS, Message, NetOut, RecoveryReply,
+    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session,
+    StreamId, Time,
 };
 
 use super::VoterCore;
@@ -56,10 +57,46 @@ impl VoterCore {
         self.queries.await_majority(asker, Request::Recovery(request));
     }
 
-    pub(super) fn on_reported(&mut self, server: ServerId, complete: bool, net: &mut NetOut) {
-        if self.machine.ledger.lacks_report(server, complete) {
-            self.intake.push(&Command::Reported { server, complete });
-        } else if complete && self.can_serve() {
+    /// A server hands over its archive before it reports. It keeps what has no valid signature, so
+    /// that `recover` can name it.
+    pub(super) fn on_archive_page(
+        &mut self,
+        asker: Asker,
+        server: ServerId,
+        mut page: Vec<Retirement>,
+        net: &mut NetOut,
+    ) {
+        let (ledger, records) = (&self.machine.ledger, &self.machine.records);
+        if ledger.session(server).0 == 0 || page.len() > MAX_PAGE_RETIREMENTS {
+            return asker.reply(Reply::Refused(Refusal::Unavailable), net);
+        }
+        page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
+        if !page.is_empty() && !ledger.inherits_from(server) {
+            let targets = page.into_iter().map(|it| it.target).collect();
+            return asker.reply(Reply::Recovery(RecoveryReply::Overtaken(targets)), net);
+        }
+        page.retain(|it| self.config.verifier.verify(it));
+        self.queries.await_majority(asker, Request::Recovery(RecoveryRequest::Inherit(page)));
+    }
+
+    pub(super) fn on_reported(
+        &mut self,
+        (server, session): (ServerId, Session),
+        complete: bool,
+        mut strangers: Vec<Location>,
+        net: &mut NetOut,
+    ) {
+        let ledger = &self.machine.ledger;
+        if ledger.session(server).0 != session {
+            return;
+        }
+        strangers.truncate(MAX_STEP_SERVERS);
+        let introduction = RecoveryStep::Introduce(strangers);
+        if ledger.owes_report(server) && !ledger.has_taken_step(&introduction) {
+            self.intake.push(&Command::Recover(introduction));
+        } else if ledger.lacks_report(server, complete) {
+            self.intake.push(&Command::Report { server, session, complete });
+        } else if complete && self.can_serve() && !ledger.owes_report(server) {
             self.guests.tell(server, Message::ReportTaken, net);
         }
     }

@@ -83,6 +83,7 @@ impl Guest {
 
     fn on_message(&mut self, now: Time, message: Message) {
         match message {
+            Message::Map(update) if !self.map.is_continued_by(&update) => self.leave_at = now,
             Message::Map(update) => assert!(self.map.apply(update)),
             Message::Pong { status, .. } | Message::StatusChanged(status) => {
                 self.saw_overload |= status.overloaded;

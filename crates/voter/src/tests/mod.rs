@@ -3,6 +3,7 @@
 mod authority;
 mod chaos;
 mod cluster;
+mod foundings;
 mod guest;
 mod own_disks;
 mod snapshots;

@@ -22,12 +22,17 @@ fn servers(numbers: impl IntoIterator<Item = u16>) -> Vec<ServerId> {
 }
 
 impl Log {
-    /// The successor of a log that committed `old/1` on servers 0, 1 and 2. `heard` are in touch.
-    fn successor(heard: std::ops::Range<u16>) -> Log {
+    fn first(found: fn(Founding) -> Command) -> Log {
         let locations: Vec<_> = (0..SERVERS).map(location).collect();
         let ledger = Ledger::found(ClusterMap::seed(location(0).addr, &locations, &[]));
         let mut log = Log { ledger, records: MemoryRecords::default(), number: 0 };
-        log.apply(Command::Found(Founding::first(1)));
+        log.apply(found(Founding::first(1)));
+        log
+    }
+
+    /// The successor of a log that committed `old/1` on servers 0, 1 and 2. `heard` are in touch.
+    fn successor(heard: std::ops::Range<u16>) -> Log {
+        let mut log = Log::first(Command::Found);
         for server in 0..3 {
             log.register(server);
             log.claim(server, "old/1", b"old", ClaimKind::Holds);
@@ -39,7 +44,24 @@ impl Log {
         assert!(!log.ledger.session(ServerId(0)).1, "retirements come first");
         log.apply(Command::Recover(RecoveryStep::Adopt { heard: servers(heard.clone()) }));
         heard.for_each(|server| log.register(server));
+        log.seat(5);
         log
+    }
+
+    fn seat(&mut self, voters: u16) {
+        let first = self.ledger.map().seats[0].id.0;
+        let seat =
+            |n| Seat { id: SeatId(first + u64::from(n)), server: ServerId(n), joining: None };
+        self.ledger.set_seats((0..voters).map(seat).collect());
+    }
+
+    fn status(&self) -> RecoveryStatus {
+        self.ledger.custody_status().recovery.unwrap()
+    }
+
+    fn is_shut(&mut self) -> bool {
+        let outcome = self.claim(0, "unknown/1", b"", ClaimKind::Holds);
+        !self.ledger.knows_every_chunk() && outcome == Outcome::Expired
     }
 
     fn apply(&mut self, command: Command) -> Vec<Notice> {
@@ -50,8 +72,12 @@ impl Log {
     }
 
     fn register(&mut self, server: u16) {
-        let (location, disks) = (location(server), vec![Some(DiskState::default())]);
-        let replaces = self.ledger.counter_base();
+        self.register_with(server, vec![Some(DiskState::default())]);
+    }
+
+    fn register_with(&mut self, server: u16, disks: Vec<Option<DiskState>>) {
+        let location = location(server);
+        let replaces = self.ledger.counter_base().max(self.ledger.session(location.server).0);
         self.apply(Command::Register(Registration { location, nonce: 1, replaces, disks }));
     }
 
@@ -71,7 +97,8 @@ impl Log {
 
     fn report(&mut self, numbers: std::ops::Range<u16>, complete: bool) {
         for server in servers(numbers) {
-            self.apply(Command::Reported { server, complete });
+            let session = self.ledger.session(server).0;
+            self.apply(Command::Report { server, session, complete });
         }
     }
 }
@@ -103,7 +130,7 @@ fn with_three_servers_unheard_no_unknown_id_is_denied_or_accepted() {
     assert!((0..3).all(|it| log.claim(it, "new/1", b"", ClaimKind::Holds) == Outcome::Expired));
     assert!(matches!(log.claim(4, "old/1", b"old", ClaimKind::Holds), Outcome::Holder { .. }));
 
-    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers(5..8))));
     assert!(log.ledger.knows_every_chunk());
     assert_eq!(log.claim(0, "new/1", b"", ClaimKind::Holds), Outcome::Pending);
     log.register(7);
@@ -129,4 +156,118 @@ fn generations_and_cursors_start_beyond_the_old_logs() {
     let Outcome::Holder { placement, .. } = log.claim(1, "old/1", b"old", MARKED) else { panic!() };
     assert!(first >= 1 << 20 && placement.generation == first + 1);
     assert_eq!(oldest_in_feed(log.ledger.counters().commits), 1 << 48);
+}
+
+#[test]
+fn one_unheard_server_keeps_the_successor_shut() {
+    let mut log = Log::successor(0..SERVERS - 1);
+    log.report(0..SERVERS - 1, true);
+    assert!(log.is_shut());
+    assert_eq!(log.status().unheard, servers([SERVERS - 1]));
+    log.register(SERVERS - 1);
+    assert!(log.is_shut(), "it has not reported yet");
+    log.report(SERVERS - 1..SERVERS, true);
+    assert!(log.ledger.knows_every_chunk());
+}
+
+#[test]
+fn a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost() {
+    let disk = Some(DiskState::default());
+    for comes_back in [true, false] {
+        let mut log = Log::successor(0..SERVERS);
+        log.register_with(3, vec![disk, None]);
+        let session = log.ledger.session(ServerId(3)).0;
+        log.report(0..SERVERS, true);
+        assert!(log.is_shut() && log.ledger.allows_healing());
+        assert_eq!(log.status().missing_disks, [(ServerId(3), 1)]);
+        if comes_back {
+            log.register_with(3, vec![disk, disk]);
+            log.apply(Command::Report { server: ServerId(3), session, complete: true });
+        } else {
+            log.apply(Command::Recover(RecoveryStep::DeclareDisksLost(vec![(ServerId(3), 1)])));
+        }
+        assert!(log.is_shut(), "the report that counts is yet to come");
+        log.report(3..4, true);
+        assert!(log.ledger.knows_every_chunk());
+    }
+}
+
+#[test]
+fn a_successor_opens_only_with_four_voters_or_all_that_it_can_have() {
+    let mut log = Log::successor(0..SERVERS);
+    log.seat(3);
+    log.report(0..SERVERS, true);
+    assert!(log.is_shut() && log.status().lacks_only_voters());
+    log.seat(4);
+    assert!(log.ledger.knows_every_chunk());
+
+    let mut log = Log::successor(0..3);
+    log.seat(3);
+    log.report(0..3, true);
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers(3..SERVERS))));
+    assert!(log.ledger.knows_every_chunk());
+}
+
+#[test]
+fn servers_that_the_successor_learns_of_late_are_waited_for() {
+    let mut log = Log::successor(0..SERVERS);
+    log.apply(Command::Recover(RecoveryStep::DoubtCount(true)));
+    log.report(0..SERVERS, true);
+    assert!(log.is_shut());
+    log.apply(Command::Recover(RecoveryStep::Introduce(vec![location(20)])));
+    log.apply(Command::Recover(RecoveryStep::DoubtCount(false)));
+    log.register(21);
+    assert_eq!((log.status().unheard, log.status().reporting), (servers([20]), servers([21])));
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([20]))));
+    assert!(log.is_shut());
+    log.report(21..22, true);
+    assert!(log.ledger.knows_every_chunk());
+}
+
+#[test]
+fn an_inherited_retirement_deletes_nothing_once_its_name_has_been_free() {
+    let inherit = |name| {
+        Command::Inherit(SimulatedAdmin.retire(ClusterId(1), Retirable::from_name(name).unwrap()))
+    };
+    let mut log = Log::successor(0..SERVERS - 1);
+    log.apply(inherit("old/"));
+    assert_eq!(log.ledger.counters().chunks, 0);
+    log.report(0..SERVERS - 1, true);
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([SERVERS - 1]))));
+    (0..3).for_each(|server| _ = log.claim(server, "used/1", b"", ClaimKind::Holds));
+    log.apply(inherit("used/"));
+    log.apply(inherit("unused/"));
+    assert_eq!((log.ledger.counters().chunks, log.ledger.retirements()), (1, 2));
+
+    let founding = log.ledger.founding().unwrap().successor(0).unwrap();
+    let seed = log.ledger.map().clone().for_successor(founding, ServerId(0));
+    let next = log.ledger.into_successor(seed, &mut log.records);
+    assert!(next.inherits_from(ServerId(0)) && !next.inherits_from(ServerId(SERVERS - 1)));
+}
+
+#[test]
+fn a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there() {
+    let mut log = Log::successor(0..3);
+    let had = log.ledger.counter_base() + 5;
+    let disks = vec![Some(DiskState { incarnation: had, mark: Mark::default() })];
+    let location = location(4);
+    log.apply(Command::Register(Registration { location, nonce: 1, replaces: had, disks }));
+    let incarnation = log.ledger.map().members[&ServerId(4)].incarnations.first();
+    assert_eq!((log.ledger.session(ServerId(4)).0, incarnation), (had + 1, had + 1));
+}
+
+#[test]
+fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
+    let mut log = Log::first(Command::FoundAnew);
+    (0..SERVERS - 3).for_each(|server| log.register(server));
+    log.apply(Command::Foreign(ServerId(SERVERS - 1)));
+    assert!(log.is_shut());
+    log.register(SERVERS - 3);
+    assert!(log.ledger.takes_new_ids() && !log.ledger.knows_every_chunk());
+    log.apply(Command::Foreign(ServerId(20)));
+    assert!(log.is_shut());
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([SERVERS - 1, 20]))));
+    assert!(log.ledger.knows_every_chunk());
+
+    assert!(Log::first(Command::Found).ledger.knows_every_chunk(), "old logs replay as they ran");
 }

@@ -1,0 +1,60 @@
+//! What a new log must hear before it is *open*: before it calls an ID `not-found`, lists a run, or
+//! takes bytes under an ID that it has no record of.
+//!
+//! A log that `init` made cannot know that it is the first. But an earlier one put each chunk on
+//! three servers, and those would never register here. So it waits until fewer than three servers
+//! are unheard or of another founding. A successor waits for all, as [`recovery`](super::recovery)
+//! explains.
+
+use std::collections::BTreeSet;
+
+use chunkcast_wire::{DiskNumber, Founding, REPLICAS, RecoveryStage, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::Records;
+
+/// A log from a release before this rule has none, and applies its entries as that release did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Opening {
+    /// In a log that `init` made: the servers of the cluster file that have never registered, and
+    /// are not declared lost.
+    pub unheard: BTreeSet<ServerId>,
+    /// Servers that an admin has declared lost, and that have not registered since.
+    pub lost: BTreeSet<ServerId>,
+    pub lost_disks: BTreeSet<(ServerId, DiskNumber)>,
+    /// The configured disks without which a server that owes its report has last registered,
+    /// unless they are declared lost.
+    pub missing_disks: BTreeSet<(ServerId, DiskNumber)>,
+    /// Too few servers remember the lost log for their maps to be taken as the list of all servers.
+    pub count_is_in_doubt: bool,
+    /// Servers without which an earlier successor opened, and that have not reported since.
+    pub outlived: BTreeSet<ServerId>,
+}
+
+impl Ledger {
+    /// Whether bytes may be committed under an ID that has no record. One or two foreign servers do
+    /// not prevent it, or a forgotten machine from a test installation could stop all ingest.
+    pub fn takes_new_ids(&self) -> bool {
+        self.recovery_stage() == RecoveryStage::Complete && !self.may_not_be_first()
+    }
+
+    fn may_not_be_first(&self) -> bool {
+        let absent = |it: &Opening| it.unheard.union(&self.custody.foreign).take(REPLICAS).count();
+        self.opening.as_ref().is_some_and(|opening| absent(opening) == REPLICAS)
+    }
+
+    /// The servers of the cluster file that have not been heard from, while they keep the log shut.
+    pub(super) fn awaited_at_founding(&self) -> Vec<ServerId> {
+        let opening = self.opening.iter().filter(|_| self.may_not_be_first());
+        opening.flat_map(|it| it.unheard.difference(&self.custody.foreign)).copied().collect()
+    }
+
+    pub(super) fn found_anew(&mut self, founding: Founding, records: &mut impl Records) {
+        if self.founding().is_none() && self.accounts.is_empty() {
+            let unheard = self.map().members.keys().copied().collect();
+            self.opening = Some(Opening { unheard, ..Opening::default() });
+        }
+        self.set_founding(founding, records);
+    }
+}

@@ -1,0 +1,23 @@
+# Two successors of one log both stayed live
+
+## How it showed
+
+`recover` ran while one server was up, and again while that one was down. When it returned, each client met either log, and one ID was read with two contents.
+
+## Cause
+
+The two logs had the same count of recoveries, so neither succeeded the other, and each dropped the other's announcements.
+
+## Fix
+
+Logs of one lineage are now in a total order, by recoveries and then by nonce, and the lower yields as a lost log does. The nonce's top bit is set if most servers answered, so the smaller side of a cut yields.
+Both can be open only if living servers were declared lost. The loser's servers report their copies and retirements to the winner, and get sessions and incarnations beyond those that they had.
+A `recover` whose log is replaced says so at once, where it used to wait for a minute.
+
+## Cost
+
+The loser's servers read their disks once more. Siblings count generations and cursors from the same base, so those are not ordered across the change.
+
+## Test
+
+`of_two_successors_one_yields`, `a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there`, and `scripts/repro/two-recoveries-never-merge`.

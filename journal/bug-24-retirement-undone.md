@@ -1,0 +1,25 @@
+# A retirement was undone, and later deleted new chunks
+
+## How it showed
+
+The old log, behind a cut, retired a run. When the cut healed the run was back, its name took new chunks, and the next `recover` deleted those.
+
+## Cause
+
+Only the command carried the servers' archives of retirements over, and the log opened by itself when the late servers had reported. An archived retirement was obeyed however late it came.
+
+## Fix
+
+A server sends its archives before it reports (`server/src/core/handover.rs`), and the voters verify the signatures. So a log cannot open without the retirements of a server that it waits for.
+Once the log is open, an inherited retirement counts only if its run has no chunks. Otherwise the server clears that archive, so that no later successor meets it. A successor also takes none from a server
+without which an earlier log opened, if it has that log's table to know it from.
+
+## Cost
+
+Each server sends each of its distinct archives once, 48 retirements to a round trip, before it reads its chunks. That was not measured with a large archive.
+A retirement that only a server declared lost knew of can be void. If that server first returns after yet another recovery, which no table survived, its retirement is still obeyed.
+
+## Test
+
+`a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals`, `a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks`,
+`an_inherited_retirement_deletes_nothing_once_its_name_has_been_free`, and `scripts/repro/retirement-undone-when-cut-heals`.

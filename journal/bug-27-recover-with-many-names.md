@@ -1,0 +1,21 @@
+# `recover` failed once the map had about 2,000 names
+
+## How it showed
+
+It exited 4 every time, with "the servers that are needed did not answer".
+
+## Cause
+
+It sends the whole map in one message, and an admin's message could have 64 KiB.
+
+## Fix
+
+An admin may send 16 MiB, as a server may. The command names lost servers to the log 2,048 at a time, so that each step fits in an entry. It asks 512 servers at once, so that it has enough descriptors.
+
+## Cost
+
+An admin's key can make a server buffer more. With many names whose addresses swallow packets, the first step takes `--timeout` for each 512 of them.
+
+## Test
+
+`an_admin_can_send_a_map_with_every_name_that_there_can_be`, and `scripts/repro/recover-fails-with-many-server-names`. The script now declares the absent servers lost before its first write, since a [new log waits for them](bug-22-second-init-changes-a-chunk.md).
