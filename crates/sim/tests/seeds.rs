@@ -297,15 +297,19 @@ fn a_retry_that_is_acknowledged_with_no_living_copy_is_caught() {
     is_caught(Flaw::RetryTrustsSilentHolders, &[Rule::Survives]);
 }
 
-/// Whether the workload keeps every promise, and breaks `rule` once the flaw is in place.
+/// Whether the workload keeps every promise, and breaks `rule` once the flaw is in place. The fault
+/// must strike in a short window, which any one seed may miss. Each seed that is tried must be clean.
 fn is_caught_in(workload: &str, transport: Transport, flaw: Flaw, rule: Rule) {
-    let workload = Workload::parse(workload, &[]).unwrap();
-    let violations = || chunkcast_check::check(&run(&workload, transport).unwrap().1);
-    assert_eq!(violations(), []);
-    plant(Some(flaw));
-    let planted = violations();
-    plant(None);
-    assert!(planted.iter().any(|violation| violation.rule == rule), "{planted:?}");
+    let is_caught = (1..=16).any(|seed| {
+        let workload = Workload::parse(&format!("seed = {seed}{workload}"), &[]).unwrap();
+        let violations = || chunkcast_check::check(&run(&workload, transport).unwrap().1);
+        assert_eq!(violations(), [], "seed {seed}");
+        plant(Some(flaw));
+        let planted = violations();
+        plant(None);
+        planted.iter().any(|violation| violation.rule == rule)
+    });
+    assert!(is_caught, "no seed broke {rule:?}");
 }
 
 /// Two claims wait for a third. It comes long after one of the two servers has died.
