@@ -28,7 +28,7 @@ import urllib3
 import zarr
 from boto3.s3.transfer import TransferConfig
 from botocore import UNSIGNED
-from botocore.auth import S3SigV4QueryAuth
+from botocore.auth import S3SigV4QueryAuth, SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.credentials import Credentials
@@ -389,6 +389,11 @@ FORM_START = (
 )
 
 
+def most_memory(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) << 10
+
+
 @pytest.mark.parametrize("kind", ["form", "sts"])
 def test_a_body_in_tiny_pieces_takes_no_more_memory_than_its_bytes(cluster, kind):
     """These two kinds of body are gathered before their sender is known."""
@@ -401,13 +406,8 @@ def test_a_body_in_tiny_pieces_takes_no_more_memory_than_its_bytes(cluster, kind
     }[kind]
     with gateway_process(cluster) as process:
         url = urlsplit(process.stdout.readline().strip())
-
-        def most_memory():
-            status = Path(f"/proc/{process.pid}/status").read_text()
-            return int(status.split("VmHWM:")[1].split()[0]) << 10
-
         connect(url.geturl()).list_buckets()
-        before = most_memory()
+        before = most_memory(process)
         with socket.create_connection((url.hostname, url.port), timeout=60) as stranger:
             head = f"POST /run HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n{headers}"
             stranger.sendall(
@@ -417,7 +417,25 @@ def test_a_body_in_tiny_pieces_takes_no_more_memory_than_its_bytes(cluster, kind
                 stranger.sendall(b"0" * 16_000 + b"1\r\nx\r\n")
             stranger.sendall(b"9\r\n\r\n--b--\r\n\r\n0\r\n\r\n")
             assert stranger.recv(12) == b"HTTP/1.1 403"
-        assert most_memory() - before < 64 * MIB
+        assert most_memory(process) - before < 64 * MIB
+
+
+def test_a_chunk_larger_than_its_upload_is_not_gathered(cluster, run):
+    with gateway_process(cluster) as process:
+        url = process.stdout.readline().strip()
+        connect(url).list_buckets()
+        before = most_memory(process)
+        headers = {"x-amz-decoded-content-length": "1", "x-amz-trailer": "x-amz-checksum-crc32"}
+        headers["x-amz-content-sha256"] = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+        request = AWSRequest("PUT", f"{url}/{run}/0", headers)
+        SigV4Auth(Credentials(KEY, SECRET), "s3", "us-east-1").add_auth(request)
+        body = [b"%x\r\n" % (128 * MIB), *[bytes(MIB)] * 128]
+        with closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=90)) as connection:
+            with suppress(ConnectionError):
+                connection.request("PUT", f"/{run}/0", iter(body), dict(request.headers))
+            assert most_memory(process) - before < 64 * MIB
+            with suppress(ConnectionError):
+                assert connection.getresponse().status == 400
 
 
 @contextmanager
@@ -509,6 +527,14 @@ def test_rclone_copies_a_run_out_and_checks_it(s3, url, run, tmp_path):
     assert rclone("check", "--download") == 0
     (tmp_path / "scan0/0000").write_bytes(bytes(20_000))
     assert rclone("check", "--download") != 0
+
+    (tmp_path / "movie").write_bytes(os.urandom(11 * MIB))
+    for name, cutoff in {"whole": "200M", "in-parts": "5M"}.items():
+        line = ["rclone", "--config=", "copyto", tmp_path / "movie", f":s3:{run}/{name}"]
+        subprocess.run([*line, "--s3-upload-cutoff", cutoff], env=env, check=True)
+        assert (
+            s3.get_object(Bucket=run, Key=name)["Body"].read() == (tmp_path / "movie").read_bytes()
+        )
 
 
 def test_zarr_writes_and_reads_an_array(url, run):

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_client::Bytes;
+use chunkcast_wire::MAX_CHUNK_BYTES;
 use futures_util::StreamExt;
 use http::{HeaderMap, HeaderValue, Method};
 use s3s::crypto::{Checksum, Md5};
@@ -10,6 +11,7 @@ use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
 use tokio::time::timeout;
 
+use crate::blocks::Allowance;
 use crate::checksum::{Algorithm, Hasher};
 
 const WAIT_FOR_SENDER: Duration = Duration::from_secs(60);
@@ -19,6 +21,7 @@ pub struct Body {
     stream: Option<StreamingBlob>,
     size: u64,
     received: u64,
+    allowance: Allowance,
     stated: HeaderMap,
     trailers: Option<TrailingHeaders>,
     checksums: Checksums,
@@ -48,6 +51,7 @@ impl Body {
             stream,
             size: size.ok_or_else(|| s3_error!(MissingContentLength))?,
             received: 0,
+            allowance: request.extensions.get().cloned().unwrap_or_default(),
             stated: request.headers.clone(),
             trailers: request.trailing_headers.clone(),
             checksums: Checksums::asked_for(&request.headers),
@@ -62,6 +66,7 @@ impl Body {
     /// The next bytes, or `None` at the end, after which [`Body::verify`] must be called.
     pub async fn next(&mut self) -> S3Result<Option<Bytes>> {
         let Some(stream) = &mut self.stream else { return Ok(None) };
+        self.allowance.set((self.size - self.received).min(MAX_CHUNK_BYTES as u64));
         let next = timeout(WAIT_FOR_SENDER, stream.next()).await;
         let next = next.map_err(|_| s3_error!(RequestTimeout))?.transpose();
         let Some(bytes) = next.map_err(|why| s3_error!(IncompleteBody, "{why}"))? else {

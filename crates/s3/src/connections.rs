@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use chunkcast_client::Bytes;
+use chunkcast_wire::MAX_CHUNK_BYTES;
 use http::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -19,7 +19,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::blocks::Blocks;
 use crate::metrics::Counters;
 use crate::signatures::check_expiry;
-use crate::{asked, dialect, forms};
+use crate::{MAX_XML_BYTES, asked, dialect, forms};
 
 /// When all are taken, a new connection replaces the oldest that has never made a signed request.
 /// If there is none, it waits.
@@ -134,7 +134,9 @@ impl Connections {
         if let Err(error) = check_expiry(request.uri(), request.headers(), SystemTime::now()) {
             return refuse(error);
         }
-        if !forms::is_form_upload(&request) {
+        let is_form = forms::is_form_upload(&request);
+        Blocks::install(&mut request, if is_form { MAX_CHUNK_BYTES } else { MAX_XML_BYTES });
+        if !is_form {
             return dialect::call(&self.service, request).await;
         }
         let turn = tokio::time::timeout(WAIT_FOR_FORM_TURN, self.form_uploads.acquire()).await;
@@ -165,8 +167,7 @@ impl Connection {
             let all = self.all.clone();
             request.extensions_mut().insert(self.clone());
             async move {
-                let request = request.map(|body| Blocks::of(Bytes::new(), body.into()));
-                let response = all.respond(request).await.map(dialect::finish);
+                let response = all.respond(request.map(Body::from)).await.map(dialect::finish);
                 response.inspect(|response| all.counters.count_response(response.status()))
             }
         });

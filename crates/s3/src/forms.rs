@@ -1,10 +1,9 @@
 //! A browser's form upload, which has in its fields what other uploads have in headers.
 
-use futures_util::StreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{HeaderValue, Method, Request};
+use s3s::dto::StreamingBlob;
 use s3s::{Body, S3Result, s3_error};
-
-use crate::blocks::Blocks;
 
 /// For all that comes before the file.
 pub const MAX_FIELD_BYTES: usize = 64 << 10;
@@ -29,14 +28,17 @@ pub async fn read_fields(request: &mut Request<Body>) -> S3Result<()> {
     if types.any(|it| it.len() > MAX_CONTENT_TYPE_BYTES) {
         return Err(s3_error!(MalformedPOSTRequest, "the form's boundary is too long"));
     }
-    let (mut body, mut start) = (std::mem::take(request.body_mut()), Vec::new());
+    let (mut body, mut start, mut blocks) = (std::mem::take(request.body_mut()), vec![], vec![]);
     while start.len() < MAX_FIELD_BYTES
         && let Some(block) = body.next().await
     {
-        start.extend_from_slice(&block.map_err(|why| s3_error!(IncompleteBody, "{why}"))?);
+        let block = block.map_err(|why| s3_error!(IncompleteBody, "{why}"))?;
+        start.extend_from_slice(&block);
+        blocks.push(Ok(block));
     }
     request.extensions_mut().insert(Fields::parse(&String::from_utf8_lossy(&start)));
-    *request.body_mut() = Blocks::of(start.into(), body);
+    let whole = stream::iter(blocks).chain(body.map_err(std::io::Error::other));
+    *request.body_mut() = StreamingBlob::wrap(whole).into();
     Ok(())
 }
 
