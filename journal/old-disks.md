@@ -70,8 +70,7 @@ the second needs no new state. With it the same search ends without a finding, a
 
 The larger run's first finding was the model's own mistake: it expected a leader to have entries that a *later* leader committed indirectly, which Raft does not promise.
 
-## What remains
+## What remained
 
-With four voters, one dead in the middle of a promotion and another restarted, the floor can be a
-log that only the learner has. The log then waits for the dead voter or for an operator. This is
-by reasoning; no seed leaves a voter dead while seats change.
+Two old disks could still vouch for each other, and changes of seats were not covered: see [bug 2](bug-02-two-old-voter-disks.md),
+[5](bug-05-old-disk-at-a-promotion.md), [15](bug-15-restart-with-two-dead-voters.md) and [16](bug-16-floor-that-only-a-learner-reaches.md).

@@ -194,7 +194,7 @@ class Judge:
         return False
 
     def may_await_others(self, voters, start, end):
-        """Promises 10 and 11: a restarted voter needs three others, so it waits while two are away."""
+        """Promises 10 and 11: a voter that lost power or its disk needs three others, so it waits while two are away."""
         waiting = set()
         for outage in self.faults:
             if outage.kind not in STOPS | {"pause", "partition"}:
@@ -205,7 +205,7 @@ class Judge:
                 is_too_recent = (
                     restart.start < outage.end and outage.start < restart.end + restart.slack + REJOIN_S
                 )
-                if restart.kind in STOPS and is_too_recent and restart.start <= end:
+                if restart.kind in STOPS - {"kill"} and is_too_recent and restart.start <= end:
                     waiting |= set(restart.targets) & set(voters)
         return waiting
 

@@ -18,7 +18,7 @@ pub fn of_call(error: Error) -> PyErr {
         }
         Error::NotFound => NotFound::new_err(words),
         Error::Unavailable => Unavailable::new_err(words),
-        Error::NoMajority => NoMajority::new_err(words),
+        Error::NoMajority | Error::AwaitingVoters => NoMajority::new_err(words),
         Error::Busy => Busy::new_err(words),
         Error::NoSpace => NoSpace::new_err(words),
         Error::Conflict => Conflict::new_err(words),

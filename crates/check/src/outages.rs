@@ -60,7 +60,7 @@ impl Outage<'_> {
 pub(crate) struct Outages<'a> {
     /// One for each fault, in the order of their starts.
     faults: Vec<Outage<'a>>,
-    /// Voters that restarted, until they had heard from enough others to vote again.
+    /// Voters that lost power, until they had heard from enough others to vote again.
     recovering: Vec<Outage<'a>>,
     /// Voters that may have lost their logs, until they had been replaced.
     lost: Vec<Outage<'a>>,
@@ -80,7 +80,8 @@ impl<'a> Outages<'a> {
             let absences = struck.map(|&voter| Outage { blow, only: Some(voter), span });
             match kind {
                 FaultKind::Wipe | FaultKind::Rollback => outages.lost.extend(absences),
-                _ if restarts => outages.recovering.extend(absences),
+                // After any other restart, a voter knows that its disk is not old.
+                FaultKind::PowerLoss => outages.recovering.extend(absences),
                 _ => {}
             }
         }
@@ -88,7 +89,7 @@ impl<'a> Outages<'a> {
         outages
     }
 
-    /// Finds when each voter that restarted, or its replacement, was surely able to vote again.
+    /// Finds when each voter that lost power, or its replacement, was surely able to vote again.
     /// That can only begin to be so when some outage ends, so those moments are tried in order.
     fn end_absences(&mut self, repair_after: Nanos) {
         let mut moments: BTreeSet<Nanos> = self.faults.iter().map(|it| it.span.to).collect();
@@ -113,18 +114,25 @@ impl<'a> Outages<'a> {
         }
     }
 
-    /// The rule for old disks: after any restart, a voter must hear from all but one of the other
-    /// voters, or of three from both. Those may have restarted too, but must have their logs.
+    /// The rule for old disks: after a power loss, a voter must hear from all the others. Of more than
+    /// three, one may have lost its log. Or else one may be silent, if none of the rest is in doubt.
     fn could_recover(&self, absence: &Outage, stretch: Span) -> bool {
         let Some(me) = absence.only.map(Host::Server) else { return false };
         let (voters, seats) = self.voters_during(stretch);
-        let silent = |host: Host| {
-            let mut during =
-                self.faults.iter().chain(&self.lost).filter(|it| it.span.overlaps(stretch));
+        let is_among = |outages: &[Outage], host: Host| {
+            let mut during = outages.iter().filter(|it| it.span.overlaps(stretch));
             during.any(|outage| outage.separates(host, me, Severity::Down))
         };
-        let spare = usize::from(seats > 3);
-        !silent(me) && voters.into_iter().filter(|&it| silent(Host::Server(it))).count() <= spare
+        let (mut silent, mut lost, mut in_doubt) = (0, 0, 0);
+        for host in voters.into_iter().map(Host::Server).filter(|&host| host != me) {
+            match host {
+                _ if is_among(&self.faults, host) => silent += 1,
+                _ if is_among(&self.lost, host) => lost += 1,
+                _ => in_doubt += usize::from(is_among(&self.recovering, host)),
+            }
+        }
+        let is_away = is_among(&self.faults, me) || is_among(&self.lost, me);
+        !is_away && silent + lost <= usize::from(seats > 3) && (silent == 0 || in_doubt == 0)
     }
 
     /// A majority replaces a lost voter. In a small cluster only the same server can take over.

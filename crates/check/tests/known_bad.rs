@@ -462,17 +462,38 @@ fn a_slow_voter_is_still_a_voter_but_a_hung_one_is_not() {
 }
 
 #[test]
-fn a_restarted_voter_counts_only_once_three_others_could_tell_it_how_new_the_log_is() {
+fn a_voter_whose_process_restarts_counts_at_once() {
+    use FaultKind::*;
+    for kind in [Kill, DiskFull] {
+        let third = [during((10, 30), PowerLoss, &[0, 1]), during((12, 13), kind, &[2])];
+        assert!(may_say_no_majority(&third, 15_900) && !may_say_no_majority(&third, 16_100));
+    }
+    let after_wipes = [during((10, 11), Wipe, &[0, 1]), during((12, 13), Kill, &[2])];
+    assert!(!may_say_no_majority(&after_wipes, 16_100));
+}
+
+#[test]
+fn a_voter_that_lost_power_counts_only_once_others_could_tell_it_how_new_the_log_is() {
     use FaultKind::*;
     let third = |kind| [during((10, 30), Pause, &[0, 1]), during((12, 13), kind, &[2])];
     assert!(!may_say_no_majority(&third(Pause), 25_000));
-    assert!(
-        may_say_no_majority(&third(Kill), 31_900) && !may_say_no_majority(&third(Kill), 32_100)
-    );
+    let third = third(PowerLoss);
+    assert!(may_say_no_majority(&third, 31_900) && !may_say_no_majority(&third, 32_100));
 
-    let restart_at = |at| [during((10, 11), Wipe, &[0, 1]), during((at, at + 1), Kill, &[2])];
+    let restart_at = |at| [during((10, 11), Wipe, &[0, 1]), during((at, at + 1), PowerLoss, &[2])];
     assert!(may_say_no_majority(&restart_at(12), 500_000), "nobody is left to vouch for it");
     assert!(!may_say_no_majority(&restart_at(30), 30_500), "the two were replaced by then");
+}
+
+#[test]
+fn two_voters_that_lost_power_wait_for_a_silent_one_but_not_for_an_empty_one() {
+    use FaultKind::*;
+    let beside = |fault, struck: &[u16]| [fault, during((12, 13), PowerLoss, struck)];
+    let (silent, empty) = (during((10, 30), Pause, &[0]), during((10, 11), Wipe, &[0]));
+    assert!(may_say_no_majority(&beside(silent.clone(), &[1, 2]), 31_900));
+    assert!(!may_say_no_majority(&beside(silent.clone(), &[1, 2]), 32_100));
+    assert!(!may_say_no_majority(&beside(silent, &[1]), 20_000));
+    assert!(!may_say_no_majority(&beside(empty, &[1, 2, 3, 4]), 16_100));
 }
 
 #[test]
@@ -588,7 +609,7 @@ fn a_refused_put_does_not_excuse_an_unsynced_holder_that_was_replaced_only_later
 fn a_learner_cannot_vouch_for_a_restarted_voter() {
     let judge = |learners: &[u16]| {
         let faults =
-            [during((10, 30), FaultKind::Kill, &[0]), during((10, 11), FaultKind::Kill, &[1])];
+            [during((10, 30), FaultKind::Kill, &[0]), during((10, 11), FaultKind::PowerLoss, &[1])];
         let of_four =
             |fault| Fault { voters: (0..4).collect(), learners: learners.to_vec(), ..fault };
         may_say_no_majority(&faults.map(of_four), 20_000)

@@ -36,6 +36,9 @@ pub enum Dev {
         dir: PathBuf,
         /// Such as server:3
         name: ServerId,
+        /// Restart it as `server --trust-disk` does, vouching that its voter's disk is no old copy
+        #[arg(long)]
+        trust_disk: bool,
     },
     /// Run a program of your own inside the cluster's network, which a multicast cluster keeps apart
     Exec {
@@ -57,9 +60,12 @@ impl Dev {
         match self {
             Dev::Up(up) => up.run(),
             Dev::List { dir } => list(&Cluster::open(&dir)?, json),
-            Dev::Start { dir, name } => {
+            Dev::Start { dir, name, trust_disk } => {
                 let cluster = Cluster::open(&dir)?;
                 require_server(&cluster, name.0)?;
+                if trust_disk {
+                    cluster.vouch_for(name.0)?;
+                }
                 cluster.restart(name.0)
             }
             Dev::Exec { dir, command } => exec(&running(&dir)?, &command),
@@ -229,7 +235,8 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
 #[derive(clap::Args)]
 #[command(after_help = "\
 kill, power_loss, wipe and rollback leave their targets stopped, until `dev start`. Both kill and
-power_loss drop unsynced writes. rollback takes 5 s, and returns the disk to when it began.
+power_loss drop unsynced writes, and power_loss also the note by which a voter trusts its disk.
+rollback takes 5 s, and returns the disk to when it began.
 `dev heal` ends the others, except bit_rot and add_servers.")]
 pub struct Break {
     dir: PathBuf,

@@ -67,7 +67,7 @@ fn of_call(error: &Error) -> u8 {
         Error::BadChunk(_) | Error::UnknownServer | Error::CursorInFuture { .. } => BAD_INPUT,
         Error::NotFound => NOT_FOUND,
         Error::Unavailable => UNAVAILABLE,
-        Error::NoMajority => NO_MAJORITY,
+        Error::NoMajority | Error::AwaitingVoters => NO_MAJORITY,
         Error::Busy | Error::NoSpace => BUSY,
         Error::Conflict => CONFLICT,
         Error::Denied => DENIED,

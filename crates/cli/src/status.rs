@@ -57,6 +57,8 @@ impl Status {
         };
         match status.leader {
             Some(_) => printed,
+            None if !status.awaited_voters.is_empty() => Err(Error::AwaitingVoters)
+                .context(format!("waiting for {}", output::list(&status.awaited_voters))),
             None => Err(Error::NoMajority).context("this is one voter's view, and may be old"),
         }
     }
@@ -123,8 +125,10 @@ fn summary(status: &ClusterStatus) -> String {
         [] => String::new(),
         servers => format!("; short of disk space: {}", output::list(servers)),
     };
+    let waiting = waiting(status).map_or(String::new(), |it| format!("Waiting  {it}\n"));
     format!(
         "Health   {}\n\
+         {waiting}\
          Servers  {states}; {groups} multicast groups\n\
          Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
@@ -139,6 +143,15 @@ fn summary(status: &ClusterStatus) -> String {
         HumanCount(rebuilt),
         HumanCount(to_move),
     )
+}
+
+/// Why a majority that runs has no leader, and what ends that.
+fn waiting(status: &ClusterStatus) -> Option<String> {
+    let awaited = Some(&status.awaited_voters).filter(|it| !it.is_empty()).map(output::list)?;
+    Some(format!(
+        "for {awaited}: after a power cut or a restore every voter must answer, or an operator must \
+         vouch for the others' disks with `chunkcast server FILE --trust-disk`"
+    ))
 }
 
 fn short_so_far(short: &str) -> String {
@@ -188,6 +201,8 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
         "absent_voters": status.absent_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "awaited_voters": status.awaited_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "waiting": waiting(status),
         "voters_short_of_space": status.voters_short_of_space.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "servers": servers.collect::<Vec<_>>(),
         "groups": status.groups,

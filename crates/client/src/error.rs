@@ -4,8 +4,8 @@ use chunkcast_wire::BadChunk;
 /// Why a call failed.
 ///
 /// After [`Unavailable`](Error::Unavailable), [`NoMajority`](Error::NoMajority),
-/// [`Busy`](Error::Busy) or [`NoSpace`](Error::NoSpace) a write may still take effect. Writing the
-/// same bytes under the same ID again settles it.
+/// [`AwaitingVoters`](Error::AwaitingVoters), [`Busy`](Error::Busy) or [`NoSpace`](Error::NoSpace)
+/// a write may still take effect. Writing the same bytes under the same ID again settles it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -17,6 +17,14 @@ pub enum Error {
     Unavailable,
     #[error("no-majority: most voters are out of reach; check the network, then try again")]
     NoMajority,
+    /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
+    #[error(
+        "no-majority: most voters run, but after a power cut or a restore they must hear from every \
+         voter, as their disks may be old copies. Start those that `status` names. If they are gone \
+         and no voter's folder was restored, restart each running voter once with \
+         `chunkcast server FILE --trust-disk`"
+    )]
+    AwaitingVoters,
     #[error("busy: the cluster has more writes than it can take; slow down and try again")]
     Busy,
     #[error(
@@ -48,7 +56,14 @@ pub enum Error {
 impl Error {
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Unavailable | Error::NoMajority | Error::Busy | Error::NoSpace)
+        matches!(
+            self,
+            Error::Unavailable
+                | Error::NoMajority
+                | Error::AwaitingVoters
+                | Error::Busy
+                | Error::NoSpace
+        )
     }
 }
 

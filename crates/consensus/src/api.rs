@@ -1,13 +1,14 @@
 //! What a [`Replica`](crate::Replica) is told, and what it says.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{ClusterId, SeatId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerMessage, Seats, Work};
+use crate::{BootNote, PeerMessage, Seats, Work};
 
 /// The largest command. An append carries at most twice this.
 pub const MAX_COMMAND_BYTES: usize = 1 << 20;
@@ -20,6 +21,8 @@ pub struct Config {
     /// An operator's word that this disk is not an old copy: take part without asking the others.
     /// For when too few voters are left to ask. If the word is wrong, commits can be lost.
     pub trust_disk: bool,
+    /// Without one, every restart is taken for one on an old disk.
+    pub note: Option<Arc<dyn BootNote>>,
     /// Every other timer is a multiple of this.
     pub heartbeat: Duration,
     /// Log kept behind the checkpoint, so that a short absence costs no snapshot.
@@ -37,6 +40,7 @@ impl Config {
             cluster,
             seed,
             trust_disk: false,
+            note: None,
             heartbeat: chunkcast_wire::timeouts::RAFT_HEARTBEAT,
             retain_bytes: 64 << 20,
             max_retain_bytes: 1 << 30,
@@ -97,7 +101,7 @@ pub enum Output {
 pub enum Refused {
     #[error("this voter does not lead, or is handing over; ask the leader")]
     NotLeader,
-    #[error("the log is behind, or the seats are already changing; try again soon")]
+    #[error("the log is behind, or the seats are changing; try again soon")]
     Busy,
     #[error("the learner has not caught up; try again soon")]
     NotCaughtUp,

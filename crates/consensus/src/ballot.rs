@@ -16,6 +16,8 @@ use crate::message::Boot;
 #[derive(Default)]
 pub(crate) struct Ballot {
     term: u64,
+    /// Seats that may have been committed. It takes a majority of them too.
+    incoming: Option<Seats>,
     granted: BTreeMap<SeatId, Boot>,
     /// How many had granted when confirmations were last asked for. It names that round.
     round: u64,
@@ -23,23 +25,30 @@ pub(crate) struct Ballot {
 }
 
 impl Ballot {
-    pub fn new(term: u64) -> Ballot {
-        Ballot { term, ..Ballot::default() }
+    pub fn new(term: u64, incoming: Option<Seats>) -> Ballot {
+        Ballot { term, incoming, ..Ballot::default() }
     }
 
     pub fn term(&self) -> u64 {
         self.term
     }
 
-    pub fn grant(&mut self, from: SeatId, boot: Boot) {
-        self.granted.entry(from).or_insert(boot);
+    pub fn grant(&mut self, (from, boot): (SeatId, Boot), seats: &Seats) {
+        if self.incoming.iter().chain([seats]).any(|seats| seats.votes(from)) {
+            self.granted.entry(from).or_insert(boot);
+        }
+    }
+
+    fn is_majority(&self, seats: &Seats, counts: impl Fn(SeatId) -> bool) -> bool {
+        self.incoming.iter().chain([seats]).all(|seats| seats.is_majority(&counts))
     }
 
     /// Starts a round, if a majority has granted and some of them have not been asked. Call it
     /// only when the candidate's own vote is durable.
     pub fn next_round(&mut self, me: SeatId, seats: &Seats) -> Option<(u64, Vec<SeatId>)> {
         let round = self.granted.len() as u64;
-        let majority = seats.is_majority(|seat| seat == me || self.granted.contains_key(&seat));
+        let majority =
+            self.is_majority(seats, |seat| seat == me || self.granted.contains_key(&seat));
         if round == self.round || !majority {
             return None;
         }
@@ -60,7 +69,7 @@ impl Ballot {
             return None;
         }
         self.confirmed.insert(from);
-        let won = seats.is_majority(|seat| seat == me || self.confirmed.contains(&seat));
+        let won = self.is_majority(seats, |seat| seat == me || self.confirmed.contains(&seat));
         won.then(|| self.confirmed.iter().copied().collect())
     }
 }
@@ -75,10 +84,10 @@ mod tests {
     fn a_vote_counts_only_if_the_same_boot_confirms_it() {
         let seats = Seats::founding(&[1, 2, 3, 4, 5].map(|n| (SeatId(n), ServerId(n as u16))));
         let [me, a, b] = [1, 2, 3].map(SeatId);
-        let mut ballot = Ballot::new(2);
-        ballot.grant(a, 10);
+        let mut ballot = Ballot::new(2, None);
+        ballot.grant((a, 10), &seats);
         assert_eq!(ballot.next_round(me, &seats), None);
-        ballot.grant(b, 20);
+        ballot.grant((b, 20), &seats);
         assert_eq!(ballot.next_round(me, &seats), Some((2, vec![a, b])));
         assert_eq!(ballot.confirm((a, 10), 2, me, &seats), None);
         assert_eq!(ballot.confirm((b, 21), 2, me, &seats), None);

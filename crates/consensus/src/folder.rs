@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{OpenError, Position, Seats, segments};
 
-const NAME: &str = "seat";
+pub const SEAT_FILE: &str = "seat";
 const DRAFT_NAME: &str = "seat.new";
 /// Of this file and of the log beside it.
 const VERSION: u8 = 1;
@@ -41,8 +41,8 @@ pub fn join(disk: &dyn Disk, cluster: ClusterId, me: SeatId) -> Result<(), OpenE
 
 /// Gives up the folder's seat for good, so that another can be founded there.
 pub fn abandon(disk: &dyn Disk) -> Result<(), OpenError> {
-    if disk.list()?.iter().any(|name| name == NAME) {
-        disk.remove(NAME)?;
+    if disk.list()?.iter().any(|name| name == SEAT_FILE) {
+        disk.remove(SEAT_FILE)?;
     }
     Ok(disk.sync_names()?)
 }
@@ -59,7 +59,7 @@ pub fn seat_on(disk: &dyn Disk) -> Result<Option<SeatId>, OpenError> {
 impl SeatFile {
     fn create(&self, disk: &dyn Disk) -> Result<(), OpenError> {
         let names = disk.list()?;
-        if names.iter().any(|name| name == NAME) {
+        if names.iter().any(|name| name == SEAT_FILE) {
             return Err(OpenError::Occupied);
         }
         for name in names {
@@ -73,22 +73,22 @@ impl SeatFile {
         let file = disk.open(DRAFT_NAME, Access::Buffered)?;
         file.write_at(0, &[&crc32c::crc32c(&body).to_le_bytes(), &body])?;
         file.sync()?;
-        disk.rename(DRAFT_NAME, NAME)?;
+        disk.rename(DRAFT_NAME, SEAT_FILE)?;
         Ok(disk.sync_names()?)
     }
 
     pub fn read(disk: &dyn Disk) -> Result<SeatFile, OpenError> {
-        if !disk.list()?.iter().any(|name| name == NAME) {
+        if !disk.list()?.iter().any(|name| name == SEAT_FILE) {
             return Err(OpenError::NoSeat);
         }
-        let file = disk.open(NAME, Access::Buffered)?;
+        let file = disk.open(SEAT_FILE, Access::Buffered)?;
         let mut bytes = vec![0; file.size()?.min(MAX_BYTES) as usize];
         file.read_at(0, &mut bytes)?;
         SeatFile::decode(&bytes)
     }
 
     fn decode(bytes: &[u8]) -> Result<SeatFile, OpenError> {
-        let damaged = || OpenError::Damaged(format!("the file `{NAME}` fails its checksum"));
+        let damaged = || OpenError::Damaged(format!("the file `{SEAT_FILE}` fails its checksum"));
         let (sum, body) = bytes.split_first_chunk().ok_or_else(damaged)?;
         match body {
             _ if u32::from_le_bytes(*sum) != crc32c::crc32c(body) => Err(damaged()),
@@ -126,7 +126,7 @@ mod tests {
     fn an_unreadable_seat_is_not_taken_for_an_absent_one() {
         let disk = SimDisk::new(1);
         join(&disk, ClusterId(1), SeatId(7)).unwrap();
-        disk.flip_bit(NAME, 6, 0);
+        disk.flip_bit(SEAT_FILE, 6, 0);
         assert!(matches!(seat_on(&disk), Err(OpenError::Damaged(_))));
         disk.set_error_chance(1.0);
         assert!(seat_on(&disk).is_err());

@@ -117,6 +117,7 @@ pub(crate) enum VoteKind {
 pub(crate) struct Report {
     pub term: u64,
     pub last: LogId,
+    pub commit: LogId,
     pub leading: bool,
     /// It is in touch with a leader.
     pub led: bool,

@@ -12,12 +12,12 @@ use chunkcast_disk::{Access, Disk, File};
 use chunkcast_wire::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::OpenError;
 use crate::log::{Entry, Log, LogId};
+use crate::{BLANK_NOTE, BootNote, NoteBytes, OpenError};
 
 const MAGIC: [u8; 4] = *b"ccl1";
 /// Magic, number, the body's length and checksum, and the checksum of these.
-const HEADER_BYTES: usize = 24;
+pub(crate) const HEADER_BYTES: usize = 24;
 /// At least this much is set aside past the last record, so that a voter whose disk something else
 /// has filled still takes part in elections and in the little that a cluster with no room writes.
 const RESERVE_BYTES: u64 = 256 << 10;
@@ -50,6 +50,8 @@ pub struct Work {
     pub(crate) record: Record,
     /// Entries up to here are covered by a durable checkpoint, and no longer wanted.
     pub(crate) trim: u64,
+    /// With this record, the log is as new as it must be, and the note may say so.
+    pub(crate) whole: bool,
 }
 
 #[derive(Debug)]
@@ -68,16 +70,32 @@ struct Segments {
     files: VecDeque<(String, u64)>,
     /// The newest file and its size. No file is reopened, so nothing follows a torn record.
     tail: Option<(Arc<dyn File>, u64)>,
+    /// The headers of the last two records, the newest first.
+    newest: [NoteBytes; 2],
+    note: Option<Arc<dyn BootNote>>,
 }
 
 impl LogWriter {
     /// Blocks until the work is durable.
     pub fn run(&self, work: Work) -> Worked {
         let mut segments = self.0.lock().expect("no write panics");
-        let result = segments.append(&work.record).and_then(|()| segments.trim(work.trim));
+        let result = segments.append(&work.record).and_then(|()| segments.write_note(work.whole));
+        let result = result.and_then(|()| segments.trim(work.trim));
         Worked(result.map_err(|error| {
             format!("the voter's log cannot be written ({error}); check its disk, then restart")
         }))
+    }
+
+    /// Keeps `note` from now on, and returns whether it shows that the log has forgotten nothing.
+    pub(crate) fn take_note(&self, note: Option<Arc<dyn BootNote>>) -> io::Result<bool> {
+        let mut segments = self.0.lock().expect("no write panics");
+        let noted = note.as_ref().map_or(BLANK_NOTE, |note| note.read());
+        // The process may have ended between a record and its note. No promise rested on that record.
+        let is_intact = noted != BLANK_NOTE && segments.newest.contains(&noted);
+        segments.note = note;
+        // Promises will now rest on the newest record, or else on a log that the note does not know.
+        segments.write_note(is_intact)?;
+        Ok(is_intact)
     }
 
     pub(crate) fn recover(
@@ -110,7 +128,9 @@ impl LogWriter {
         }
         disk.sync_names()?;
         let next_number = replay.next_number.unwrap_or(0);
-        let segments = Segments { disk, salt, segment_bytes, next_number, files, tail: None };
+        let (tail, newest, note) = (None, replay.newest, None);
+        let segments =
+            Segments { disk, salt, segment_bytes, next_number, files, tail, newest, note };
         Ok((LogWriter(Arc::new(Mutex::new(segments))), replay.state, replay.log))
     }
 }
@@ -127,21 +147,28 @@ impl Segments {
             }
         };
         let body = codec::encode(record);
+        let header = header(self.next_number, &body, self.salt);
         let end = size + (HEADER_BYTES + body.len()) as u64;
         let reserve = RESERVE_BYTES.min(self.segment_bytes / 4).max(1);
         match file.allocate((end + reserve).next_multiple_of(reserve)) {
             Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-            _ => file.write_at(size, &[&header(self.next_number, &body, self.salt), &body])?,
+            _ => file.write_at(size, &[&header, &body])?,
         }
         file.sync()?;
         if size == 0 {
             self.disk.sync_names()?;
         }
         self.next_number += 1;
+        self.newest = [header, self.newest[0]];
         self.tail = Some((file, end));
         let (_, highest) = self.files.back_mut().expect("the tail is listed");
         *highest = record.last().index.max(*highest);
         Ok(())
+    }
+
+    fn write_note(&self, whole: bool) -> io::Result<()> {
+        let bytes = if whole { self.newest[0] } else { BLANK_NOTE };
+        self.note.as_ref().map_or(Ok(()), |note| note.write(bytes))
     }
 
     /// Removes one file at most, since the write's answer waits for this.
@@ -189,6 +216,7 @@ struct Replay {
     next_number: Option<u64>,
     state: HardState,
     log: Log,
+    newest: [NoteBytes; 2],
 }
 
 /// Where a file's last intact record is.
@@ -217,6 +245,7 @@ impl Replay {
             let highest_index = record.last().index.max(end.map_or(0, |end| end.highest_index));
             let len = HEADER_BYTES + body.len();
             end = Some(SegmentEnd { offset, len, highest_index });
+            self.newest = [*bytes[offset..].first_chunk().expect("it is intact"), self.newest[0]];
             offset += len;
             self.next_number = number.checked_add(1);
             self.state = record.state;
@@ -237,6 +266,7 @@ mod tests {
     use chunkcast_disk::sim::SimDisk;
 
     use super::*;
+    use crate::MemoryNote;
 
     const FIRST: &str = "log-0000000000000000";
 
@@ -249,7 +279,7 @@ mod tests {
         let entries = vec![Entry { term: 1, command: vec![9; 10_000].into(), seats: None }];
         let after = LogId { term: 1, index: index - 1 };
         let record = Record { state: HardState::default(), after, entries };
-        writer.run(Work { record, trim }).0.is_ok()
+        writer.run(Work { record, trim, whole: true }).0.is_ok()
     }
 
     fn disk_with(entries: u64) -> SimDisk {
@@ -287,7 +317,7 @@ mod tests {
         let after = LogId { term: 1, index: 1 };
         let vote =
             Record { state: HardState { term: 2, vote: 1, commit: 1 }, after, entries: vec![] };
-        assert!(writer.run(Work { record: vote, trim: 0 }).0.is_ok());
+        assert!(writer.run(Work { record: vote, trim: 0, whole: true }).0.is_ok());
         assert!(!append(&writer, 2, 0));
     }
 
@@ -318,6 +348,41 @@ mod tests {
         let seen = open(&disk).unwrap().2.last();
         disk.drop_unsynced();
         assert_eq!(open(&disk).unwrap().2.last(), seen);
+    }
+
+    /// Opens the log, and appends these entries. Returns whether the note vouched for it.
+    fn run_noted(disk: &SimDisk, note: &MemoryNote, entries: std::ops::Range<u64>) -> bool {
+        let (writer, ..) = open(disk).unwrap();
+        let is_intact = writer.take_note(Some(note.shared())).unwrap();
+        entries.for_each(|index| assert!(append(&writer, index, 0)));
+        is_intact
+    }
+
+    #[test]
+    fn the_note_vouches_only_for_a_log_that_has_the_newest_record() {
+        let (disk, note) = (SimDisk::new(1), MemoryNote::default());
+        assert!(!run_noted(&disk, &note, 1..3));
+        let old = disk.snapshot();
+        assert!(run_noted(&disk, &note, 3..4));
+        let new = disk.snapshot();
+        disk.restore(&old);
+        assert!(!run_noted(&disk, &note, 0..0));
+        // The old copy has run since, and may have made promises that the newer one lacks.
+        disk.restore(&new);
+        assert!(!run_noted(&disk, &note, 4..5));
+        note.power_loss();
+        assert!(!run_noted(&disk, &note, 0..0));
+    }
+
+    #[test]
+    fn a_record_that_was_synced_but_not_yet_noted_is_noted_at_the_next_start() {
+        let (disk, note) = (SimDisk::new(1), MemoryNote::default());
+        run_noted(&disk, &note, 1..3);
+        let old = disk.snapshot();
+        assert!(append(&open(&disk).unwrap().0, 3, 0));
+        assert!(run_noted(&disk, &note, 0..0));
+        disk.restore(&old);
+        assert!(!run_noted(&disk, &note, 0..0));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! How a restarted voter, whose disk may be an old copy, learns what it may have promised.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{SeatId, ServerId, Time};
 
 use crate::Seats;
@@ -12,7 +13,11 @@ use crate::timing::Timing;
 /// Bounds what seats that are not known to be voters can make a survey keep.
 const MAX_REPORTS: usize = 64;
 
-/// Gathers reports from a *cover*: enough other voters to meet every majority.
+/// How many voters' disks may be old or empty at once, this voter's among them.
+const BAD_DISKS: usize = 2;
+
+/// Gathers reports from a *cover*: enough other voters that every majority has one among them whose
+/// disk is good. Of five, those are three that have themselves recovered, or else all four.
 ///
 /// A cover alone is not enough. An acknowledgement from before the restart may still be on its
 /// way, and commit an entry that none of the cover has seen yet. So the survey must also shut
@@ -26,6 +31,10 @@ pub(crate) struct Survey {
     started: Time,
     ask_at: Time,
     reports: BTreeMap<SeatId, Report>,
+    /// When each of those last reported.
+    heard: BTreeMap<SeatId, Time>,
+    /// The voters' servers that have said that their folders hold no seat.
+    emptied: BTreeSet<ServerId>,
     fence: Fence,
 }
 
@@ -45,12 +54,14 @@ enum Fence {
 pub(crate) struct Finding {
     pub term: u64,
     pub floor: LogId,
+    /// It took the word of voters that had not recovered either, so a third old disk can make it wrong.
+    pub rests_on_trust: bool,
 }
 
 impl Survey {
     pub fn new(me: SeatId, nonce: u64, now: Time) -> Survey {
-        let reports = BTreeMap::new();
-        Survey { me, nonce, started: now, ask_at: now, reports, fence: Fence::None }
+        let (reports, heard, emptied) = Default::default();
+        Survey { me, nonce, started: now, ask_at: now, reports, heard, emptied, fence: Fence::None }
     }
 
     /// Measures the floor again. It may have been an entry that was never committed, on a voter
@@ -89,6 +100,30 @@ impl Survey {
             self.ask_at = now;
         }
         self.reports.insert(from, report);
+        self.heard.insert(from, now);
+    }
+
+    pub fn on_empty_folder(&mut self, server: ServerId, own: &Report) {
+        let votes = |seats: &Seats| seats.voters.values().any(|it| *it == server);
+        if self.electorates(own).iter().any(votes) {
+            self.emptied.insert(server);
+        }
+    }
+
+    /// The silent voters, if those that answer are a majority and yet no cover.
+    pub fn awaited(&self, now: Time, own: &Report, timing: &Timing) -> Vec<ServerId> {
+        let electorates = self.electorates(own);
+        let answers = |seat: SeatId| {
+            seat == self.me || self.heard.get(&seat).is_some_and(|at| now - *at < timing.grace)
+        };
+        if now - self.started < timing.grace
+            || !electorates.iter().all(|it| it.is_majority(answers))
+        {
+            return Vec::new();
+        }
+        let uncovered = electorates.iter().filter(|it| !self.covers(it, |seat, _| answers(seat)));
+        let silent = uncovered.flat_map(|it| &it.voters).filter(|(seat, _)| !answers(**seat));
+        BTreeSet::from_iter(silent.map(|(_, server)| *server)).into_iter().collect()
     }
 
     pub fn conclude(&mut self, now: Time, own: &Report, timing: &Timing) -> Option<Finding> {
@@ -97,24 +132,39 @@ impl Survey {
             self.fence = Fence::None;
         }
         let committed = electorates.first()?;
-        let others = |seats: &Seats| seats.voters.keys().filter(|seat| **seat != self.me).count();
-        let everyone = self.reports_of(committed).count() == others(committed);
         let waited = now - self.started;
-        // A voter that has not recovered may be a second old disk. Prefer to do without its word.
-        let counts = |report: &Report| report.whole || everyone || waited >= timing.grace;
-        let floor = self.floor(&electorates, counts)?;
+        if planted(Flaw::OldDisksVouchAfterGrace) && waited >= timing.grace {
+            self.reports.values_mut().for_each(|report| report.whole = true);
+        }
+        let has_cover = |least_term: u64| {
+            electorates.iter().all(|seats| self.covers(seats, |_, it| it.term >= least_term))
+        };
+        if !has_cover(0) {
+            return None;
+        }
+        // What was committed under pending seats either has a majority of these too, or is held only
+        // by voters that know those seats to be committed. A learner that awaits its promotion
+        // cannot stand, so a floor that only it reaches would stop every election.
+        let logs = self.reports_of(committed).map(|report| report.last);
+        // The change that made these seats may itself have had only a majority of the last.
+        let informed = self.reports.values().filter(|it| it.seats.version == committed.version);
+        let floor = logs.chain(informed.map(|report| report.commit)).max().unwrap_or_default();
         let reports = || electorates.iter().flat_map(|seats| self.reports_of(seats));
-        let term = reports().map(|report| report.term).max().unwrap_or(0);
+        let term = reports().map(|report| report.term).fold(floor.term, u64::max);
+        let rests_on_trust = !electorates.iter().all(|seats| self.covers(seats, |_, it| it.whole));
         if reports().any(|report| report.leading && report.term == term) {
-            return Some(Finding { term, floor });
+            return Some(Finding { term, floor, rests_on_trust });
         }
         if let Some(promise) = self.promise() {
-            let floor = self.floor(&electorates, |r| counts(r) && r.term >= promise)?;
-            return Some(Finding { term: term.max(promise), floor });
+            let term = term.max(promise);
+            return has_cover(promise).then_some(Finding { term, floor, rests_on_trust });
         }
         // A promise ends any term in progress, so first give a leader time to answer or emerge.
-        let whole = self.reports_of(committed).filter(|report| report.whole).count();
-        let hopeless = everyone && whole < committed.majority();
+        let may_vote = |seat: SeatId| match self.reports.get(&seat) {
+            Some(report) => report.whole,
+            None => seat != self.me && !self.emptied.contains(&committed.voters[&seat]),
+        };
+        let hopeless = !committed.is_majority(may_vote);
         let led = reports().any(|report| report.led);
         if hopeless || waited >= if led { timing.long_grace } else { timing.grace } {
             self.fence = Fence::Asked { term: term.max(own.term) + 1, electorates };
@@ -153,21 +203,23 @@ impl Survey {
         seats.voters.keys().filter_map(|seat| self.reports.get(seat))
     }
 
-    /// The floor, if the reports that count cover every electorate.
-    fn floor(&self, electorates: &[Seats], counts: impl Fn(&Report) -> bool) -> Option<LogId> {
-        let committed = self.reports_of(electorates.first()?);
-        let mut floor = committed.map(|report| report.last).max().unwrap_or_default();
-        for seats in electorates {
-            let others = seats.voters.len() - usize::from(seats.votes(self.me));
-            let cover = (seats.voters.len() - seats.majority() + 1).min(others);
-            let counted = self.reports_of(seats).filter(|report| counts(report));
-            let mut logs: Vec<LogId> = counted.map(|report| report.last).collect();
-            logs.sort();
-            // The lowest cover will do. A learner whose promotion is pending cannot stand, so a
-            // floor that only it reaches would stop every election.
-            floor = logs.get(..cover)?.iter().copied().fold(floor, LogId::max);
+    /// Whether the reports that count are a cover of `seats`.
+    ///
+    /// A voter that has not recovered may be on a second old disk, however long ago it started.
+    /// If this one's disk is not old, it has kept its promises whatever it finds.
+    fn covers(&self, seats: &Seats, counts: impl Fn(SeatId, &Report) -> bool) -> bool {
+        let (mut silent, mut emptied, mut unsure) = (0, 0, 0);
+        for (&seat, server) in seats.voters.iter().filter(|(seat, _)| **seat != self.me) {
+            match self.reports.get(&seat).filter(|report| counts(seat, report)) {
+                Some(report) => unsure += usize::from(!report.whole),
+                None if self.emptied.contains(server) => emptied += 1,
+                None => silent += 1,
+            }
         }
-        Some(floor)
+        let old = unsure.min(BAD_DISKS.saturating_sub(1 + emptied));
+        let useless = usize::from(seats.votes(self.me)) + silent + emptied + old;
+        // Under four voters no rule survives two old disks, and waiting would bring nothing more.
+        useless < seats.majority() || silent + emptied == 0
     }
 }
 
@@ -187,7 +239,8 @@ mod tests {
 
     fn report(seats: &Seats, term: u64, index: u64) -> Report {
         let (last, seats) = (LogId { term: 1, index }, seats.clone());
-        Report { term, last, leading: false, led: false, whole: true, seats, pending: vec![] }
+        let (commit, pending) = (LogId { term: 1, index: 1 }, vec![]);
+        Report { term, last, commit, leading: false, led: false, whole: true, seats, pending }
     }
 
     /// Tells the survey what these seats say, and returns the floor's index if that settles it.
@@ -205,6 +258,34 @@ mod tests {
             let settled =
                 (2..).position(|seat| tell(&mut survey, &seats, &[seat], &leader).is_some());
             assert_eq!(settled, Some(cover - 1));
+        }
+    }
+
+    #[test]
+    fn voters_that_have_not_recovered_are_no_cover_until_all_have_answered() {
+        let (seats, mut survey) = (seats(5), Survey::again(ME, 0, Time::ZERO, 2));
+        let timing = Timing::new(Duration::from_millis(50));
+        let unsure = Report { whole: false, ..report(&seats, 2, 5) };
+        assert_eq!(tell(&mut survey, &seats, &[2], &unsure), None);
+        assert_eq!(survey.awaited(LATE, &unsure, &timing), [], "there is no majority at all");
+        assert_eq!(tell(&mut survey, &seats, &[3, 4], &report(&seats, 2, 5)), None);
+        assert_eq!(survey.awaited(LATE, &unsure, &timing), [ServerId(5)]);
+        assert_eq!(tell(&mut survey, &seats, &[5], &report(&seats, 2, 9)), Some(9));
+    }
+
+    #[test]
+    fn an_empty_folder_is_one_of_the_two_bad_disks() {
+        let seats = seats(5);
+        let unsure = Report { whole: false, ..report(&seats, 2, 5) };
+        for (emptied, reporting, floor) in [
+            (&[5][..], &[2, 3, 4][..], Some(5)),
+            (&[5], &[2, 3], None),
+            (&[4, 5], &[2, 3], None),
+            (&[6], &[2, 3, 4], None),
+        ] {
+            let mut survey = Survey::again(ME, 0, Time::ZERO, 2);
+            emptied.iter().for_each(|it| survey.on_empty_folder(ServerId(*it), &unsure));
+            assert_eq!(tell(&mut survey, &seats, reporting, &unsure), floor);
         }
     }
 

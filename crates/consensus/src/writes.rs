@@ -88,7 +88,7 @@ impl Writes {
         None
     }
 
-    pub fn start(&mut self, now: Time, state: HardState, log: &Log) -> Option<Work> {
+    pub fn start(&mut self, now: Time, state: HardState, log: &Log, whole: bool) -> Option<Work> {
         if self.out.is_some() || !self.is_due(state) {
             return None;
         }
@@ -99,7 +99,7 @@ impl Writes {
         self.written = (state.term, state.vote);
         let held = std::mem::take(&mut self.held);
         self.out = Some(OutstandingWrite { since: now, last: log.last(), held });
-        Some(Work { record: Record { state, after, entries }, trim: log.base().index })
+        Some(Work { record: Record { state, after, entries }, trim: log.base().index, whole })
     }
 
     /// Returns the last entry that the write covered, and the messages that waited for it.

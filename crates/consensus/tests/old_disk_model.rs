@@ -1,16 +1,19 @@
 //! An exhaustive check of the rule for old disks, as `docs/consensus.md` states it.
 //!
 //! This models the rule, not the code: the real replica has timers and queues that no exhaustive
-//! search could cover, and `tests/simulation` checks that it follows the rule. The seats are fixed.
+//! search could cover, and `tests/simulation` checks that it follows the rule.
 //!
 //! Each leader appends one entry, so a log is the set of its entries' terms. Requests for votes and
 //! appends stay in the network for ever, and may arrive at any time or never. An answer is recorded
 //! at its receiver as soon as it is given, and acted on at any later time, which covers every delay.
 //! Timers are left out, so any voter may stand, and any wait may end, at any moment.
+//!
+//! If the seats change, the entry of term 1 is the change, and it concerns the last voter. The log does
+//! not grow while a change is uncommitted, so what follows it is again one entry for each leader.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-const MAX_VOTERS: usize = 5;
+const MAX_VOTERS: usize = 6;
 const TERMS: usize = 5;
 
 /// A set of voters, a bit for each.
@@ -53,7 +56,26 @@ struct Survey {
     reported: Voters,
     term: u8,
     leader_of_term_reported: bool,
+    /// Those who reported, and had not recovered.
+    unsure: Voters,
+    /// Those whose servers said that their folders are empty.
+    emptied: Voters,
+    /// Apart from that of the voter who comes or goes, which is `movers_log`.
     newest_log: u8,
+    movers_log: u8,
+    /// The furthest that any report has seen the change of seats.
+    change: Progress,
+    /// What that was when the promise was chosen. It is then good only for those seats.
+    promise_for: Option<Progress>,
+}
+
+/// How far a voter knows the change of seats to have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Progress {
+    #[default]
+    Unheard,
+    Pending,
+    Committed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,6 +83,7 @@ enum Standing {
     Whole,
     Asking(Survey),
     BelowFloor { floor: u8, again: Option<Survey> },
+    Empty,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -69,6 +92,9 @@ struct Voter {
     log: Log,
     /// Whether its disk was rolled back, and it has not reached its floor since.
     is_old: bool,
+    /// The same, but it stays so until no disk is old.
+    was_old: bool,
+    knows_of_change: bool,
     /// For each term, the last entries' terms with which it has asked for votes.
     requests: [u8; TERMS],
     role: Role,
@@ -84,6 +110,8 @@ struct World {
     leaders: [Log; TERMS],
     /// The entries that their own leaders committed. A log that has one has all before it too.
     committed: Log,
+    /// The terms whose leaders knew the change of seats to be committed. Their appends say so.
+    informed: Log,
     two_leaders_in_a_term: bool,
     restarts: u8,
     candidacies: u8,
@@ -91,10 +119,13 @@ struct World {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
+    /// Intact, and the note says so.
+    Noted,
     Intact,
     WithoutItsVote,
     WithoutItsLastEntry,
     AsFounded,
+    Empty,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -110,6 +141,7 @@ enum Action {
     AskForPromise(usize),
     Conclude(usize),
     MeasureAgain(usize),
+    LearnOfChange(usize),
 }
 
 /// A part of the rule to leave out, to show that the model would notice.
@@ -121,15 +153,42 @@ enum Omission {
     Confirmations,
     LogInConfirmation,
     SpentVote,
-    OneOldDiskAtATime,
+    /// Without it, voters that have not recovered vouch for each other, as if a wait had run out.
+    RecoveredWitnesses,
+    JointMajorities,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    Promotion,
+    Removal,
+}
+
+#[derive(Clone, Debug)]
 struct Rule {
+    /// With the one that comes or goes.
     voters: usize,
     last_term: u8,
     restarts: u8,
     candidacies: u8,
+    /// How many disks may be old or empty at once.
+    old_disks: usize,
+    /// What a restart may find.
+    disks: &'static [Disk],
+    /// Whether the search starts where the first voter has just won term 1.
+    starts_led: bool,
+    /// Whether floors are measured again, which multiplies the states.
+    measures_again: bool,
+    /// Whether all restarts come at one moment, before anyone stands against the first leader.
+    restarts_together: bool,
+    change: Option<Change>,
     omits: Option<Omission>,
+}
+
+impl Survey {
+    fn has_promise(&self) -> bool {
+        self.promise.is_some() && self.promise_for.is_none_or(|it| it == self.change)
+    }
 }
 
 impl Voter {
@@ -151,14 +210,14 @@ impl Voter {
     }
 
     fn takes_part(&self) -> bool {
-        !matches!(self.standing, Standing::Asking(_))
+        !matches!(self.standing, Standing::Asking(_) | Standing::Empty)
     }
 
     fn survey(&mut self) -> Option<&mut Survey> {
         match &mut self.standing {
             Standing::Asking(survey) => Some(survey),
             Standing::BelowFloor { again, .. } => again.as_mut(),
-            Standing::Whole => None,
+            Standing::Whole | Standing::Empty => None,
         }
     }
 
@@ -176,6 +235,8 @@ impl Voter {
         }
         if let Some(survey) = self.survey() {
             change(&mut survey.reported);
+            change(&mut survey.unsure);
+            change(&mut survey.emptied);
         }
     }
 }
@@ -185,13 +246,50 @@ impl Rule {
         self.omits != Some(part)
     }
 
-    fn is_majority(&self, voters: Voters) -> bool {
-        voters.count_ones() as usize > self.voters / 2
+    /// The voter that comes or goes, if any.
+    fn mover(&self) -> Voters {
+        self.change.map_or(0, |_| bit(self.voters - 1))
     }
 
-    /// Whether these others meet every majority.
-    fn is_cover(&self, voters: Voters) -> bool {
-        voters.count_ones() as usize >= self.voters - self.voters / 2
+    fn progress(&self, voter: &Voter) -> Progress {
+        match voter.knows_of_change {
+            true => Progress::Committed,
+            false if self.change.is_some() && voter.log & bit(1u8) != 0 => Progress::Pending,
+            false => Progress::Unheard,
+        }
+    }
+
+    /// The seats known to be committed, and those that may be. They are often the same.
+    fn electorates(&self, progress: Progress) -> [Voters; 2] {
+        let all = bit(self.voters) - 1;
+        let (before, after) = match self.change {
+            Some(Change::Promotion) => (all & !self.mover(), all),
+            _ => (all, all & !self.mover()),
+        };
+        match progress {
+            Progress::Unheard => [before, before],
+            Progress::Pending => [before, after],
+            Progress::Committed => [after, after],
+        }
+    }
+
+    /// In the eyes of a voter that has seen the change of seats come so far.
+    fn is_majority(&self, voters: Voters, progress: Progress) -> bool {
+        let needed = if self.has(Omission::JointMajorities) { 2 } else { 1 };
+        let electorates = self.electorates(progress);
+        electorates[..needed].iter().all(|all| (voters & all).count_ones() > all.count_ones() / 2)
+    }
+
+    /// Whether every majority has a voter that has reported and whose disk is good, if two are bad.
+    fn is_cover(&self, survey: &Survey, me: usize) -> bool {
+        self.electorates(survey.change).iter().all(|all| {
+            let useless = all & !survey.reported;
+            let second_may_be_old = all & survey.unsure != 0
+                && all & survey.emptied == 0
+                && self.has(Omission::RecoveredWitnesses);
+            useless & !bit(me) == 0
+                || useless.count_ones() + u32::from(second_may_be_old) <= all.count_ones() / 2
+        })
     }
 
     /// Returns `None` if the action cannot happen now.
@@ -201,7 +299,8 @@ impl Rule {
             Action::Stand(me) => {
                 let voter = &mut voters[me];
                 let leads = matches!(voter.role, Role::Leader { .. });
-                (voter.standing == Standing::Whole && !leads).then_some(())?;
+                let votes = self.electorates(self.progress(voter))[0] & bit(me) != 0;
+                (voter.standing == Standing::Whole && votes && !leads).then_some(())?;
                 voter.raise_term(Some(voter.term + 1).filter(|&term| term <= self.last_term)?);
                 world.candidacies =
                     Some(world.candidacies + 1).filter(|&it| it <= self.candidacies)?;
@@ -227,7 +326,7 @@ impl Rule {
             }
             Action::AskForConfirmations(me) => {
                 let Role::Candidate { granted, same_boot } = voters[me].role else { return None };
-                self.is_majority(granted).then_some(())?;
+                self.is_majority(granted, self.progress(&voters[me])).then_some(())?;
                 let confirmed = if self.has(Omission::Confirmations) { bit(me) } else { granted };
                 voters[me].role = Role::Confirming { asked: same_boot & !confirmed, confirmed };
             }
@@ -245,9 +344,10 @@ impl Rule {
             Action::Win(me) => {
                 let voter = &mut voters[me];
                 let Role::Confirming { confirmed, .. } = voter.role else { return None };
-                self.is_majority(confirmed).then_some(())?;
+                self.is_majority(confirmed, self.progress(voter)).then_some(())?;
                 voter.role = Role::Leader { acknowledged: 0 };
                 voter.log |= bit(voter.term);
+                world.informed |= if voter.knows_of_change { bit(voter.term) } else { 0 };
                 let earlier =
                     std::mem::replace(&mut world.leaders[usize::from(voter.term)], voter.log);
                 world.two_leaders_in_a_term |= earlier != 0;
@@ -255,44 +355,81 @@ impl Rule {
             Action::AppendArrives { voter: me, term } => self.append(world, me, term)?,
             Action::Restart(me, disk) => self.restart(world, me, disk)?,
             Action::Report { voter: me, to } => {
-                let mut survey = *voters[to].survey().filter(|it| it.reported & bit(me) == 0)?;
-                // Further reports could only raise the term and the floor.
-                (!self.is_cover(survey.reported)).then_some(())?;
-                let voter = &mut voters[me];
-                voter.raise_term(survey.promise.unwrap_or(0));
-                if let Role::Leader { acknowledged } = &mut voter.role
-                    && self.has(Omission::LeaderForgetsOldBoot)
-                {
-                    *acknowledged &= !bit(to);
-                }
-                if voter.term >= survey.term {
-                    survey.leader_of_term_reported &= voter.term == survey.term;
-                    survey.leader_of_term_reported |= matches!(voter.role, Role::Leader { .. });
-                    survey.term = voter.term;
-                }
-                survey.reported |= bit(me);
-                survey.newest_log = survey.newest_log.max(last_term(voter.log));
+                let heard = |it: &Survey| (it.reported | it.emptied) & bit(me) != 0;
+                let mut survey = *voters[to].survey().filter(|it| !heard(it))?;
+                let is_asked = self.electorates(survey.change).iter().any(|all| all & bit(me) != 0);
+                (is_asked && !self.is_finished(&survey, to)).then_some(())?;
+                self.report(&mut voters[me], me, to, &mut survey);
                 *voters[to].survey()? = survey;
             }
             Action::AskForPromise(me) => {
                 let own_term = voters[me].term;
                 let survey = voters[me].survey()?;
-                (survey.promise.is_none() && self.is_cover(survey.reported)).then_some(())?;
+                (!survey.has_promise() && self.is_cover(survey, me)).then_some(())?;
                 let term =
                     Some(survey.term.max(own_term) + 1).filter(|&it| it <= self.last_term)?;
-                *survey = Survey { promise: Some(term), ..Survey::default() };
+                let (promise, change) = (Some(term), survey.change);
+                *survey =
+                    Survey { promise, change, promise_for: Some(change), ..Survey::default() };
+            }
+            Action::LearnOfChange(me) => {
+                let has_it = |term: usize| world.leaders[term] & bit(1u8) != 0;
+                let is_committed =
+                    (1..TERMS).any(|it| world.committed & bit(it) != 0 && has_it(it));
+                // A leader learns of it only by committing its one entry.
+                let voter = &mut voters[me];
+                let may_hear = !matches!(voter.role, Role::Leader { .. })
+                    || world.committed & bit(voter.term) != 0;
+                (self.progress(voter) == Progress::Pending && is_committed && may_hear)
+                    .then_some(())?;
+                voter.knows_of_change = true;
             }
             Action::Conclude(me) => self.conclude(&mut voters[me], me)?,
             Action::MeasureAgain(me) => {
-                let promise = Some(voters[me].term);
+                let (promise, change) = (Some(voters[me].term), self.own_progress(&voters[me]));
                 let Standing::BelowFloor { again: again @ None, .. } = &mut voters[me].standing
                 else {
                     return None;
                 };
-                *again = Some(Survey { promise, ..Survey::default() });
+                *again = Some(Survey { promise, change, ..Survey::default() });
             }
         }
         Some(())
+    }
+
+    /// A survey takes pending seats only from reports.
+    fn own_progress(&self, voter: &Voter) -> Progress {
+        if voter.knows_of_change { Progress::Committed } else { Progress::Unheard }
+    }
+
+    /// Whether further reports could only raise the term and the floor.
+    fn is_finished(&self, survey: &Survey, me: usize) -> bool {
+        self.is_cover(survey, me) && (self.change.is_none() || survey.change == Progress::Committed)
+    }
+
+    fn report(&self, voter: &mut Voter, me: usize, to: usize, survey: &mut Survey) {
+        if voter.standing == Standing::Empty {
+            survey.emptied |= bit(me);
+            return;
+        }
+        voter.raise_term(survey.promise.unwrap_or(0));
+        if let Role::Leader { acknowledged } = &mut voter.role
+            && self.has(Omission::LeaderForgetsOldBoot)
+        {
+            *acknowledged &= !bit(to);
+        }
+        if voter.term >= survey.term {
+            survey.leader_of_term_reported &= voter.term == survey.term;
+            survey.leader_of_term_reported |= matches!(voter.role, Role::Leader { .. });
+            survey.term = voter.term;
+        }
+        survey.reported |= bit(me);
+        survey.unsure |= if voter.standing == Standing::Whole { 0 } else { bit(me) };
+        survey.change = survey.change.max(self.progress(voter));
+        match self.mover() == bit(me) {
+            true => survey.movers_log = last_term(voter.log),
+            false => survey.newest_log = survey.newest_log.max(last_term(voter.log)),
+        }
     }
 
     /// For the leader itself, this is the end of its fsync.
@@ -304,10 +441,12 @@ impl Rule {
             voter.role = Role::Follower;
         }
         voter.log = world.leaders[usize::from(term)];
+        voter.knows_of_change |= world.informed & bit(term) != 0;
         for leader in world.voters.iter_mut().filter(|it| it.term == term) {
+            let progress = self.progress(leader);
             if let Role::Leader { acknowledged } = &mut leader.role {
                 *acknowledged |= bit(me);
-                if self.is_majority(*acknowledged) {
+                if self.is_majority(*acknowledged, progress) {
                     world.committed |= bit(term);
                 }
             }
@@ -316,10 +455,14 @@ impl Rule {
     }
 
     fn restart(&self, world: &mut World, me: usize, disk: Disk) -> Option<()> {
-        let another_is_old = (0..self.voters).any(|it| it != me && world.voters[it].is_old);
-        if disk != Disk::Intact && another_is_old && self.has(Omission::OneOldDiskAtATime) {
-            return None;
-        }
+        let others_old = (0..self.voters).filter(|&it| it != me && world.voters[it].was_old);
+        let is_allowed = match (disk, world.voters[me].standing) {
+            (_, Standing::Empty) => false,
+            (Disk::Noted, standing) => standing == Standing::Whole,
+            (Disk::Intact, _) => true,
+            _ => others_old.count() < self.old_disks,
+        };
+        is_allowed.then_some(())?;
         world.restarts += 1;
         for other in &mut world.voters {
             if let Role::Candidate { same_boot: boots, .. }
@@ -333,24 +476,34 @@ impl Rule {
             voter.log &= !bit(voter.term);
         }
         voter.role = Role::Follower;
-        voter.standing = Standing::Asking(Survey::default());
         match disk {
-            Disk::Intact => return Some(()),
-            Disk::WithoutItsVote => {}
+            Disk::Noted | Disk::Intact | Disk::WithoutItsVote => {}
             Disk::WithoutItsLastEntry => voter.log = voter.log & !bit(last_term(voter.log)) | 1,
-            Disk::AsFounded => voter.log = 1,
+            Disk::AsFounded | Disk::Empty => voter.log = 1,
         }
-        voter.term = last_term(voter.log);
-        voter.vote = 0;
-        voter.is_old = true;
+        // What an append said of the commit is in the same record. Anything else may be lost.
+        voter.knows_of_change = voter.log & world.informed != 0;
+        voter.standing = match disk {
+            Disk::Noted => Standing::Whole,
+            Disk::Empty => Standing::Empty,
+            _ => Standing::Asking(Survey { change: self.own_progress(voter), ..Survey::default() }),
+        };
+        if !matches!(disk, Disk::Noted | Disk::Intact) {
+            voter.term = last_term(voter.log);
+            voter.vote = 0;
+            (voter.is_old, voter.was_old) = (true, true);
+        }
         Some(())
     }
 
     fn conclude(&self, voter: &mut Voter, me: usize) -> Option<()> {
-        let survey = *voter.survey().filter(|survey| self.is_cover(survey.reported))?;
-        let old_boot_is_shut_out = survey.leader_of_term_reported || survey.promise.is_some();
+        let survey = *voter.survey().filter(|survey| self.is_cover(survey, me))?;
+        let old_boot_is_shut_out = survey.leader_of_term_reported || survey.has_promise();
         (old_boot_is_shut_out || !self.has(Omission::LeaderOrPromise)).then_some(())?;
-        let mut floor = if self.has(Omission::Floor) { survey.newest_log } else { 0 };
+        let mover_votes = self.electorates(survey.change)[0] & self.mover() != 0;
+        let newest_log = survey.newest_log.max(if mover_votes { survey.movers_log } else { 0 });
+        let newest_log = newest_log.max((survey.change == Progress::Committed).into());
+        let mut floor = if self.has(Omission::Floor) { newest_log } else { 0 };
         if let Standing::BelowFloor { floor: earlier, .. } = voter.standing {
             floor = floor.min(earlier);
         } else {
@@ -366,18 +519,23 @@ impl Rule {
     /// Once a set is large enough, it no longer matters who is in it.
     fn forget_names(&self, voter: &mut Voter, me: usize) {
         let others = (bit(self.voters) - 1) & !bit(me);
+        // Without joint majorities, one of the old seats may prove to be none of the new.
+        let progress = self.progress(voter);
+        let stays_so = self.has(Omission::JointMajorities) || progress != Progress::Pending;
         match &mut voter.role {
-            Role::Confirming { asked, confirmed } if self.is_majority(*confirmed) => {
+            Role::Confirming { asked, confirmed }
+                if stays_so && self.is_majority(*confirmed, progress) =>
+            {
                 *asked = 0;
                 *confirmed = others | bit(me);
             }
-            Role::Leader { acknowledged } if self.is_majority(*acknowledged) => {
+            Role::Leader { acknowledged } if self.is_majority(*acknowledged, progress) => {
                 *acknowledged |= others;
             }
             _ => {}
         }
-        if let Some(survey) = voter.survey().filter(|survey| self.is_cover(survey.reported)) {
-            survey.reported = others;
+        if let Some(survey) = voter.survey().filter(|survey| self.is_finished(survey, me)) {
+            (survey.reported, survey.unsure, survey.emptied) = (others, 0, 0);
         }
     }
 
@@ -393,13 +551,13 @@ impl Rule {
                     mentions += weight * u32::from(*set >> number & 1);
                 });
             }
-            (number >= self.voters, voter, mentions, number)
+            (number >= self.voters, self.mover() == bit(number), voter, mentions, number)
         };
         let mut order: [_; MAX_VOTERS] = std::array::from_fn(key);
         order.sort_unstable();
         world.voters = order.map(|(.., number)| world.voters[number]);
         let renamed =
-            |set: Voters| (0..MAX_VOTERS).map(|new| (set >> order[new].3 & 1) << new).sum();
+            |set: Voters| (0..MAX_VOTERS).map(|new| (set >> order[new].4 & 1) << new).sum();
         world.voters.iter_mut().for_each(|voter| voter.for_each_set(|set| *set = renamed(*set)));
     }
 }
@@ -409,17 +567,32 @@ impl Model for Rule {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        let (role, standing) = (Role::Follower, Standing::Whole);
-        let voter =
-            Voter { term: 0, log: 1, is_old: false, requests: [0; TERMS], role, standing, vote: 0 };
-        vec![World {
+        let voter = Voter {
+            term: 0,
+            log: 1,
+            is_old: false,
+            was_old: false,
+            knows_of_change: false,
+            requests: [0; TERMS],
+            role: Role::Follower,
+            standing: Standing::Whole,
+            vote: 0,
+        };
+        let mut world = World {
             voters: [voter; MAX_VOTERS],
             leaders: [0; TERMS],
             committed: 1,
+            informed: 0,
             two_leaders_in_a_term: false,
             restarts: 0,
             candidacies: 0,
-        }]
+        };
+        if self.starts_led {
+            world.voters[..self.voters].fill(Voter { term: 1, vote: bit(0u8), ..voter });
+            (world.voters[0].role, world.voters[0].log) = (Role::Leader { acknowledged: 0 }, 0b11);
+            (world.leaders[1], world.candidacies) = (0b11, 1);
+        }
+        vec![world]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -427,10 +600,9 @@ impl Model for Rule {
         for voter in 0..self.voters {
             let own = [Stand, AskForConfirmations, Win, AskForPromise, Conclude, MeasureAgain];
             actions.extend(own.map(|action| action(voter)));
+            actions.extend(self.change.map(|_| LearnOfChange(voter)));
             if world.restarts < self.restarts {
-                use Disk::*;
-                let disks = [Intact, WithoutItsVote, WithoutItsLastEntry, AsFounded];
-                actions.extend(disks.map(|disk| Restart(voter, disk)));
+                actions.extend(self.disks.iter().map(|disk| Restart(voter, *disk)));
             }
             let led = (1..=self.last_term).filter(|&term| world.leaders[usize::from(term)] != 0);
             actions.extend(led.map(|term| AppendArrives { voter, term }));
@@ -450,6 +622,14 @@ impl Model for Rule {
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let is_left_out = match action {
+            Action::Restart(..) => false,
+            _ if self.restarts_together && (1..self.restarts).contains(&world.restarts) => true,
+            Action::Stand(_) => self.restarts_together && world.restarts == 0,
+            Action::MeasureAgain(_) => !self.measures_again,
+            _ => false,
+        };
+        (!is_left_out).then_some(())?;
         let mut next = world.clone();
         self.act(&mut next, action)?;
         for (number, voter) in next.voters.iter_mut().enumerate().take(self.voters) {
@@ -460,6 +640,9 @@ impl Model for Rule {
                 voter.standing = Standing::Whole;
                 voter.is_old = false;
             }
+        }
+        if next.voters.iter().all(|voter| !voter.is_old) {
+            next.voters.iter_mut().for_each(|voter| voter.was_old = false);
         }
         if next == *world {
             return None;
@@ -490,13 +673,72 @@ fn search(rule: Rule) -> impl Checker<Rule> {
 /// The voters, the terms, how often voters stand in all, and how often they restart in all.
 fn rule([voters, last_term, candidacies, restarts]: [u8; 4], omits: Option<Omission>) -> Rule {
     assert!(usize::from(voters) <= MAX_VOTERS && usize::from(last_term) < TERMS);
-    Rule { voters: voters.into(), last_term, candidacies, restarts, omits }
+    use Disk::*;
+    Rule {
+        voters: voters.into(),
+        last_term,
+        candidacies,
+        restarts,
+        old_disks: if voters > 3 { 2 } else { 1 },
+        disks: &[Noted, Intact, WithoutItsVote, WithoutItsLastEntry, AsFounded, Empty],
+        starts_led: false,
+        measures_again: true,
+        restarts_together: false,
+        change: None,
+        omits,
+    }
+}
+
+fn verify_rule(rule: Rule) {
+    let checker = search(rule.clone());
+    checker.assert_properties();
+    println!("{rule:?}: {} states", checker.unique_state_count());
 }
 
 fn verify(size: [u8; 4]) {
-    let checker = search(rule(size, None));
-    checker.assert_properties();
-    println!("{size:?}: {} states", checker.unique_state_count());
+    verify_rule(rule(size, None));
+}
+
+fn refute(rule: Rule) {
+    let checker = search(rule.clone());
+    let steps = checker.discoveries().into_values().map(|it| it.into_actions().len()).min();
+    let steps = steps.unwrap_or_else(|| panic!("nothing goes wrong with {rule:?}"));
+    println!("{steps} steps break a promise with {rule:?}");
+}
+
+/// Starts with a leader, and leaves out what multiplies the states without bearing on covers.
+fn narrow_rule(size: [u8; 4]) -> Rule {
+    Rule { starts_led: true, disks: &[Disk::AsFounded], measures_again: false, ..rule(size, None) }
+}
+
+/// The rule must hold, and must not without `part`.
+fn verify_with_need_of(part: Omission, rule: Rule) {
+    verify_rule(rule.clone());
+    refute(Rule { omits: Some(part), ..rule });
+}
+
+#[test]
+fn five_voters_survive_two_old_disks_unless_those_vouch_for_each_other() {
+    let rule = Rule { restarts_together: true, ..narrow_rule([5, 3, 2, 2]) };
+    verify_with_need_of(Omission::RecoveredWitnesses, rule);
+}
+
+#[test]
+fn four_voters_survive_two_old_or_empty_disks_at_any_two_moments() {
+    let rule = Rule { disks: &[Disk::AsFounded, Disk::Empty], ..narrow_rule([4, 3, 2, 2]) };
+    verify_with_need_of(Omission::RecoveredWitnesses, rule);
+}
+
+#[test]
+fn an_old_disk_is_safe_across_a_promotion_with_joint_majorities() {
+    let change = Some(Change::Promotion);
+    let rule = Rule { change, measures_again: true, ..narrow_rule([4, 2, 3, 1]) };
+    verify_with_need_of(Omission::JointMajorities, rule);
+}
+
+#[test]
+fn an_old_disk_is_safe_across_a_removal() {
+    verify_rule(Rule { change: Some(Change::Removal), ..narrow_rule([5, 2, 2, 1]) });
 }
 
 #[test]
@@ -529,14 +771,15 @@ fn every_part_of_the_rule_is_needed() {
     for (omission, size) in [
         (Omission::Floor, [3, 2, 2, 1]),
         (Omission::SpentVote, [3, 1, 2, 2]),
-        (Omission::OneOldDiskAtATime, [3, 2, 2, 2]),
         (Omission::LeaderForgetsOldBoot, [5, 2, 2, 1]),
         (Omission::LeaderOrPromise, [5, 2, 2, 1]),
         (Omission::Confirmations, [5, 2, 2, 1]),
     ] {
-        let checker = search(rule(size, Some(omission)));
-        let steps = checker.discoveries().into_values().map(|it| it.into_actions().len()).min();
-        let steps = steps.unwrap_or_else(|| panic!("nothing goes wrong without {omission:?}"));
-        println!("without {omission:?}, {steps} steps break a promise");
+        refute(rule(size, Some(omission)));
     }
+}
+
+#[test]
+fn three_voters_do_not_survive_two_old_disks_at_once() {
+    refute(Rule { old_disks: 2, ..rule([3, 2, 2, 2], None) });
 }

@@ -184,7 +184,7 @@ impl World {
         }
         match (client.puts.remove(&token), &result) {
             (Some(chunk), Ok(Answer::Placed(placement))) => self.audit_ack(&chunk, placement),
-            (Some(chunk), Err(Error::NoMajority)) => self.pry(host, chunk),
+            (Some(chunk), Err(Error::NoMajority | Error::AwaitingVoters)) => self.pry(host, chunk),
             _ => {}
         }
         let outcome = match self.client(host).retirements.remove(&token) {
@@ -239,7 +239,7 @@ impl World {
             Ok(Answer::Reply(reply)) => Outcome::Failed(format!("{reply:?}")),
             Err(Error::NotFound) => Outcome::NotFound,
             Err(Error::Unavailable) => Outcome::Unavailable,
-            Err(Error::NoMajority) => Outcome::NoMajority,
+            Err(Error::NoMajority | Error::AwaitingVoters) => Outcome::NoMajority,
             Err(Error::Busy | Error::NoSpace) => Outcome::Busy,
             Err(Error::Conflict) => Outcome::Conflict,
             Err(Error::Retired) => Outcome::Retired,

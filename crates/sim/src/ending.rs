@@ -30,7 +30,8 @@ impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
         self.restart_servers_whose_disks_hung();
-        if self.hazards.operator && self.voters_that_lost_disks() >= 2 {
+        if self.hazards.operator && self.voters_that_lost_disks() >= 2 && self.a_voter_may_be_old()
+        {
             self.vouch_for_disks_if_leaderless();
         }
         self.history.healed_ns = Some(self.elapsed());
@@ -87,6 +88,14 @@ impl World {
         BTreeSet::from_iter(voters).len()
     }
 
+    /// A voter whose process merely restarted knows that its disk is not old, and needs no help.
+    fn a_voter_may_be_old(&self) -> bool {
+        self.history.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::PowerLoss | FaultKind::Rollback)
+                && fault.voters.iter().any(|&voter| fault.targets.contains(&Host::Server(voter)))
+        })
+    }
+
     fn vouch_for_disks_if_leaderless(&mut self) {
         // A leader that has just woken from a pause may have no majority, so the operator asks
         // something that only a majority can answer.
@@ -99,7 +108,8 @@ impl World {
             }
             self.run_to(deadline.min(self.now + LOOK_EVERY));
         }
-        if self.council().leader.is_some() {
+        // An operator runs that command only when the cluster names it.
+        if !self.status().is_ok_and(|status| !status.awaited_voters.is_empty()) {
             return;
         }
         for number in self.voters().map(|(number, _)| number).collect::<Vec<_>>() {

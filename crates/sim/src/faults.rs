@@ -127,6 +127,9 @@ impl World {
             }
             folder.revive();
         }
+        if kind == FaultKind::PowerLoss {
+            machine.note.power_loss();
+        }
         self.end_processes(number);
         if kind.destroys() {
             self.lose_folders(number, kind);

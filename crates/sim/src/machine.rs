@@ -9,10 +9,12 @@ use chunkcast_disk::sim::{SimDisk, Snapshot};
 use chunkcast_fabric::Class;
 use chunkcast_lab::{Host, Workload};
 use chunkcast_server::{ServerConfig, ServerCore, ServerEffect};
-use chunkcast_voter::{self as voter, Genesis, VoterConfig, VoterCore, VoterDisk, VoterEffect};
+use chunkcast_voter::{
+    self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
+};
 use chunkcast_wire::{
     Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, SimulatedAdmin, SimulatedKey,
-    Time, VOTERS,
+    Time, VOTERS, VoterState,
 };
 use rand::Rng;
 
@@ -31,6 +33,8 @@ const SERVER_PORT: u16 = 7400;
 pub struct Machine {
     pub chunks: Vec<ChunkDisk>,
     pub voter_folder: SimDisk,
+    /// Lost with the power, and never rolled back with the disk.
+    pub note: MemoryNote,
     pub server: Option<Pid>,
     pub voter: Option<(Pid, VoterDisk)>,
     /// Whether its processes should run.
@@ -99,6 +103,7 @@ impl World {
         self.machines.push(Machine {
             chunks,
             voter_folder,
+            note: MemoryNote::default(),
             server: None,
             voter: None,
             known_seat: None,
@@ -136,11 +141,26 @@ impl World {
         {
             started = self.start_voter(number);
         }
+        self.show_voter_state(number);
         if let Err(why) = started
             && !self.machine(number).full
             && self.machine(number).ailments.failing.is_none()
         {
             self.complain(&ServerId(number).to_string(), format!("cannot start: {why}"));
+        }
+    }
+
+    /// As a server's process does for its core.
+    fn show_voter_state(&mut self, number: u16) {
+        let machine = self.machine(number);
+        let state = match machine.voter {
+            Some(_) => VoterState::Running,
+            None if matches!(voter::seat_on(&machine.voter_folder), Ok(None)) => VoterState::Absent,
+            None => VoterState::Failed,
+        };
+        let process = machine.server.and_then(|pid| self.process_mut(pid));
+        if let Some(Program::Server(server)) = process.map(|it| &mut it.program) {
+            server.core.set_voter_state(state);
         }
     }
 
@@ -188,10 +208,10 @@ impl World {
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
             trust_disk: std::mem::take(&mut self.machine(number).trust_disk),
+            note: Some(self.machine(number).note.shared()),
         };
         let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());
         let mut log = chunkcast_consensus::Config::new(CLUSTER, config.seed);
-        log.trust_disk = config.trust_disk;
         if self.hazards.short_log {
             (log.retain_bytes, log.segment_bytes) = (512, 8 << 10);
         }

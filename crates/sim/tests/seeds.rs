@@ -209,17 +209,18 @@ cluster.servers = 6
 writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
 fault = [
     { at_s = 1, for_s = 0.05, kind = "wipe", target = "WIPED" },
-    { at_s = 1.06, for_s = 0.05, kind = "kill", target = "KILLED" },
+    { at_s = 1.06, for_s = 0.05, kind = "KIND", target = "KILLED" },
     { at_s = 1.15, kind = "pause", target = "all" },
 ]"#;
 
 #[test]
 fn the_operator_is_not_misled_by_a_leader_that_wakes_without_a_majority() {
     // Whichever voter leads, two of these runs spare it.
-    for first in 0..5 {
+    for (first, kind) in (0..5).flat_map(|first| [(first, "kill"), (first, "power_loss")]) {
         let [a, b, c] = [0, 1, 2].map(|offset| format!("server:{}", (first + offset) % 5));
         let text = A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY.replace("WIPED", &format!("{a},{b}"));
-        let workload = Workload::parse(&text.replace("KILLED", &c), &[]).unwrap();
+        let workload =
+            Workload::parse(&text.replace("KILLED", &c).replace("KIND", kind), &[]).unwrap();
         let hazards = Hazards { operator: true, ..Hazards::default() };
         let (report, _) = run_with(&workload, Transport::Multicast, hazards).unwrap();
         assert_eq!(report.first_violations, [], "with {a} and {b} wiped");
@@ -277,6 +278,64 @@ fn a_voter_that_votes_on_a_lost_or_old_disk_is_caught() {
     assert_eq!(violations(), []);
     plant(Some(Flaw::WipedVoterVotes));
     assert!(violations().iter().any(|violation| violation.rule == Rule::Survives));
+}
+
+/// The same, but two of the three forget, and only the third is away.
+const TWO_OLD_VOTERS: &str = r#"
+duration_s = 7
+drain_s = 15
+cluster.servers = 12
+writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
+readers = { count = 1, reads_per_s = 50, pick = "uniform" }
+fault = [
+    { at_s = 0.5, for_s = 2.5, kind = "partition", target = "server:3,server:4" },
+    { at_s = 3, for_s = 0.1, kind = "rollback", target = "server:1,server:2" },
+    { at_s = 3, for_s = 4, kind = "partition", target = "server:0" },
+]"#;
+
+#[test]
+fn two_old_disks_that_vouch_for_each_other_are_caught() {
+    let workload = Workload::parse(TWO_OLD_VOTERS, &[]).unwrap();
+    let violations = || run(&workload, Transport::Multicast).unwrap().0.first_violations;
+    assert_eq!(violations(), []);
+    plant(Some(Flaw::OldDisksVouchAfterGrace));
+    assert!(violations().iter().any(|violation| violation.rule == Rule::Survives));
+}
+
+const TWO_DEAD_VOTERS_AND_A_RESTART: &str = r#"
+duration_s = 20
+cluster = { servers = 12, repair_after_s = 600 }
+writers = { count = 2, chunks_per_s = 20, sizes = [[10000, 1]] }
+fault = [
+    { at_s = 1, kind = "power_loss", target = "server:0,server:1" },
+    { at_s = 5, for_s = 0.1, kind = "kill", target = "server:2" },
+]"#;
+
+#[test]
+fn writes_go_on_when_a_third_voter_restarts_and_a_stop_is_caught() {
+    let workload = Workload::parse(TWO_DEAD_VOTERS_AND_A_RESTART, &[]).unwrap();
+    let report = || run(&workload, Transport::Multicast).unwrap().0;
+    let sound = report();
+    assert_eq!((sound.violations, sound.acked), (0, sound.offered), "{sound}");
+    plant(Some(Flaw::EveryRestartIsSuspect));
+    assert!(report().first_violations.iter().any(|it| it.rule == Rule::NoMajorityHasCause));
+}
+
+/// The others must not wait for a voter that its server says is gone.
+const A_WIPE_IN_A_POWER_CUT: &str = r#"
+duration_s = 8
+cluster = { servers = 7, repair_after_s = 600 }
+writers = { count = 1, chunks_per_s = 50, sizes = [[1000, 1]] }
+fault = [
+    { at_s = 1, for_s = 0.5, kind = "power_loss", target = "all" },
+    { at_s = 1, for_s = 0.5, kind = "wipe", target = "server:2" },
+]"#;
+
+#[test]
+fn a_voters_disk_that_is_lost_in_a_power_cut_needs_no_operator() {
+    let workload = Workload::parse(A_WIPE_IN_A_POWER_CUT, &[]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
 }
 
 #[test]

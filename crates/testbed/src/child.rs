@@ -28,11 +28,19 @@ pub struct Invocation {
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum Child {
-    Server { number: u16 },
-    Voter { number: u16 },
+    Server {
+        number: u16,
+        #[arg(long)]
+        trust_disk: bool,
+    },
+    Voter {
+        number: u16,
+    },
     Relay,
     Bridge,
-    Client { name: Host },
+    Client {
+        name: Host,
+    },
     Janitor,
 }
 
@@ -46,7 +54,9 @@ impl Child {
             command.arg(format!("--tied-to={}", std::process::id()));
         }
         match self {
-            Child::Server { number } => command.args(["server", &number.to_string()]),
+            Child::Server { number, trust_disk } => command
+                .args(["server", &number.to_string()])
+                .args(trust_disk.then_some("--trust-disk")),
             Child::Voter { number } => command.args(["voter", &number.to_string()]),
             Child::Relay => command.arg("relay"),
             Child::Bridge => command.arg("bridge"),
@@ -63,7 +73,7 @@ impl Invocation {
         process::settle(self.tied_to)?;
         let cluster = || Cluster::open(&self.dir);
         match self.child {
-            Child::Server { number } => serve(&cluster()?, number, stop()?),
+            Child::Server { number, trust_disk } => serve(&cluster()?, number, trust_disk, stop()?),
             Child::Voter { number } => bench_log::run_voter(&self.dir, number, stop()?),
             Child::Relay => Ok(Relay::run(&RelayFile::load(&cluster()?.relay_file())?)?),
             Child::Bridge => {
@@ -77,10 +87,13 @@ impl Invocation {
     }
 }
 
-fn serve(cluster: &Cluster, number: u16, stop: mpsc::Receiver<()>) -> Result<()> {
+fn serve(cluster: &Cluster, number: u16, trust_disk: bool, stop: mpsc::Receiver<()>) -> Result<()> {
     let host = Host::Server(number);
     cluster.enter(cluster.plan.place(host))?;
     let disk = LabDisk::attach(&cluster.slot(host), cluster.plan.volatile_disks)?;
+    let note_folder = cluster.note_folder(number);
+    std::fs::create_dir_all(&note_folder)?;
     let file = ServerFile::load(cluster.server_file(number))?;
+    let file = ServerFile { trust_disk, note_folder: Some(note_folder), ..file };
     Ok(chunkcast_server::run(&file, move |path| disk.open(path), stop)?)
 }

@@ -4,6 +4,7 @@
 //! cluster.toml  keys/  testbed.json  relay.toml
 //! server-N/     server.toml  data/  log
 //! fabric/       log
+//! notes/N/
 //! ```
 
 use std::fs;
@@ -125,6 +126,12 @@ impl Cluster {
         self.slot(Host::Server(server)).dir.join("data")
     }
 
+    /// Stands for the memory of a server's machine, in which its voter keeps a note. It is apart from
+    /// the server's folder, which gets copied and restored.
+    pub(crate) fn note_folder(&self, server: u16) -> PathBuf {
+        self.dir.join("notes").join(server.to_string())
+    }
+
     /// Of the process that is the network: the relay, or the one that holds the bridge.
     pub(crate) fn fabric_slot(&self) -> Slot {
         Slot { dir: self.dir.join("fabric") }
@@ -222,12 +229,20 @@ impl Cluster {
         })
     }
 
+    /// Starts a server anew, with an operator's word that its voter's disk is no old copy.
+    pub fn vouch_for(&self, number: u16) -> Result<()> {
+        let slot = self.slot(Host::Server(number));
+        process::stop(std::slice::from_ref(&slot), STOP_GRACE)?;
+        self.start_fabric()?;
+        self.launch(&slot, &Child::Server { number, trust_disk: true }).map(drop)
+    }
+
     /// Starts those of `servers` that are not running, from their folders as they are.
     pub fn start_servers(&self, servers: &[u16]) -> Result<()> {
         for &number in servers {
             let slot = self.slot(Host::Server(number));
             if slot.running().is_none() {
-                self.launch(&slot, &Child::Server { number })?;
+                self.launch(&slot, &Child::Server { number, trust_disk: false })?;
             }
         }
         Ok(())

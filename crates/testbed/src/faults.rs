@@ -49,7 +49,10 @@ impl Cluster {
         }
         let targets = fault.targets.iter().map(|&host| self.plan.place(host)).collect();
         match fault.kind {
-            FaultKind::Kill | FaultKind::PowerLoss => Ok(()),
+            FaultKind::Kill => Ok(()),
+            FaultKind::PowerLoss => {
+                servers.iter().try_for_each(|&server| folder::remove(&self.note_folder(server)))
+            }
             FaultKind::Pause => self.signal(&fault.targets, Signal::STOP),
             FaultKind::Wipe => servers.iter().try_for_each(|&server| self.wipe(server)),
             FaultKind::Rollback => self.roll_back(&servers, fault.id),

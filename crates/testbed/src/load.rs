@@ -225,7 +225,7 @@ fn refusal(error: Error) -> Outcome {
     match error {
         Error::NotFound => Outcome::NotFound,
         Error::Unavailable => Outcome::Unavailable,
-        Error::NoMajority => Outcome::NoMajority,
+        Error::NoMajority | Error::AwaitingVoters => Outcome::NoMajority,
         Error::Busy | Error::NoSpace => Outcome::Busy,
         Error::Conflict => Outcome::Conflict,
         Error::Retired => Outcome::Retired,

@@ -8,7 +8,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
 /// entries or snapshots, however slow the link is.
@@ -80,6 +80,8 @@ pub(crate) enum Council {
     Inherit(Retirement),
     /// After `Hello`, and again before anything else whenever it has changed.
     Belongs(Allegiance),
+    /// On each tick for as long as it is true: the sender cannot recover while these are silent.
+    Awaiting(Vec<ServerId>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -100,6 +102,7 @@ impl Council {
             Council::Alive { .. }
             | Council::ShortOfSpace
             | Council::HasRoom
+            | Council::Awaiting(_)
             | Council::Beacon { .. }
             | Council::PageStored { .. } => Lane::Control,
             _ => Lane::Bulk,

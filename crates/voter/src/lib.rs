@@ -33,7 +33,9 @@ mod work;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use chunkcast_consensus::{OpenError, seat_on};
+pub use chunkcast_consensus::{
+    BLANK_NOTE, BootNote, MemoryNote, NoteBytes, OpenError, SEAT_FILE, seat_on,
+};
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, WarrantSigner};
 pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
@@ -55,6 +57,8 @@ pub struct VoterConfig {
     /// An operator's word that this disk is not an old copy, for when too few voters are left to
     /// confirm it. If the word is wrong, acknowledged writes can be lost.
     pub trust_disk: bool,
+    /// Without one, every restart is taken for one on an old disk.
+    pub note: Option<Arc<dyn BootNote>>,
 }
 
 #[derive(Debug)]

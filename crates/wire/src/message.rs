@@ -94,6 +94,9 @@ pub enum Message {
     },
     /// The log has committed the end of the server's report.
     ReportTaken,
+    /// From a server that has a seat by the map, to each voter that has no leader: its folder holds
+    /// no voter, so there is no use in waiting for one.
+    SeatIsEmpty,
 }
 
 /// How a voter sees the log.
@@ -109,6 +112,8 @@ pub struct LeaderStatus {
     /// Rises whenever this voter may have lost a command or skipped an outcome for any other reason
     /// than a new leader. A voter never loses either silently, so nobody repeats them on a timer.
     pub losses: u32,
+    /// There is no leader for the reason of [`ClusterStatus::awaited_voters`].
+    pub awaits_voters: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -252,6 +257,9 @@ pub struct ClusterStatus {
     pub seats: Vec<Seat>,
     /// Servers whose seats are silent, behind or damaged. Such a server may be up, with a new disk.
     pub absent_voters: Vec<ServerId>,
+    /// A majority runs, but some of it may be on old disks. There is no leader until these servers'
+    /// voters answer, or an operator vouches for the disks.
+    pub awaited_voters: Vec<ServerId>,
     /// Servers whose voters have nearly filled their disks.
     pub voters_short_of_space: Vec<ServerId>,
     /// So many have that new writes are refused.

@@ -27,6 +27,10 @@ pub enum Flaw {
     FirstAttemptTrustsSilentHolders,
     /// A holder that has confirmed its copy is not asked again, however long the others take.
     ConfirmationsNeverAge,
+    /// A restarted voter that has waited for a while takes the word of others that have not recovered.
+    OldDisksVouchAfterGrace,
+    /// A voter ignores the note which shows that its disk is not old.
+    EveryRestartIsSuspect,
 }
 
 #[cfg(not(feature = "plant"))]

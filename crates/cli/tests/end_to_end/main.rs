@@ -10,6 +10,7 @@ mod first_day;
 mod honest_answers;
 mod huge_pages;
 mod lab;
+mod old_disks;
 mod operators;
 mod real_machines;
 mod recovery;

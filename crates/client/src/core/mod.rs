@@ -274,6 +274,12 @@ impl ClientCore {
             }
             Ending::NotBefore(_) => {}
             Ending::Now(result) => {
+                let result = result.map_err(|error| match error {
+                    Error::NoMajority if self.attachment.status().awaits_voters => {
+                        Error::AwaitingVoters
+                    }
+                    error => error,
+                });
                 self.end(now, token, &mut out.net);
                 out.effects.push(Finished { token, result, counters: self.counters() });
             }

@@ -146,16 +146,25 @@ impl Replica {
         ready && !self.is_recovering() && self.seats.votes(self.me)
     }
 
-    fn log_is_durable(&self) -> bool {
+    pub(super) fn log_is_durable(&self) -> bool {
         self.raft.raft_log.persisted == self.last_index()
     }
 
     /// Steps a message that may start a real election.
     fn step_as_candidate(&mut self, message: raft::eraftpb::Message) {
+        let is_hand_over = message.msg_type == MessageType::MsgTimeoutNow;
         self.step(message, Echo::default());
         if self.raft.state == StateRole::Candidate && self.election.ballot.term() != self.raft.term
         {
-            self.election.ballot = Ballot::new(self.raft.term);
+            let incoming = self.incoming_seats();
+            // raft-rs has asked only the present voters.
+            let promoted = incoming.iter().flat_map(|seats| seats.voters.keys().copied());
+            for seat in promoted.filter(|seat| !self.seats.votes(*seat)).collect::<Vec<_>>() {
+                let kind = if is_hand_over { VoteKind::HandOver } else { VoteKind::Real };
+                let commit = self.log().id(self.commit_index()).unwrap_or_default();
+                self.send(seat, Body::AskVote { kind, last: self.log().last(), commit });
+            }
+            self.election.ballot = Ballot::new(self.raft.term, incoming);
             self.on_vote_cast();
         }
     }
@@ -230,8 +239,8 @@ impl Replica {
 
     pub(super) fn on_vote(&mut self, from: Sender, pre: bool, granted: bool, commit: LogId) {
         if granted && !pre {
-            if from.term == self.election.ballot.term() && self.seats.votes(from.seat) {
-                self.election.ballot.grant(from.seat, from.boot);
+            if from.term == self.election.ballot.term() {
+                self.election.ballot.grant((from.seat, from.boot), &self.seats);
             }
             return;
         }

@@ -41,7 +41,7 @@ impl Replica {
             (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
             (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
             // A joiner, or a very old disk, may know of no present voter but this one.
-            (Body::Heartbeat { .. }, Standing::Asking(survey)) => {
+            (Body::Heartbeat { .. } | Body::AskVote { .. }, Standing::Asking(survey)) => {
                 self.send(sender.seat, survey.question());
             }
             (_, Standing::Asking(_)) => {}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chunkcast_wire::{SeatId, ServerId, Time};
-use raft::eraftpb::MessageType;
+use raft::eraftpb::{self, MessageType};
 use raft::{Progress, StateRole};
 
 use super::Replica;
@@ -32,6 +32,22 @@ pub(super) struct Leading {
     /// Entries were proposed since the last poll.
     unsent: bool,
     abandon_hand_over_at: Time,
+    joint: Option<Joint>,
+}
+
+/// A change of voters that is not committed yet. The log does not grow meanwhile.
+///
+/// raft-rs would commit with a majority of the present voters alone. So acknowledgements of the last
+/// entry are kept from it until they make a majority of the incoming voters too.
+struct Joint {
+    incoming: Seats,
+    held: BTreeMap<SeatId, eraftpb::Message>,
+}
+
+impl Joint {
+    fn new(incoming: Seats) -> Joint {
+        Joint { incoming, held: BTreeMap::new() }
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +71,7 @@ struct Follower {
 
 impl Leading {
     pub fn track(&mut self, seats: &Seats, me: SeatId, now: Time) {
+        self.joint.take_if(|joint| joint.incoming.version <= seats.version);
         self.followers.retain(|seat, _| seats.server(*seat).is_some());
         for (seat, _) in seats.all().filter(|(seat, _)| *seat != me) {
             self.followers.entry(seat).or_insert(Follower {
@@ -104,6 +121,8 @@ impl Replica {
             }
             _ => {
                 self.raft.pending_conf_index = self.append(command, Some(seats))?;
+                let joint = self.incoming_seats().map(Joint::new);
+                self.leading.as_mut().expect("it has just appended").joint = joint;
                 Ok(self.raft.pending_conf_index)
             }
         }
@@ -116,6 +135,7 @@ impl Replica {
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Refused::Invalid("a command is at most 1 MiB; split it"));
         }
+        let busy = busy || leading.joint.is_some();
         // raft-rs fills in the term and the index.
         let seats = seats.map(Box::new);
         if busy || !self.raft.append_entry(&mut [Entry { term: 0, command, seats }.to_raft(0)]) {
@@ -192,6 +212,7 @@ impl Replica {
             in_touch_at: now,
             unsent: false,
             abandon_hand_over_at: Time::NEVER,
+            joint: self.incoming_seats().map(Joint::new),
         });
         tracing::info!(seat = self.me.0, term = self.raft.term, leads = term.is_some(), "new role");
         match &mut self.leading {
@@ -203,7 +224,19 @@ impl Replica {
         }
     }
 
+    fn commit_jointly(&mut self) {
+        let is_durable = self.log_is_durable();
+        let Some(joint) = self.leading.as_mut().and_then(|it| it.joint.as_mut()) else { return };
+        let has_it = |seat| joint.held.contains_key(&seat) || seat == self.me && is_durable;
+        if self.seats.is_majority(has_it) && joint.incoming.is_majority(has_it) {
+            for reply in std::mem::take(&mut joint.held).into_values() {
+                self.step(reply, Echo::default());
+            }
+        }
+    }
+
     pub(super) fn poll_leading(&mut self) -> Time {
+        self.commit_jointly();
         let (now, is_in_touch) = (self.now(), self.leader_in_touch().is_some());
         let Some(leading) = &mut self.leading else { return Time::NEVER };
         if is_in_touch {
@@ -320,8 +353,13 @@ impl Replica {
             }
             _ => return,
         }
-        if reply.index <= self.last_index() {
-            self.step(reply, Echo::default());
+        let last = self.last_index();
+        match self.leading.as_mut().and_then(|leading| leading.joint.as_mut()) {
+            Some(joint) if reply.index == last && !reply.reject => {
+                joint.held.insert(from.seat, reply);
+            }
+            _ if reply.index <= last => self.step(reply, Echo::default()),
+            _ => {}
         }
     }
 
@@ -371,6 +409,9 @@ impl Replica {
         let next = self.last_index() + 1;
         let Some(follower) = self.follower(seat) else { return };
         (follower.whole, follower.answered) = (false, None);
+        if let Some(joint) = self.leading.as_mut().and_then(|leading| leading.joint.as_mut()) {
+            joint.held.remove(&seat);
+        }
         if let Some(progress) = self.raft.mut_prs().get_mut(seat.0) {
             *progress = Progress::new(next, MAX_APPENDS_IN_FLIGHT);
         }

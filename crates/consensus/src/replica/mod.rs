@@ -48,6 +48,7 @@ pub struct Replica {
     contacts: BTreeMap<SeatId, Contact>,
     epochs: u64,
     standing: Standing,
+    rests_on_trust: bool,
     election: Election,
     leading: Option<Leading>,
     reads: Reads,
@@ -98,7 +99,9 @@ impl Replica {
         let state = HardState { commit, ..on_disk }.raised_to(taken.term.max(1), me);
         let timing = Timing::new(config.heartbeat);
         let mut rng = SmallRng::seed_from_u64(config.seed ^ me.0.rotate_left(32) ^ now.0);
-        let standing = match config.trust_disk || planted(Flaw::WipedVoterVotes) {
+        let is_intact =
+            writer.take_note(config.note.clone())? && !planted(Flaw::EveryRestartIsSuspect);
+        let standing = match is_intact || config.trust_disk || planted(Flaw::WipedVoterVotes) {
             true => Standing::Whole,
             false => Standing::Asking(Survey::new(me, rng.random(), now)),
         };
@@ -113,6 +116,7 @@ impl Replica {
             contacts: BTreeMap::new(),
             epochs: 0,
             standing,
+            rests_on_trust: config.trust_disk && !is_intact,
             election: Election::default(),
             leading: None,
             reads: Reads::default(),
@@ -124,6 +128,9 @@ impl Replica {
             rng,
             config,
         };
+        if replica.config.trust_disk {
+            replica.become_whole();
+        }
         replica.restart_election_timer();
         replica.settle();
         Ok((replica, writer))
@@ -166,7 +173,8 @@ impl Replica {
         self.trim();
         let state = self.hard_state();
         if !self.stopped {
-            let work = self.writes.start(self.now(), state, &self.raft.store().log);
+            let whole = !self.is_recovering();
+            let work = self.writes.start(self.now(), state, &self.raft.store().log, whole);
             self.outputs.extend(work.map(Output::Work));
         }
         self.clock.sleep_until(wake)
@@ -336,6 +344,20 @@ impl Replica {
 
     fn log(&self) -> &Log {
         &self.raft.store().log
+    }
+
+    /// The seats in the part of the log that is not known to be committed.
+    fn pending_seats(&self) -> impl Iterator<Item = &Seats> {
+        self.log().entries_after(self.commit_index()).filter_map(|entry| entry.seats.as_deref())
+    }
+
+    /// The seats of a change of voters that is not known to be committed.
+    ///
+    /// Others may know that it is, and a restarted voter then asks only the new voters. So until the
+    /// change takes effect here, an election or a commit needs a majority of both, as in Raft's
+    /// joint consensus.
+    fn incoming_seats(&self) -> Option<Seats> {
+        self.pending_seats().filter(|seats| seats.voters != self.seats.voters).last().cloned()
     }
 
     fn hard_state(&self) -> HardState {

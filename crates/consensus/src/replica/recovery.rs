@@ -1,6 +1,6 @@
 //! The old-disk rule, from both sides: asking after a restart, and answering.
 
-use chunkcast_wire::Time;
+use chunkcast_wire::{ServerId, Time};
 use rand::Rng;
 
 use super::Replica;
@@ -43,20 +43,44 @@ impl Replica {
         }
     }
 
+    /// Whether this start went on by an operator's word, or by that of voters which had not recovered.
+    pub fn rests_on_trust(&self) -> bool {
+        self.rests_on_trust
+    }
+
     pub fn last_entry(&self) -> LogId {
         self.log().last()
     }
 
+    /// The voters whose silence keeps this one from recovering, although a majority is in reach.
+    /// Only their return ends that, or an operator's word.
+    pub fn awaited(&self) -> Vec<ServerId> {
+        match &self.standing {
+            Standing::Asking(survey) | Standing::Below { again: Some(survey), .. } => {
+                survey.awaited(self.now(), &self.report(), &self.timing)
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// `server` says that its folder holds no seat.
+    pub fn on_empty_folder(&mut self, server: ServerId) {
+        if self.is_recovering() {
+            let own = self.report();
+            self.standing.survey().into_iter().for_each(|it| it.on_empty_folder(server, &own));
+        }
+    }
+
     fn report(&self) -> Report {
-        let uncommitted = self.log().entries_after(self.commit_index());
         Report {
             term: self.raft.term,
             last: self.log().last(),
+            commit: self.log().id(self.commit_index()).unwrap_or_default(),
             leading: self.is_leader(),
             led: self.leader_in_touch().is_some(),
             whole: !self.is_recovering(),
             seats: self.seats.clone(),
-            pending: uncommitted.filter_map(|entry| entry.seats.as_deref().cloned()).collect(),
+            pending: self.pending_seats().cloned().collect(),
         }
     }
 
@@ -72,6 +96,13 @@ impl Replica {
     }
 
     pub(super) fn on_report(&mut self, from: Sender, nonce: u64, report: Report) {
+        // The longest log may be that of a learner which has yet to hear that it was promoted. It is
+        // then the others' floor, so none of them stands, and nothing else would tell it.
+        let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
+        if has_news && !self.is_leader() && self.log().holds(report.commit) {
+            self.raft.raft_log.commit_to(report.commit.index);
+            self.settle();
+        }
         let now = self.now();
         if let Some(survey) = self.standing.survey() {
             survey.on_report(now, from.seat, nonce, report);
@@ -102,7 +133,8 @@ impl Replica {
         wake
     }
 
-    fn adopt_finding(&mut self, Finding { term, mut floor }: Finding) {
+    fn adopt_finding(&mut self, Finding { term, mut floor, rests_on_trust }: Finding) {
+        self.rests_on_trust |= rests_on_trust;
         match self.standing {
             // Each floor is safe by itself.
             Standing::Below { floor: earlier, .. } if floor >= earlier => floor = earlier,
@@ -140,8 +172,14 @@ impl Replica {
 
     pub(super) fn check_floor(&mut self) {
         if matches!(self.standing, Standing::Below { floor, .. } if self.log().last() >= floor) {
-            self.standing = Standing::Whole;
+            self.become_whole();
         }
+    }
+
+    pub(super) fn become_whole(&mut self) {
+        self.standing = Standing::Whole;
+        // The note learns of it with the next record, for which an idle log would wait for ever.
+        self.writes.log_changed_after(self.last_index());
     }
 }
 

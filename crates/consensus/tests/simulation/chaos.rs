@@ -2,6 +2,7 @@
 //!
 //! `CONSENSUS_SEEDS=5000` runs more seeds, and `CONSENSUS_SEEDS=17..18` just one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::catch_unwind;
 
@@ -19,8 +20,10 @@ struct Chaos {
     world: World,
     /// Earlier copies of each machine's disk, since it last took a seat.
     copies: Vec<Vec<(SeatId, Snapshot)>>,
-    /// The machine on an old disk, until it has recovered durably. There is one at a time.
-    old: Option<(usize, Option<u64>)>,
+    /// The machines on old disks, until all of them have recovered durably.
+    old: BTreeMap<usize, Option<u64>>,
+    /// How many those may be.
+    old_disks: usize,
     /// The newest seat that each machine has started. It never starts one twice.
     joined: [u64; MACHINES],
     seats: Seats,
@@ -30,15 +33,25 @@ struct Chaos {
 }
 
 impl Chaos {
-    fn new(seed: u64) -> Chaos {
-        let voters = [5, 5, 3, 4][seed as usize % 4];
+    fn new(seed: u64, old_disks: usize) -> Chaos {
+        // Three voters survive only one old disk.
+        let voters = [5, 5, if old_disks == 1 { 3 } else { 5 }, 4][seed as usize % 4];
         let mut world = World::new(seed, voters);
         world.noise = [0.0, 0.005, 0.05][world.rng.random_range(0..3)];
         let weights = [(); 13].map(|()| [0, 1, 1, 4][world.rng.random_range(0..4)]);
         let seats = world.replica(0).unwrap().seats().clone();
         let joined = std::array::from_fn(|node| if node < voters { node as u64 + 1 } else { 0 });
         let copies = (0..MACHINES).map(|_| Vec::new()).collect();
-        Chaos { world, copies, old: None, joined, seats, weights, rollbacks: 0 }
+        Chaos {
+            world,
+            copies,
+            old: BTreeMap::new(),
+            old_disks,
+            joined,
+            seats,
+            weights,
+            rollbacks: 0,
+        }
     }
 
     fn step(&mut self) {
@@ -122,13 +135,18 @@ impl Chaos {
 
     fn roll_back(&mut self, node: usize) {
         self.copies[node].retain(|(seat, _)| seat.0 == self.joined[node]);
-        if self.old.is_some_and(|(old, _)| old != node) || self.copies[node].is_empty() {
+        let others = self.old.keys().filter(|old| **old != node).count();
+        if others == self.old_disks || self.copies[node].is_empty() {
             return;
         }
         let copy = self.world.rng.random_range(0..self.copies[node].len());
-        self.world.cut_power(node);
+        // The note outlasts some rollbacks, and must not vouch for the old disk.
+        match self.old_disks > 1 && self.rollbacks.is_multiple_of(2) {
+            true => self.world.kill(node),
+            false => self.world.cut_power(node),
+        }
         self.world.nodes[node].disk.restore(&self.copies[node][copy].1);
-        self.old = Some((node, None));
+        self.old.insert(node, None);
         self.rollbacks += 1;
         self.restart(node);
     }
@@ -140,7 +158,7 @@ impl Chaos {
         let seat = seats.all().find(|(_, other)| *other == machine).map(|(seat, _)| seat);
         let change = match (seat, seats.learners.keys().next()) {
             (_, Some(learner)) if self.world.rng.random_bool(0.7) => SeatChange::Promote(*learner),
-            (Some(seat), _) if seats.voters.len() > 3 => SeatChange::Remove(seat),
+            (Some(seat), _) if seats.voters.len() > 2 + self.old_disks => SeatChange::Remove(seat),
             _ => SeatChange::AddLearner(SeatId(seats.issued + 1), machine),
         };
         self.world.call(leader, |replica, _| replica.change_seats(change, "seats".into()));
@@ -161,35 +179,57 @@ impl Chaos {
             }
         }
         // Recovered durably: it has since checkpointed an entry that was made after it recovered.
-        if let Some((node, recovered_at)) = &mut self.old {
+        let mut all_recovered = true;
+        for (node, recovered_at) in &mut self.old {
             let last = (0..MACHINES).filter_map(|n| self.world.replica(n)).map(Replica::last_index);
             match &self.world.nodes[*node].process {
-                _ if self.seats.was_removed(SeatId(self.joined[*node])) => self.old = None,
-                Some(process) if recovered_at.is_some_and(|at| process.checkpoint > at) => {
-                    self.old = None;
-                }
+                _ if self.seats.was_removed(SeatId(self.joined[*node])) => continue,
+                Some(process) if recovered_at.is_some_and(|at| process.checkpoint > at) => continue,
                 Some(process) if !process.replica.is_recovering() => {
                     *recovered_at = recovered_at.or(last.max());
                 }
                 _ => {}
             }
+            all_recovered = false;
+        }
+        if all_recovered {
+            self.old.clear();
         }
     }
 
-    /// Everything comes back but, where the others suffice to recover, one voter.
+    /// Whether two or more voters have yet to recover, and all of them say that they wait for `dead`.
+    fn waits_for(&self, dead: usize) -> bool {
+        let replicas = (0..MACHINES).filter_map(|node| self.world.replica(node));
+        let recovering = Vec::from_iter(replicas.filter(|it| it.is_recovering()));
+        recovering.len() >= 2 && recovering.iter().all(|it| it.awaited() == [server(dead)])
+    }
+
+    /// Everything comes back but, of five voters, one. If two of the others may be on old disks, they
+    /// must say that they wait for it. An operator then vouches for the disks, or brings it back if
+    /// some really are old.
     fn heal_and_demand_progress(&mut self) {
         self.world.cuts.clear();
         self.world.noise = 0.0;
         let spare = self.seats.voters.len() >= 5 && self.weights[10] == 0;
-        let dead = spare.then(|| self.pick());
+        let mut dead = spare.then(|| self.pick());
         for node in 0..MACHINES {
             if Some(node) == dead || !self.world.nodes[node].disk.is_powered() {
                 self.world.cut_power(node);
             }
         }
         let goal = self.world.applied() + 10;
-        for _ in 0..400 {
+        for step in 0..400 {
             self.observe();
+            if step >= 200
+                && let Some(absent) = dead.filter(|&it| self.waits_for(it))
+            {
+                match self.old.is_empty() {
+                    true => {
+                        (0..5).filter(|it| *it != absent).for_each(|it| self.world.vouch_for(it))
+                    }
+                    false => dead = None,
+                }
+            }
             let living = || (0..MACHINES).filter(|node| Some(*node) != dead);
             living().for_each(|node| self.restart(node));
             living().for_each(|node| _ = self.world.propose(node));
@@ -224,7 +264,11 @@ impl Chaos {
 }
 
 fn run(seed: u64) -> Chaos {
-    let mut chaos = Chaos::new(seed);
+    run_with(seed, 1)
+}
+
+fn run_with(seed: u64, old_disks: usize) -> Chaos {
+    let mut chaos = Chaos::new(seed, old_disks);
     (0..STEPS).for_each(|_| chaos.step());
     chaos.heal_and_demand_progress();
     chaos
@@ -238,9 +282,18 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn no_commit_is_lost_no_read_is_stale_and_the_log_goes_on() {
+    try_seeds(1);
+}
+
+#[test]
+fn the_same_holds_with_two_old_disks_at_once() {
+    try_seeds(2);
+}
+
+fn try_seeds(old_disks: usize) {
     let (mut failed, mut totals) = (Vec::new(), [0; 6]);
     for seed in seeds() {
-        let Ok(Chaos { world, rollbacks, .. }) = catch_unwind(|| run(seed)) else {
+        let Ok(Chaos { world, rollbacks, .. }) = catch_unwind(|| run_with(seed, old_disks)) else {
             failed.push(seed);
             continue;
         };

@@ -2,7 +2,8 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use chunkcast_consensus::{Committed, Config, LogWriter, Position, Replica, seat_on};
+use chunkcast_consensus::{Committed, Config, LogWriter, MemoryNote, Position, Replica, seat_on};
+use chunkcast_disk::Access;
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_wire::{Time, codec};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub struct Process {
 
 pub struct Node {
     pub disk: SimDisk,
+    /// It outlasts the process, but not a power cut, and no rollback of the disk touches it.
+    pub note: MemoryNote,
     pub process: Option<Process>,
     pub paused_until: Time,
     /// Each write takes up to this many microseconds, and at least half as many.
@@ -35,6 +38,7 @@ impl Node {
     pub fn new(seed: u64) -> Node {
         Node {
             disk: SimDisk::new(seed),
+            note: MemoryNote::default(),
             process: None,
             paused_until: Time::ZERO,
             fsync_micros: 1000,
@@ -50,10 +54,23 @@ impl Node {
         let saved = disk.table("state", 0).unwrap().get(b"state").unwrap();
         let saved: Option<State> = saved.map(|bytes| codec::decode(&bytes).unwrap());
         let digest = saved.as_ref().map_or(0, |state| state.digest);
+        let config = Config { note: Some(self.note.shared()), ..config };
         let (replica, writer) =
             Replica::open(disk, config, saved.map(|state| state.position), now).unwrap();
         let checkpoint = replica.position().index;
         self.process = Some(Process { number, replica, writer, digest, checkpoint, wake: now });
+    }
+
+    /// The names and bytes of the log's files.
+    pub fn files(&self) -> Vec<(String, Vec<u8>)> {
+        let disk = self.disk.shared();
+        let read = |name: String| {
+            let file = disk.open_read_only(&name, Access::Buffered).unwrap();
+            let mut bytes = vec![0; file.size().unwrap() as usize];
+            file.read_at(0, &mut bytes).unwrap();
+            (name, bytes)
+        };
+        disk.list().unwrap().into_iter().map(read).collect()
     }
 
     /// Returns whether the disk took it.

@@ -113,6 +113,16 @@ impl World {
     pub fn cut_power(&mut self, node: usize) {
         self.end_process(node);
         self.nodes[node].disk.power_loss();
+        self.nodes[node].note.power_loss();
+    }
+
+    /// What an operator does who vouches for this disk.
+    pub fn vouch_for(&mut self, node: usize) {
+        self.kill(node);
+        self.nodes[node].disk.revive();
+        self.config.trust_disk = true;
+        self.start(node);
+        self.config.trust_disk = false;
     }
 
     fn end_process(&mut self, node: usize) {
@@ -308,7 +318,12 @@ impl World {
                 self.kill(node);
                 self.nodes[node].disk.wipe();
             }
-            Output::Failed(_) => self.kill(node),
+            Output::Failed(_) => {
+                if !self.nodes[node].disk.is_powered() {
+                    self.nodes[node].note.power_loss();
+                }
+                self.kill(node);
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Counting what the server does, for operators. Nothing here affects what it does.
+//! Counting what the server does, for operators. None of the counts affects what it does.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::{MAX_COPIES_IN_PROGRESS, ServerCore};
 pub struct Tally {
     ingest: Ingest,
     pub served_bytes: u64,
-    voter: VoterState,
+    voter: Option<VoterState>,
     /// When each undecided chunk was complete, and whether it has been stored since.
     open: BTreeMap<Ticket, (Time, bool)>,
 }
@@ -57,7 +57,16 @@ impl Tally {
 impl ServerCore {
     /// The voter runs outside the core, so the process says how it is.
     pub fn set_voter_state(&mut self, state: VoterState) {
-        self.tally.voter = state;
+        self.tally.voter = Some(state);
+    }
+
+    fn has_seat(&self) -> bool {
+        self.attachment.map().seats.iter().any(|seat| seat.server == self.config.location.server)
+    }
+
+    /// Whether the map gives this server a seat, and its folder is known to hold none.
+    pub(super) fn seat_is_empty(&self) -> bool {
+        self.tally.voter == Some(VoterState::Absent) && self.has_seat()
     }
 
     pub fn vitals(&self, now: Time) -> Vitals {
@@ -67,8 +76,8 @@ impl ServerCore {
             refusal: self.refusal(now),
             catching_up: self.registrar.lapses_to_make_good().is_some(),
             leader_term: self.attachment.status().leader_term,
-            has_seat: self.attachment.map().seats.iter().any(|seat| seat.server == server),
-            voter: self.tally.voter,
+            has_seat: self.has_seat(),
+            voter: self.tally.voter.unwrap_or_default(),
             knows_founding: self.standings.founding().is_some(),
             space: self.disks.space(),
             working_disks: self.disks.working() as u64,

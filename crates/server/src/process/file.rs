@@ -56,6 +56,9 @@ pub struct ServerFile {
     /// to confirm it. It is never read from the file, so that it lasts for one start only.
     #[serde(skip)]
     pub trust_disk: bool,
+    /// Where a test rig has the voter keep its note, so as to erase it in a staged power cut.
+    #[serde(skip)]
+    pub note_folder: Option<PathBuf>,
 }
 
 impl ServerFile {
@@ -76,6 +79,7 @@ impl ServerFile {
             scrub_mb_s: None,
             metrics: None,
             trust_disk: false,
+            note_folder: None,
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod file;
 mod monitor;
+mod note;
 mod seat;
 
 use std::io;
@@ -23,6 +24,7 @@ use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
 
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
+use self::note::NotePlace;
 use self::seat::SeatHost;
 use crate::core::founding_of;
 use crate::{JobDone, ServerCore, ServerEffect};
@@ -133,6 +135,7 @@ pub fn run(
     let endpoint = Endpoint::bind(&cluster, &credential, config)?;
 
     let (events, inbox) = mpsc::channel();
+    let note_folder = file.note_folder.clone().unwrap_or(note::USUAL_FOLDER.into());
     let mut host = SeatHost {
         cluster: &cluster,
         credential: &credential,
@@ -142,6 +145,7 @@ pub fn run(
         open_disk: &open_disk,
         events: events.clone(),
         trust_disk: file.trust_disk,
+        note: NotePlace::new(note_folder, cluster.id, file.id),
         seat: None,
         voter: None,
         state: Default::default(),

@@ -9,10 +9,13 @@ use std::{fs, io};
 use chunkcast_disk::Disk;
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
-use chunkcast_voter::{LANES, LOG_LANE, VoterConfig, VoterCore, VoterEffect, VoterInput, Work};
+use chunkcast_voter::{
+    BootNote, LANES, LOG_LANE, VoterConfig, VoterCore, VoterEffect, VoterInput, Work,
+};
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
+use super::note::NotePlace;
 use super::{Event, ServerError, exists, spawn};
 
 /// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
@@ -27,6 +30,7 @@ pub struct SeatHost<'a> {
     pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
     pub events: mpsc::Sender<Event>,
     pub trust_disk: bool,
+    pub note: NotePlace,
     pub seat: Option<SeatId>,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
@@ -118,6 +122,7 @@ impl SeatHost<'_> {
         self.halt();
         self.seat = None;
         self.space.set(0, 0);
+        self.note.erase();
         if !exists(&self.folder)? {
             return Ok(());
         }
@@ -153,6 +158,16 @@ impl SeatHost<'_> {
         (self.open_disk)(&self.folder).map_err(|error| ServerError::Folder { path, error })
     }
 
+    fn open_note(&self) -> Option<Arc<dyn BootNote>> {
+        let note = self.note.open(&self.folder).inspect_err(|error| {
+            tracing::warn!(
+                "the voter cannot keep its note in /dev/shm ({error}), so after any restart it will \
+                 wait for the other voters as it does after a power cut"
+            );
+        });
+        Some(Arc::new(note.ok()?))
+    }
+
     fn start(&self, disk: Arc<dyn Disk>, seat: SeatId) -> Result<Voter, ServerError> {
         let config = VoterConfig {
             cluster: self.cluster.id,
@@ -163,6 +178,7 @@ impl SeatHost<'_> {
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
             trust_disk: self.trust_disk,
+            note: self.open_note(),
         };
         let (core, voter_disk) = VoterCore::open(disk, config, chunkcast_net::now())?;
         let (listen, rack) = (Some(self.location.voter_addr()), Some(self.location.rack));

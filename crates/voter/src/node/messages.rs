@@ -143,6 +143,7 @@ impl VoterCore {
             (Message::Reported { session, complete, strangers }, Role::Server(server)) => {
                 self.on_reported((server, session), complete, strangers, net)
             }
+            (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(Council::Warrants(founding, warrants)) => {
                     if !self.is_voter(server) {
@@ -298,6 +299,7 @@ impl VoterCore {
                     office.seating.on_damaged(seat);
                 }
             }
+            Council::Awaiting(servers) if seated => self.awaited = (now, servers),
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }
@@ -346,6 +348,7 @@ impl VoterCore {
             term: self.replica.term(),
             seats: ledger.map().seats.clone(),
             absent_voters: absent.into_iter().collect(),
+            awaited_voters: self.awaited_voters(now).to_vec(),
             voters_short_of_space: self.headroom.short_voters(now, self.config.me),
             log_is_full: self.headroom.log_is_full,
             servers: servers.collect(),

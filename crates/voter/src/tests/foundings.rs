@@ -29,6 +29,12 @@ fn voters_of_two_foundings_never_form_one_group() {
         found(&*cluster.disks[&server].shared(), &genesis, SeatId(u64::from(server) + 1)).unwrap();
         cluster.open_voter(server);
     }
+    // Four new folders may be old copies, for all that they know, so they wait for the fifth voter.
+    cluster.run(2 * SECOND);
+    let Reply::Status(status) = cluster.ask((old + 1) % 5, Request::Status) else { panic!() };
+    assert_eq!((status.leader, status.awaited_voters), (None, vec![ServerId(old)]));
+    emptied().for_each(|server| cluster.restart_voter(server, true));
+    cluster.until("they register", |c| emptied().all(|it| c.guests[&it].session.is_some()));
     cluster.write(10..11, &Vec::from_iter(emptied()));
     while cluster.status().term <= term + 1 {
         let leader = cluster.leader();

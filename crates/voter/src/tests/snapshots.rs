@@ -31,10 +31,7 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
     cluster.run(SECOND * 3);
     // The load below fills this much log in under three seconds, and the snapshot takes over ten.
     cluster.max_retain_bytes = 700_000;
-    for voter in 0..5 {
-        cluster.stop_voter(voter);
-        cluster.open_voter(voter);
-    }
+    (0..5).for_each(|voter| cluster.restart_voter(voter, false));
     cluster.slow_tables.insert(5);
     cluster.kill(0);
 

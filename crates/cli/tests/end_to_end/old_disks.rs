@@ -1,0 +1,153 @@
+//! Voters that restart, and what they may believe of their disks.
+
+use std::fs::{self, File};
+use std::os::unix::fs::chown;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use chunkcast_net::ClusterFile;
+
+use crate::lab::{Lab, Ran, Room, command, eventually, finish, run};
+
+const NOBODY: u32 = 65_534;
+
+/// Five servers, set up by hand and with no settings of their own. Under root they run as nobody.
+struct Site {
+    servers: [Option<Child>; 5],
+    room: Room,
+}
+
+impl Site {
+    fn up() -> Site {
+        let mut site = Site { servers: Default::default(), room: Room::take() };
+        let dir = site.room.dir();
+        let ip = format!("127.{}.{}.3", rand::random_range(1..255), rand::random_range(1..255));
+        let addresses: String = (0..5).map(|at| format!(" {ip}:{}", 24_000 + 2 * at)).collect();
+        run(dir, &format!("configure . --unicast --data . {addresses}")).ok();
+        (0..5).for_each(|number| drop(run(dir, &format!("init server-{number}.toml")).ok()));
+        for entry in walkdir::WalkDir::new(dir).into_iter().filter(|_| is_root()) {
+            chown(entry.unwrap().path(), Some(NOBODY), None).unwrap();
+        }
+        (0..5).for_each(|number| site.restart(number, &[]));
+        site.await_health();
+        site
+    }
+
+    fn await_health(&self) {
+        eventually("the cluster is healthy", || self.run("status", b"").text().contains("healthy"));
+    }
+
+    fn restart(&mut self, number: usize, options: &[&str]) {
+        self.kill(number);
+        // The user nobody may be unable to reach the build folder, but can run an open file.
+        let mut server = Command::new("/proc/self/fd/0");
+        server.args(["server", &format!("server-{number}.toml")]).args(options);
+        server.stdin(File::open(env!("CARGO_BIN_EXE_chunkcast")).unwrap());
+        if is_root() {
+            server.uid(NOBODY);
+        }
+        let server = server.current_dir(self.room.dir()).stderr(Stdio::null());
+        self.servers[number] = Some(server.spawn().unwrap());
+    }
+
+    fn kill(&mut self, number: usize) {
+        if let Some(mut server) = self.servers[number].take() {
+            let _ = server.kill().and_then(|()| server.wait());
+        }
+    }
+
+    fn notes(&self) -> Vec<PathBuf> {
+        let cluster = ClusterFile::load(self.room.dir().join("cluster.toml")).unwrap().id;
+        let paths = fs::read_dir("/dev/shm").unwrap().map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.to_string_lossy().contains(&cluster.to_string())).collect()
+    }
+
+    /// Nothing in memory survives.
+    fn cut_power(&mut self) {
+        (0..5).for_each(|number| self.kill(number));
+        self.notes().into_iter().for_each(|note| drop(fs::remove_file(note)));
+    }
+
+    fn run(&self, line: &str, input: &[u8]) -> Ran {
+        finish(&mut command(self.room.dir(), &format!("--cluster cluster.toml {line}")), input)
+    }
+
+    fn put(&self, id: &str) {
+        eventually("a write is taken", || {
+            self.run(&format!("put {id} -"), id.as_bytes()).code == 0
+        });
+    }
+
+    fn assert_holds(&self, id: &str) {
+        assert_eq!(self.run(&format!("get {id} --timeout 60"), b"").ok().text(), id);
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.cut_power();
+    }
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
+#[test]
+fn a_third_voter_restarts_while_two_are_dead_and_writes_go_on() {
+    let mut site = Site::up();
+    [3, 4].into_iter().for_each(|number| site.kill(number));
+    site.put("run/first");
+    for number in 0..3 {
+        site.restart(number, &[]);
+        site.put(&format!("run/{number}"));
+    }
+    ["run/first", "run/0", "run/1", "run/2"].into_iter().for_each(|id| site.assert_holds(id));
+    assert_eq!(site.notes().len(), 5);
+}
+
+#[test]
+fn after_a_power_cut_three_voters_say_what_they_wait_for_and_an_operator_ends_it() {
+    let mut site = Site::up();
+    let ids = Vec::from_iter((0..10).map(|index| format!("run/{index}")));
+    ids.iter().for_each(|id| site.put(id));
+    site.cut_power();
+    (0..3).for_each(|number| site.restart(number, &[]));
+
+    for line in ["put run/new -", "ls run/", "status"] {
+        eventually("the refusal names the command", || {
+            let ran = site.run(line, b"run/new");
+            assert_ne!(ran.code, 0, "{line}");
+            ran.code == 5 && ran.stderr.contains("chunkcast server FILE --trust-disk")
+        });
+    }
+    eventually("status names the two", || {
+        let status = site.run("status", b"").text();
+        status.contains("for server:3, server:4") && status.contains("--trust-disk")
+    });
+
+    (0..3).for_each(|number| site.restart(number, &["--trust-disk"]));
+    site.put("run/new");
+    // The operator's word holds for the rest of the boot, so the usual start will do from here on.
+    (0..3).for_each(|number| site.restart(number, &[]));
+    site.put("run/newer");
+    ids.iter().for_each(|id| site.assert_holds(id));
+}
+
+// Known issue: after a real power cut, three voters cannot tell whether a commit is missing. The
+// proof is in journal/bug-15-restart-with-two-dead-voters.md.
+#[test]
+#[should_panic(expected = "three of five voters run, and no write is taken")]
+fn three_voters_that_return_from_a_real_power_cut_take_writes() {
+    let lab = Lab::up("--servers 5 --repair-after 600");
+    lab.run("dev fault . power_loss all").ok();
+    (0..3).for_each(|number| drop(lab.run(&format!("dev start . server:{number}")).ok()));
+    let mut taken = false;
+    eventually("the write is taken, or refused for good", || {
+        let put = lab.feed("put run/1 -", b"frame");
+        taken = put.code == 0;
+        taken || put.stderr.contains("--trust-disk")
+    });
+    assert!(taken, "three of five voters run, and no write is taken");
+}

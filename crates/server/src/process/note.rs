@@ -1,0 +1,239 @@
+//! The voter's [`BootNote`], as a small file in memory that every process can reach.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use chunkcast_voter::{BLANK_NOTE, BootNote, NoteBytes, SEAT_FILE};
+use chunkcast_wire::{ClusterId, ServerId};
+use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW};
+
+/// Any user may write there, with or without a session, and systemd's sandbox leaves it open.
+pub const USUAL_FOLDER: &str = "/dev/shm";
+const PREFIX: &str = "chunkcast-voter-";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const MAX_BYTES: u64 = 8 << 10;
+
+/// The note's bytes, then a line that says what they hold for: this boot of the kernel, and this very
+/// `seat` file as it now is. Then that file's path.
+///
+/// The file is locked while its voter runs.
+#[derive(Debug)]
+pub struct NoteFile(File);
+
+/// Where one server of one cluster keeps its note. There is one, whichever folder it runs on.
+pub struct NotePlace {
+    folder: PathBuf,
+    /// Names go on with a random part, so that another user cannot take them first.
+    prefix: String,
+}
+
+impl NotePlace {
+    pub fn new(folder: PathBuf, cluster: ClusterId, server: ServerId) -> NotePlace {
+        NotePlace { folder, prefix: format!("{PREFIX}{cluster}-{}-", server.0) }
+    }
+
+    /// The note of the voter in `voter_folder`, which is blank unless it was written for that.
+    pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
+        let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
+        let wanted = subject(&seat).ok();
+        let mut found = None;
+        for (path, file, bytes) in self.notes() {
+            let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+            let subject = bytes.get(BLANK_NOTE.len()..).unwrap_or_default();
+            if !self.owns(&path) {
+                // No note outlasts its folder for long, although nothing runs when that is deleted.
+                // Trying a lock would make its owner, if that is just starting, take it for in use.
+                if names_a_missing_file(subject) && is_free() {
+                    drop(fs::remove_file(path));
+                }
+            } else if found.is_none() && Some(subject) == wanted.as_deref() && is_free() {
+                found = Some(NoteFile(file));
+            } else {
+                drop(fs::remove_file(path));
+            }
+        }
+        found.map_or_else(|| self.create(&seat), Ok)
+    }
+
+    fn create(&self, seat: &Path) -> io::Result<NoteFile> {
+        // A note that cannot be seen from here, such as another user's, will miss what is promised
+        // from now on. This changes its subject, and so voids it. The date itself means nothing.
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        rustix::fs::futimens(File::open(seat)?, &times)?;
+        let bytes = [&BLANK_NOTE[..], &subject(seat)?].concat();
+        let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
+        let file =
+            File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let written = file.lock().and_then(|()| file.write_all_at(&bytes, 0));
+        written.inspect_err(|_| drop(fs::remove_file(path)))?;
+        Ok(NoteFile(file))
+    }
+
+    pub fn erase(&self) {
+        let own = self.notes().filter(|(path, ..)| self.owns(path));
+        own.for_each(|(path, ..)| drop(fs::remove_file(path)));
+    }
+
+    fn owns(&self, path: &Path) -> bool {
+        path.file_name().is_some_and(|name| name.as_bytes().starts_with(self.prefix.as_bytes()))
+    }
+
+    /// The notes of any cluster that only this user can have written, with what they say.
+    fn notes(&self) -> impl Iterator<Item = (PathBuf, File, Vec<u8>)> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let named = entries.filter(|it| it.file_name().as_bytes().starts_with(PREFIX.as_bytes()));
+        named.filter_map(|entry| {
+            let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+            let file =
+                File::options().read(true).write(true).custom_flags(flags).open(entry.path());
+            let file = file.ok()?;
+            let (about, me) = (file.metadata().ok()?, rustix::process::geteuid().as_raw());
+            let is_private = about.uid() == me && about.mode() & 0o077 == 0 && about.nlink() == 1;
+            let mut bytes = Vec::new();
+            (about.is_file() && is_private).then_some(())?;
+            (&file).take(MAX_BYTES).read_to_end(&mut bytes).ok()?;
+            Some((entry.path(), file, bytes))
+        })
+    }
+}
+
+/// A file that is copied, restored or founded anew has another inode or another time of change.
+fn subject(seat: &Path) -> io::Result<Vec<u8>> {
+    let (boot, about) = (fs::read_to_string(BOOT_ID)?, fs::metadata(seat)?);
+    let line =
+        format!("{} {} {}.{}\n", boot.trim(), about.ino(), about.ctime(), about.ctime_nsec());
+    Ok([line.as_bytes(), seat.as_os_str().as_bytes()].concat())
+}
+
+fn names_a_missing_file(subject: &[u8]) -> bool {
+    let path = subject.splitn(2, |byte| *byte == b'\n').nth(1).map(std::ffi::OsStr::from_bytes);
+    path.is_some_and(|path| matches!(Path::new(path).try_exists(), Ok(false)))
+}
+
+impl BootNote for NoteFile {
+    fn read(&self) -> NoteBytes {
+        let mut note = BLANK_NOTE;
+        self.0.read_exact_at(&mut note, 0).map_or(BLANK_NOTE, |()| note)
+    }
+
+    fn write(&self, note: NoteBytes) -> io::Result<()> {
+        self.0.write_all_at(&note, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const SAID: NoteBytes = [7; _];
+
+    fn place(notes: &TempDir, server: u16) -> NotePlace {
+        NotePlace::new(notes.path().into(), ClusterId(1), ServerId(server))
+    }
+
+    /// A folder for notes, and a voter's folder for which one has been written.
+    fn noted() -> (TempDir, TempDir) {
+        let (notes, voter) = (TempDir::new().unwrap(), voter_folder());
+        place(&notes, 1).open(voter.path()).unwrap().write(SAID).unwrap();
+        (notes, voter)
+    }
+
+    fn voter_folder() -> TempDir {
+        let voter = TempDir::new().unwrap();
+        fs::write(voter.path().join(SEAT_FILE), "seat").unwrap();
+        voter
+    }
+
+    fn says(notes: &TempDir, voter: &TempDir) -> NoteBytes {
+        place(notes, 1).open(voter.path()).unwrap().read()
+    }
+
+    fn paths(notes: &TempDir) -> Vec<PathBuf> {
+        fs::read_dir(notes).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Some file systems date changes only to the kernel's tick.
+    fn await_a_tick() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+
+    #[test]
+    fn a_note_outlasts_its_process() {
+        let (notes, voter) = noted();
+        assert_eq!([says(&notes, &voter), says(&notes, &voter)], [SAID; 2]);
+        assert_eq!(paths(&notes).len(), 1);
+    }
+
+    #[test]
+    fn a_note_says_nothing_of_a_restored_folder() {
+        let (notes, voter) = noted();
+        await_a_tick();
+        fs::write(voter.path().join(SEAT_FILE), "seat").unwrap();
+        assert_eq!(says(&notes, &voter), BLANK_NOTE);
+    }
+
+    #[test]
+    fn a_note_says_nothing_of_a_clone_nor_of_the_original_once_the_clone_has_run() {
+        let (notes, voter) = noted();
+        assert_eq!([says(&notes, &voter_folder()), says(&notes, &voter)], [BLANK_NOTE; 2]);
+    }
+
+    #[test]
+    fn a_run_that_cannot_see_the_note_voids_it() {
+        let (notes, voter) = noted();
+        await_a_tick();
+        let nowhere = NotePlace::new(notes.path().join("absent"), ClusterId(1), ServerId(1));
+        assert!(nowhere.open(voter.path()).is_err());
+        assert_eq!(says(&notes, &voter), BLANK_NOTE);
+    }
+
+    #[test]
+    fn a_note_of_another_boot_says_nothing() {
+        let (notes, voter) = noted();
+        let file = File::options().write(true).open(&paths(&notes)[0]).unwrap();
+        file.write_all_at(b"x", SAID.len() as u64).unwrap();
+        assert_eq!(says(&notes, &voter), BLANK_NOTE);
+    }
+
+    #[test]
+    fn a_note_that_another_user_may_have_written_says_nothing_and_blocks_nothing() {
+        let tricks: [fn(&Path) -> io::Result<()>; 3] = [
+            |path| fs::set_permissions(path, fs::Permissions::from_mode(0o666)),
+            |path| {
+                let target = path.with_file_name("target");
+                fs::rename(path, &target).and_then(|()| std::os::unix::fs::symlink(target, path))
+            },
+            // Only root may do this.
+            |path| std::os::unix::fs::chown(path, Some(65_533), None),
+        ];
+        for trick in tricks {
+            let (notes, voter) = noted();
+            if trick(&paths(&notes)[0]).is_ok() {
+                assert_eq!(says(&notes, &voter), BLANK_NOTE);
+                place(&notes, 1).open(voter.path()).unwrap().write(SAID).unwrap();
+                assert_eq!(says(&notes, &voter), SAID);
+            }
+        }
+    }
+
+    #[test]
+    fn notes_go_with_their_seats_and_their_folders() {
+        let (notes, voter) = noted();
+        let other = voter_folder();
+        place(&notes, 2).open(other.path()).unwrap();
+        assert_eq!(paths(&notes).len(), 2);
+        drop(voter);
+        place(&notes, 2).open(other.path()).unwrap();
+        assert_eq!(paths(&notes).len(), 1);
+        place(&notes, 2).erase();
+        assert_eq!(paths(&notes).len(), 0);
+    }
+}
