@@ -14,6 +14,8 @@ Parts were named by their bytes alone. That is safe within a run, which goes as 
 The parts of a file with no run are named by its ID too, so no check has to race with a write. For files that were written before, `retire` leaves out
 the parts that another file needs. It refuses to retire any part that a file needs.
 
+At first the new names kept a second write of an older file from bringing back a part that it had lost. That write now copies its parts to the old names.
+
 ## Cost
 
 The manifest of a file with no run has version 2, and an older client takes it for a file of 261 bytes, so upgrade readers first. Version 1 is still

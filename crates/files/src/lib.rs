@@ -177,10 +177,31 @@ impl Files {
         self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
         match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
+                self.restore_shared_parts(&id, &manifest, content).await?;
                 self.settle_conflict(id, content.digest).await
             }
             outcome => outcome,
         }
+    }
+
+    /// A file with no run may be stored already with these very parts, under their shared names.
+    /// Writing it again must bring back any of those that it has lost.
+    async fn restore_shared_parts(
+        &self,
+        id: &ChunkId,
+        new: &Manifest,
+        content: &Content,
+    ) -> Result<(), Error> {
+        let old = self.locate(id.clone()).await?.manifest;
+        let Some(old) = old.filter(|it| it.part_list == new.part_list && it.naming != new.naming)
+        else {
+            return Ok(());
+        };
+        for digest in content.parts.iter().map(|part| part.digest).chain([new.part_list]) {
+            let bytes = reader::get_existing(&self.client, new.naming.id(id, digest)?).await?;
+            self.client.put(old.naming.id(id, digest)?, bytes).await.map_err(|it| it.error)?;
+        }
+        Ok(())
     }
 
     /// The ID holds another chunk, but that may stand for the same bytes, cut into other parts. If

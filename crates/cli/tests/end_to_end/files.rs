@@ -87,6 +87,15 @@ fn a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing() {
     assert_eq!(lab.run("recover --yes --force --timeout 60").ok().text(), "run/1\nrun/2\n");
 }
 
+#[test]
+fn an_older_file_with_no_run_gets_its_lost_part_back_when_it_is_written_again() {
+    let lab = Lab::up("--servers 3");
+    let content = [vec![0; LARGE], vec![1]].concat();
+    put_by_hand(&lab, "movie", &Vec::from_iter(content.chunks(PART_BYTES)), |bytes| bytes == [1]);
+    lab.feed("put movie - --timeout 60", &content).ok();
+    lab.assert_holds("movie", &content);
+}
+
 /// Runs `change` while a put, held up by a paused server, has read 64 MiB.
 fn put_while(lab: &Lab, line: &str, change: impl FnOnce()) -> Ran {
     let servers = lab.servers();
