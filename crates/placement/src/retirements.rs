@@ -5,17 +5,22 @@
 //! one under the retired name, for the rule, and one under the retirement's number, for the servers
 //! that read them in order. Each signer's certificate is stored once.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chunkcast_disk::{Changes, View};
+use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{Digest, Retirable, Retirement, codec};
 
 /// The rule asks about the same few runs for every claim. When the cache is full it starts afresh.
 const MAX_CACHED_NAMES: usize = 16_384;
+/// So many enclosing runs of an ID are looked up one by one. An ID may have 255.
+const SHALLOW_NAMES: usize = 8;
+/// A read of the table takes about as long as finding this many names in the cache.
+const CACHED_NAMES_PER_READ: usize = 8;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -32,6 +37,8 @@ pub(crate) struct RetirementRows {
     unsaved: Rows,
     saving: Arc<Rows>,
     cache: RefCell<HashMap<Box<str>, Option<SignatureHash>>>,
+    /// In names found in the cache.
+    work: Cell<usize>,
 }
 
 /// The rows that one checkpoint writes.
@@ -59,8 +66,10 @@ impl RetirementRows {
     /// The newest signature under which exactly this name was retired, if it was.
     pub fn signature_of(&self, table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
         if let Some(&known) = self.cache.borrow().get(name) {
+            self.work.update(|work| work + 1);
             return Ok(known);
         }
+        self.count_read();
         let row = self.row(table, &name_key(name))?;
         let hash =
             row.map(|row| SignatureHash::try_from(row).map_err(|_| damaged())).transpose()?;
@@ -70,6 +79,47 @@ impl RetirementRows {
         }
         cache.insert(name.into(), hash);
         Ok(hash)
+    }
+
+    /// Whether the ID is retired, by itself or with any run that it belongs to. However deep the ID
+    /// is, the table is read only for as long as some retired name goes the same way.
+    pub fn covers(&self, table: &dyn View, id: &str) -> io::Result<bool> {
+        for (depth, name) in Retirable::names_covering(id).enumerate() {
+            if depth >= SHALLOW_NAMES
+                && !self.cache.borrow().contains_key(name)
+                && !self.has_any_within(table, name)?
+            {
+                break;
+            }
+            if self.signature_of(table, name)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The work of all questions so far, as a number of reads of the table.
+    pub fn reads(&self) -> usize {
+        self.work.get() / CACHED_NAMES_PER_READ
+    }
+
+    fn count_read(&self) {
+        self.work.update(|work| work + CACHED_NAMES_PER_READ);
+    }
+
+    /// Whether any retired name starts with `prefix`.
+    fn has_any_within(&self, table: &dyn View, prefix: &str) -> io::Result<bool> {
+        self.count_read();
+        let keys = prefix_range(&name_key(prefix));
+        let has_any = |rows: &Rows| rows.range(keys.clone()).next().is_some();
+        let mut found = has_any(&self.unsaved) || has_any(&self.saving);
+        if !found {
+            table.scan_range(&keys.start, Some(&keys.end), &mut |_, _| {
+                found = true;
+                ControlFlow::Break(())
+            })?;
+        }
+        Ok(found)
     }
 
     /// The caller knows that the log has a retirement of this number.
@@ -119,6 +169,26 @@ mod tests {
 
     use super::*;
     use crate::{Command, Ledger, RecordStore, Records};
+
+    #[test]
+    fn a_deep_id_takes_few_reads_and_is_still_retired_with_a_deep_run() {
+        let table = SimDisk::new(1).shared().table("t", 0).unwrap();
+        let (mut rows, slashes) = (RetirementRows::default(), |count| "/".repeat(count));
+        let run = Retirable::from_name(&format!("old{}", slashes(200))).unwrap();
+        rows.add(None, &SimulatedAdmin.retire(ClusterId(1), run));
+        for is_saved in [false, true] {
+            if is_saved {
+                table.commit(rows.begin_checkpoint().to_changes()).unwrap();
+                rows = RetirementRows::default();
+            }
+            assert!(!rows.covers(&*table, &format!("new{}", slashes(250))).unwrap());
+            assert!(rows.reads() <= SHALLOW_NAMES + 1, "{} reads", rows.reads());
+            assert!(
+                !rows.covers(&*table, &format!("old{}x{}", slashes(199), slashes(50))).unwrap()
+            );
+            assert!(rows.covers(&*table, &format!("old{}x", slashes(250))).unwrap());
+        }
+    }
 
     /// The names take 10 MB, and once 4 MiB were all that could be retired.
     #[test]

@@ -47,6 +47,8 @@ pub struct RecordStore {
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
     retirements: RetirementRows,
+    /// How many rows of totals the rule has had to fetch.
+    totals_read: usize,
     /// Of the log entry that is being applied.
     commit_time: Option<CommitTime>,
 }
@@ -76,6 +78,7 @@ impl RecordStore {
             saved: None,
             vacancies: Vacancies::default(),
             retirements: RetirementRows::default(),
+            totals_read: 0,
             commit_time: None,
         }
     }
@@ -148,6 +151,12 @@ impl RecordStore {
     /// Holds the last checkpoint.
     pub fn table(&self) -> &Arc<dyn Table> {
         &self.table
+    }
+
+    /// How many reads have gone into the runs that enclose IDs. Whoever picks an ID decides how many
+    /// those are, so callers bound their turns by this.
+    pub fn reads_of_runs(&self) -> usize {
+        self.retirements.reads() + self.totals_read
     }
 
     /// How many rows no checkpoint has taken yet.
@@ -236,6 +245,7 @@ impl RecordStore {
                 change(totals);
             } else {
                 let mut totals = self.run_totals(run)?;
+                self.totals_read += 1;
                 change(&mut totals);
                 self.fresh.totals.insert(run.into(), totals);
             }
@@ -282,6 +292,10 @@ impl Records for RecordStore {
 
     fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
         self.retirements.signature_of(&*self.table, name)
+    }
+
+    fn is_retired(&self, id: &str) -> io::Result<bool> {
+        self.retirements.covers(&*self.table, id)
     }
 
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {

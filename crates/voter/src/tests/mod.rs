@@ -164,3 +164,51 @@ fn a_voter_without_a_majority_still_tells_what_it_knows_to_be_committed() {
     let reply = cluster.ask_as(8, 0, Request::Lookup(vec![chunk(1).id, chunk(0).id]));
     assert!(matches!(&reply, Reply::Unconfirmed(it) if it.len() == 1 && it[0].chunk == chunk(0)));
 }
+
+/// A different ID with 248 slashes for each number.
+fn deep_id(number: usize) -> ChunkId {
+    format!("{number:x<8}{}", "/".repeat(MAX_ID_BYTES - 8)).parse().unwrap()
+}
+
+#[test]
+fn no_turn_of_a_voter_reads_much_however_deep_the_ids_are() {
+    let mut cluster = Cluster::start(9, 11);
+    let (leader, mut most) = (cluster.leader(), 0);
+    let mut run = |cluster: &mut Cluster| {
+        for _ in 0..300 {
+            let reads = |c: &Cluster| c.voters[&leader].core.reads_of_runs();
+            let before = reads(cluster);
+            cluster.run(Duration::from_millis(1));
+            most = most.max(reads(cluster) - before);
+        }
+        std::mem::take(&mut most)
+    };
+    for number in 0..2000 {
+        let chunk = Chunk::of(deep_id(number), b"").unwrap();
+        (5..8).for_each(|server| cluster.guest(server).claim(chunk.clone(), ClaimKind::Holds));
+    }
+    let applying = run(&mut cluster);
+    assert_eq!(cluster.status().chunks, 2000);
+
+    let follow = Request::Follow { prefix: String::new(), from: Cursor::Oldest };
+    let lookups = (0..48).map(|n| Request::Lookup((n << 7..(n + 1) << 7).map(deep_id).collect()));
+    for request in lookups.chain([follow]) {
+        let to = cluster::location(leader).voter_addr();
+        cluster.guest(8).say_aside(to, Message::Request { number: 0, request });
+    }
+    let answering = run(&mut cluster);
+    assert!(applying < 60_000 && answering < 12_000, "{applying} and {answering} reads");
+}
+
+#[test]
+fn a_key_with_costly_requests_gets_no_more_time_than_one_with_cheap_ones() {
+    let mut cluster = Cluster::start(9, 12);
+    cluster.write(0..2100, &[5, 6, 7]);
+    let to = cluster::location(cluster.leader()).voter_addr();
+    let request = Request::List { prefix: String::new(), after: None, limit: u32::MAX };
+    cluster.guest(8).flood(to, Message::Request { number: 0, request }, 1000);
+    let locate = Message::Request { number: 0, request: Request::Locate(chunk(0).id) };
+    let streams = Vec::from_iter((0..500).map(|_| cluster.guest(7).say_aside(to, locate.clone())));
+    let answered = |c: &mut Cluster| streams.iter().all(|it| c.guests[&7].aside.contains_key(it));
+    assert!(cluster.until("the answers", answered) < Duration::from_millis(30));
+}
