@@ -35,6 +35,11 @@ const MAX_DAMAGED_REMEMBERED: usize = 2048;
 /// Word of a replaced copy is ignored while this many copies are in progress, so that it never
 /// crowds out writes. A later walk over the disk frees that copy.
 const MAX_COPIES_TO_RELEASE: usize = 4096;
+/// Further writes of one chunk are refused as busy while this many wait for a job on it. If the bytes
+/// are wrong, each is checked in turn.
+const MAX_DEFERRED_WRITES: usize = 16;
+/// The same while this many wait for the log's verdict on it.
+const MAX_TICKETS: usize = 1024;
 
 /// Why a copy is wanted.
 pub enum Want {
@@ -83,7 +88,7 @@ struct Copy {
     /// Whether the last check found no such copy on any disk.
     is_absent: bool,
     inherited: Option<Inherited>,
-    /// Came while a job was open. Each source of wants bounds its own.
+    /// Came while a job was open. Each source of wants but the writers bounds its own.
     deferred: VecDeque<Want>,
 }
 
@@ -192,6 +197,12 @@ impl Copies {
     pub fn want(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let Some(copy) = self.table.get_mut(&chunk) else { return self.check(chunk, want, jobs) };
         match (&copy.phase, want) {
+            (_, Want::Keep { ticket: Some(ticket), .. })
+                if copy.deferred.len() >= MAX_DEFERRED_WRITES
+                    || copy.tickets.len() >= MAX_TICKETS =>
+            {
+                self.reports.push((ticket, Stage::Failed(Refusal::Busy)));
+            }
             (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report(placement)) => {
                 copy.inherited = Some(Inherited::Marked(placement));
                 copy.claim_again(chunk, &mut self.claims);
