@@ -3,6 +3,7 @@
 mod call;
 mod fallback;
 mod fullness;
+mod log_check;
 mod put;
 mod question;
 mod read;
@@ -24,6 +25,7 @@ use rand::rngs::SmallRng;
 pub use self::call::*;
 use self::fallback::{FallbackLookup, Looked};
 use self::fullness::Fullness;
+use self::log_check::LogCheck;
 use self::put::Put;
 use self::question::Errand;
 use self::read::Read;
@@ -47,6 +49,7 @@ pub struct ClientCore {
     sender: Sender,
     fetcher: Fetcher,
     fallback: FallbackLookup,
+    log_check: LogCheck,
     fullness: Fullness,
     retired_runs: RetiredRuns,
     /// The calls to which the voter owes a reply.
@@ -96,6 +99,7 @@ struct Means<'a> {
     sender: &'a mut Sender,
     fetcher: &'a mut Fetcher,
     fallback: &'a mut FallbackLookup,
+    log_check: &'a mut LogCheck,
     asked_of_voter: &'a mut BTreeSet<u64>,
     rng: &'a mut SmallRng,
     net: &'a mut NetOut,
@@ -138,6 +142,7 @@ impl ClientCore {
             sender: Sender::new(config.sender),
             fetcher: Fetcher::new(seed),
             fallback: FallbackLookup::new(seed),
+            log_check: LogCheck::default(),
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
@@ -162,6 +167,10 @@ impl ClientCore {
         self.sender.counters()
     }
 
+    fn awaits_voter(&self) -> bool {
+        !self.asked_of_voter.is_empty() || self.log_check.is_waiting()
+    }
+
     /// The call's task, which is put on the agenda because the caller is about to change it.
     fn stir(&mut self, token: u64) -> Option<&mut Task> {
         let open = self.calls.get_mut(&token)?;
@@ -169,14 +178,28 @@ impl ClientCore {
         Some(&mut open.task)
     }
 
-    fn on_reply(&mut self, token: u64, reply: Reply) {
+    fn on_voters_reply(&mut self, now: Time, number: u64, reply: Reply) {
+        let Some(writes) = self.log_check.on_reply(number) else {
+            return self.on_reply(now, number, reply);
+        };
+        let records = if let Reply::Unconfirmed(records) = reply { records } else { Vec::new() };
+        let found = BTreeMap::from_iter(records.iter().map(|record| (&record.chunk.id, record)));
+        for (token, id) in writes {
+            if let Some(Task::Put(put)) = self.stir(token) {
+                put.on_looked_up(now, found.get(&id).copied());
+            }
+        }
+    }
+
+    fn on_reply(&mut self, now: Time, token: u64, reply: Reply) {
         if !matches!(reply, Reply::Unconfirmed(_)) {
             self.asked_of_voter.remove(&token);
         }
         match self.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
             Some(Task::Errand(errand)) => errand.on_reply(reply),
-            _ => {}
+            Some(Task::Put(put)) => put.on_located(now, reply),
+            None => {}
         }
     }
 
@@ -257,6 +280,7 @@ impl ClientCore {
             sender,
             fetcher,
             fallback: &mut self.fallback,
+            log_check: &mut self.log_check,
             asked_of_voter: &mut self.asked_of_voter,
             rng: &mut self.rng,
             net,
@@ -295,6 +319,7 @@ impl ClientCore {
         match task {
             Task::Put(_) => {
                 self.open_writes -= 1;
+                self.log_check.finish(token);
                 self.sender.finish(now, token, net);
             }
             Task::Read(read) => {
@@ -349,7 +374,7 @@ impl Core for ClientCore {
     ) {
         let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
             Heard::FromVoter(Message::Reply { number, reply }) => {
-                return self.on_reply(number, reply);
+                return self.on_voters_reply(now, number, reply);
             }
             Heard::FromVoter(Message::FullServers(full)) => {
                 return self.fullness.set_full_servers(full);
@@ -368,10 +393,10 @@ impl Core for ClientCore {
             return;
         };
         match event {
-            StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(token, reply),
+            StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
             StreamEvent::Closed { denied } => {
                 let refusal = if denied { Refusal::Denied } else { Refusal::Unavailable };
-                self.on_reply(token, Reply::Refused(refusal));
+                self.on_reply(now, token, Reply::Refused(refusal));
             }
             _ => {}
         }
@@ -388,7 +413,7 @@ impl Core for ClientCore {
         if self.open_writes > 0 {
             self.attachment.note_writing(now);
         }
-        let was_waiting = !self.asked_of_voter.is_empty();
+        let was_waiting = self.awaits_voter();
         let mut attachment = self.attachment.poll(now, was_waiting, &mut out.net);
         if let Some(map) = self.attachment.take_new_map() {
             self.sender.set_map(map);
@@ -425,7 +450,8 @@ impl Core for ClientCore {
             self.agenda.pop_first();
             self.advance(now, token, out);
         }
-        if !was_waiting && !self.asked_of_voter.is_empty() {
+        self.log_check.poll(&self.attachment, &mut out.net);
+        if !was_waiting && self.awaits_voter() {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
         let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);

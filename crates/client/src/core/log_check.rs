@@ -1,0 +1,63 @@
+//! Hearing from a voter that a write is committed.
+//!
+//! The holders' word comes in datagrams, which any server's key can seal in any server's name. A
+//! voter's comes on a stream. Its table holds only what is committed, so it needs no majority to say
+//! so, and many writes share one question.
+
+use std::collections::BTreeMap;
+
+use chunkcast_links::Attachment;
+use chunkcast_wire::{ChunkId, MAX_LOOKUP_IDS, Message, NetOut, Request};
+
+/// Calls are numbered from 0, and these requests from here.
+const FIRST_NUMBER: u64 = 1 << 63;
+/// While this many requests are open, a further one waits until it is full.
+const MAX_SMALL_REQUESTS: usize = 4;
+
+/// Each write is in at most one request, so the open calls bound it.
+#[derive(Default)]
+pub struct LogCheck {
+    due: BTreeMap<u64, ChunkId>,
+    /// The writes of each request that has no answer yet.
+    open: BTreeMap<u64, Vec<(u64, ChunkId)>>,
+    sent: u64,
+    route_changes: u64,
+}
+
+impl LogCheck {
+    pub fn start(&mut self, token: u64, id: ChunkId) {
+        self.due.insert(token, id);
+    }
+
+    pub fn finish(&mut self, token: u64) {
+        self.due.remove(&token);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// The writes that a reply is for, if it is for any.
+    pub fn on_reply(&mut self, number: u64) -> Option<Vec<(u64, ChunkId)>> {
+        self.open.remove(&number)
+    }
+
+    pub fn poll(&mut self, attachment: &Attachment, net: &mut NetOut) {
+        let Some(route) = attachment.route() else { return };
+        if self.route_changes != attachment.route_changes() {
+            self.route_changes = attachment.route_changes();
+            self.due.extend(std::mem::take(&mut self.open).into_values().flatten());
+        }
+        while self.due.len() >= MAX_LOOKUP_IDS
+            || (!self.due.is_empty() && self.open.len() < MAX_SMALL_REQUESTS)
+        {
+            let writes = std::iter::from_fn(|| self.due.pop_first()).take(MAX_LOOKUP_IDS);
+            let writes = Vec::from_iter(writes);
+            let request = Request::Lookup(writes.iter().map(|(_, id)| id.clone()).collect());
+            let number = FIRST_NUMBER + self.sent;
+            self.sent += 1;
+            net.send(route, Message::Request { number, request });
+            self.open.insert(number, writes);
+        }
+    }
+}
