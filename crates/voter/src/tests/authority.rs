@@ -97,3 +97,19 @@ fn a_voter_hears_those_that_were_all_seated_after_its_time() {
     cluster.guest(leader).say_aside(location(0).voter_addr(), shown);
     assert!(matches!(cluster.say(leader, 0, Council::Probe.message()), StreamEvent::Message(_)));
 }
+
+// Known issue: the log cannot tell whether a writer really suspects the holder that a claim names.
+#[test]
+#[should_panic(expected = "an honest holder was told to free its copy")]
+fn a_servers_key_cannot_have_another_servers_copy_deleted() {
+    let mut cluster = Cluster::start(9, 5);
+    cluster.write(0..1, &[5, 6, 7]);
+    let suspects = Suspects([Some(ServerId(5)), None, None], Suspicion(1));
+    for (server, kind) in [(8, ClaimKind::Replaces(suspects)), (5, ClaimKind::Holds)] {
+        cluster.guest(server).claim(chunk(0), kind);
+        cluster.run(SECOND);
+    }
+    let is_freed =
+        cluster.guests[&5].outcomes.iter().any(|it| matches!(it.1, Outcome::Surplus { .. }));
+    assert!(!is_freed, "an honest holder was told to free its copy");
+}
