@@ -15,6 +15,8 @@ A map was judged by its numbers alone, whoever had sent it, on all three paths: 
 copy of the map carries it. `Attachment::apply`, which all paths go through, changes a node's log only for such a signature. The signature does not cover the rest of the map,
 so the sender must also be a voter of that log ([bug 29](bug-29-seatless-server-unseats-voters.md)), or the admin.
 
+`recover` itself hears each server only under its own key, and believes one server's word for a later log, or for its own seat, only with a warrant or a second server that agrees.
+
 ## Cost
 
 Streams are `chunkcast/4`, so the upgrade needs a full stop. The ledger has format 5 and the saved map format 3; the old ones are read. A server that missed a `recover` from before this

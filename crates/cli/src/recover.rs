@@ -226,7 +226,9 @@ async fn switch(
 fn await_founder(client: &Client, map: &ClusterMap, founder: ServerId) -> Result<()> {
     let addr = map.members[&founder].location.voter_addr();
     let began = Instant::now();
-    while block_on(census::describe_voter(client, addr))?.map(|it| it.0) != Some(map.founding) {
+    while block_on(census::describe_voter(client, founder, addr))?.map(|it| it.0)
+        != Some(map.founding)
+    {
         if began.elapsed() > LEADER_WITHIN {
             bail!(
                 "{founder} did not start the new log; its own log says why. Mend or stop it, and repeat this"

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, Error, ServerId};
 use chunkcast_wire::{
-    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, RecoveryReply, RecoveryRequest,
-    Reply,
+    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, RecoveryReply, Reply, Trust,
 };
 use tokio::task::JoinSet;
 
@@ -60,8 +59,8 @@ pub fn ask_each<I, T: Send + 'static, F: Future<Output = T> + Send + 'static>(
 }
 
 /// `None` if nobody answers. A key that is refused is an error.
-async fn describe(client: &Client, addr: Addr) -> Result<Option<RecoveryReply>> {
-    match client.recovery(Some(addr), RecoveryRequest::Describe).await {
+async fn describe(client: &Client, server: ServerId, addr: Addr) -> Result<Option<RecoveryReply>> {
+    match client.describe(server, addr).await {
         Ok(Reply::Recovery(reply)) => Ok(Some(reply)),
         Err(Error::Denied) => Err(Error::Denied).context("recovering needs the admin's key"),
         _ => Ok(None),
@@ -70,19 +69,21 @@ async fn describe(client: &Client, addr: Addr) -> Result<Option<RecoveryReply>> 
 
 pub async fn describe_voter(
     client: &Client,
+    server: ServerId,
     addr: Addr,
 ) -> Result<Option<(Option<Founding>, u64)>> {
-    Ok(match describe(client, addr).await? {
+    Ok(match describe(client, server, addr).await? {
         Some(RecoveryReply::Voter { map, applied }) => Some((map.founding, applied)),
         _ => None,
     })
 }
 
 async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerId, Server)>> {
-    let Some(RecoveryReply::Server { map, disks }) = describe(&client, at.addr).await? else {
+    let Some(RecoveryReply::Server { map, disks }) = describe(&client, at.server, at.addr).await?
+    else {
         return Ok(None);
     };
-    let voter = describe_voter(&client, at.voter_addr()).await?;
+    let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
     Ok(Some((at.server, Server { addr: at.addr, disks, map, voter })))
 }
 
@@ -92,7 +93,10 @@ impl Census {
         let (mut members, mut servers) = (seed.members.clone(), BTreeMap::<_, Server>::new());
         let mut asked = BTreeSet::new();
         loop {
-            let locations = members.values().map(|member| member.location);
+            // The newest map may be a liar's, so a silent server is tried at each of its addresses.
+            let in_maps = servers.values().flat_map(|server| &server.map.members);
+            let locations = members.values().chain(in_maps).map(|member| member.location);
+            let locations = locations.filter(|at| !servers.contains_key(&at.server));
             let new: Vec<_> = locations.filter(|at| asked.insert((at.server, at.addr))).collect();
             if new.is_empty() {
                 break;
@@ -105,6 +109,11 @@ impl Census {
             let oldest_first = maps.iter().flat_map(|map| &map.members);
             members.extend(oldest_first.map(|member| (member.location.server, *member)));
         }
+
+        for (id, server) in &servers {
+            members.entry(*id).and_modify(|member| member.location.addr = server.addr);
+        }
+        discount_lone_claims(&mut servers, &client.trust(&seed), &seed);
 
         let newest = servers.values().map(|server| &server.map).max_by_key(|map| age(map));
         let Some((newest, founding)) = newest.and_then(|map| Some((map, map.founding?))) else {
@@ -129,7 +138,7 @@ impl Census {
     /// may have been taking drains and new servers all the while.
     pub fn map_as_of_now(&self, client: &Client, server: ServerId) -> Result<ClusterMap> {
         let mut map = self.map.clone();
-        let reply = run_tasks(describe(client, self.servers[&server].addr))?;
+        let reply = run_tasks(describe(client, server, self.servers[&server].addr))?;
         if let Some(RecoveryReply::Server { map: newer, .. }) = reply
             && newer.founding == map.founding
             && newer.version > map.version
@@ -148,11 +157,49 @@ impl Census {
             let founding = founding.unwrap_or(Founding::LEGACY);
             (founding.lineage == self.founding.lineage).then_some((founding, applied))
         };
-        let stays = |id| self.map.members.get(id).is_some_and(|member| !member.draining);
-        let rank =
-            |(id, server): &(_, &Server)| (progress(server), server.disks.contains(&0), stays(*id));
+        // By its own word, or one server's map could rule out all others.
+        let stays = |id: &ServerId| {
+            let mut members = self.servers[id].map.members.iter();
+            !members.any(|member| member.location.server == *id && member.draining)
+        };
+        let rank = |(id, server): &(&ServerId, &Server)| {
+            (progress(server), server.disks.contains(&0), stays(id))
+        };
         let (&id, server) = self.servers.iter().max_by_key(rank).expect("one has answered");
         (id, progress(server).is_some())
+    }
+}
+
+/// One stolen key must neither use up the recoveries nor make its server the founder. So a server's
+/// word for a successor log, or for its own seat, needs a warrant or a second server that agrees.
+fn discount_lone_claims(
+    servers: &mut BTreeMap<ServerId, Server>,
+    trust: &Trust,
+    seed: &ClusterMap,
+) {
+    let (mut disbelieved, mut seatless) = (Vec::new(), Vec::new());
+    for (&id, Server { map, voter, .. }) in servers.iter() {
+        let others =
+            servers.iter().filter(|(other, it)| **other != id && it.map.founding.is_some());
+        let others = Vec::from_iter(others.map(|(_, other)| &other.map));
+        let is_believed = others.is_empty()
+            || map.founding.is_none_or(|it| (it.recoveries, it.nonce) == (0, 0))
+            || others.iter().any(|other| other.founding == map.founding)
+            || trust.is_ordered(map.founding, &map.warrants);
+        let is_seated = || {
+            others.iter().any(|other| other.seats.iter().any(|seat| seat.server == id))
+                || trust.voters(seed, map.founding, &map.warrants).contains(&id)
+        };
+        disbelieved.extend((!is_believed).then_some(id));
+        seatless.extend((voter.is_some() && !is_seated()).then_some(id));
+    }
+    for id in seatless {
+        output::note(format_args!("{id} runs a voter that has no warrant; its table is not used"));
+        servers.entry(id).and_modify(|server| server.voter = None);
+    }
+    for id in disbelieved {
+        output::note(format_args!("{id} names a log that no admin has signed for; it is left out"));
+        servers.remove(&id);
     }
 }
 

@@ -99,3 +99,61 @@ fn a_successor_that_no_admin_ordered_does_not_end_the_cluster_for_good() {
         );
     }
 }
+
+/// Gives `recover` this answer.
+struct Liar(RecoveryReply);
+
+impl Core for Liar {
+    type Input = ();
+    type Effect = ();
+
+    fn on_input(&mut self, _: Time, (): (), _: &mut Outbox<()>) {}
+
+    fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, out: &mut Outbox<()>) {
+        let StreamEvent::Message(Message::Request { number, request }) = event else { return };
+        let reply = match request {
+            Request::Recovery(RecoveryRequest::Describe) => Reply::Recovery(self.0.clone()),
+            _ => Reply::Refused(Refusal::Unavailable),
+        };
+        out.net.send(stream, Message::Reply { number, reply });
+    }
+
+    fn poll(&mut self, _: Time, _: &mut Outbox<()>) -> Time {
+        Time::NEVER
+    }
+}
+
+#[test]
+fn a_server_that_lies_to_recover_neither_uses_up_the_recoveries_nor_founds_the_log() {
+    for recoveries in [u16::MAX, 0] {
+        let (cluster, thief, forged) = announce(recoveries);
+        drop(thief);
+        let at = cluster.file.location(THIEF).unwrap();
+        let mut map = MapUpdate { version: u64::MAX, ..forged };
+        map.members.iter_mut().for_each(|member| member.location.addr = at.addr);
+        let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
+        let lies = [
+            (at.addr, RecoveryReply::Server { map: map.clone(), disks: vec![0] }),
+            (at.voter_addr(), RecoveryReply::Voter { map, applied: u64::MAX }),
+        ];
+        let liars = lies.map(|(addr, lie)| {
+            let config = || EndpointConfig { listen: Some(addr), ..Default::default() };
+            let mut endpoint = None;
+            assert!(within(30, || {
+                endpoint = Endpoint::bind(&cluster.file, &key, config()).ok();
+                endpoint.is_some()
+            }));
+            let driver = Driver::new(endpoint.unwrap());
+            let handle = driver.handle();
+            thread::spawn(move || driver.run(Liar(lie), |()| {}).map(drop));
+            handle
+        });
+        let recovered = outcome(cluster.run("recover --force --yes"));
+        liars.iter().for_each(Handle::stop);
+        // The new log is there, and waits only for the liar's copies.
+        let complaint = recovered.unwrap_err();
+        assert!(complaint.contains("last copy: server:5."), "{complaint}");
+        assert!(within(30, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
+        assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
+    }
+}

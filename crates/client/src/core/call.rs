@@ -25,6 +25,8 @@ pub enum Call {
     /// Asks whoever listens at this address, be it a server that no map lists or a voter with no
     /// leader. Ends in [`Answer::Reply`], even if that is a refusal.
     AskAt(Addr, Request),
+    /// The same, if the one who listens there has this server's key.
+    AskServerAt(ServerId, Addr, Request),
 }
 
 #[derive(Debug)]

@@ -355,6 +355,9 @@ impl Core for ClientCore {
                 Task::Errand(Errand::new(None, request).not_before(now + pause))
             }
             Call::AskAt(addr, request) => Task::Errand(Errand::new(None, request).at(addr)),
+            Call::AskServerAt(server, addr, request) => {
+                Task::Errand(Errand::new(Some(server), request).at(addr))
+            }
             Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));
@@ -394,6 +397,11 @@ impl Core for ClientCore {
         };
         match event {
             StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
+            StreamEvent::Up { peer, .. } => {
+                if let Some(Task::Errand(errand)) = self.stir(token) {
+                    errand.on_up(peer, &mut out.net);
+                }
+            }
             StreamEvent::Closed { denied } => {
                 let refusal = if denied { Refusal::Denied } else { Refusal::Unavailable };
                 self.on_reply(now, token, Reply::Refused(refusal));

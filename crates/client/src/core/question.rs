@@ -1,7 +1,8 @@
 //! Requests that are repeated until they are answered.
 
 use chunkcast_wire::{
-    Addr, Backoff, Message, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
+    Addr, Backoff, Message, NetOut, Refusal, Reply, Request, Role, ServerId, StreamId, Time,
+    timeouts,
 };
 
 use super::{Answer, Ending, Means, Turn};
@@ -99,6 +100,14 @@ impl Errand {
 
     pub fn at(self, addr: Addr) -> Errand {
         Errand { addr: Some(addr), ..self }
+    }
+
+    /// Call when its own stream is up. One server cannot answer for another.
+    pub fn on_up(&mut self, peer: Role, net: &mut NetOut) {
+        if self.server.is_some_and(|server| peer != Role::Server(server)) {
+            self.own_stream.take().into_iter().for_each(|stream| net.close(stream));
+            self.reply = Some(Reply::Refused(Refusal::Unavailable));
+        }
     }
 
     pub fn on_reply(&mut self, reply: Reply) {
