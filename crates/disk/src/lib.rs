@@ -4,6 +4,7 @@
 mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
+mod folder;
 mod real;
 mod reclaim;
 #[cfg(any(test, feature = "sim"))]
@@ -15,6 +16,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 pub use aligned::{Aligned, is_aligned};
+pub use folder::OpenFolder;
 pub use real::RealDisk;
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
@@ -33,6 +35,8 @@ pub trait Disk: Send + Sync {
     /// one may come back a moment later.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
+    /// Fails if the folder is no longer where a restart would look for it. Writers ask often, and so
+    /// stop confirming what would then be lost.
     fn free_bytes(&self) -> io::Result<u64>;
     /// Opens the table, creating it empty if there is none. It caches about `memory_bytes`.
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>>;

@@ -5,11 +5,14 @@
 //! for 35 ms; a write needs three syncs in a row. `journal/freeing-files.md` has the figures.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 use std::{fs, io};
+
+use rustix::fs::OFlags;
+
+use crate::OpenFolder;
 
 const STEP_BYTES: u64 = 4 << 20;
 /// After each step the disk is left alone for this many times as long as the step took. The pace
@@ -23,9 +26,9 @@ pub(crate) struct Reclaimer(Mutex<Option<JoinHandle<()>>>);
 impl Reclaimer {
     /// The name is gone when this returns. For a large file it first waits until the last one has
     /// been freed, so the free space lags by one file at most. Nobody may read the file any more.
-    pub fn remove(&self, path: &Path) -> io::Result<()> {
-        let file = fs::OpenOptions::new().write(true).open(path).ok();
-        fs::remove_file(path)?;
+    pub fn remove(&self, folder: &OpenFolder, name: &str) -> io::Result<()> {
+        let file = folder.open_file(name, OFlags::WRONLY).ok();
+        folder.remove_file(name)?;
         // A file that has another name, as in a backup made of hard links, must keep its bytes.
         let size =
             |file: &fs::File| file.metadata().ok().filter(|it| it.nlink() == 0).map(|it| it.len());
@@ -35,7 +38,8 @@ impl Reclaimer {
             drop(last.take().map(JoinHandle::join));
             // Without a thread, the file is closed here, which frees it at once.
             let builder = thread::Builder::new().name("reclaimer".into());
-            let folder = path.with_file_name(".");
+            // Opened anew, because the owner's descriptor holds the folder's lock.
+            let Ok(folder) = folder.subfolder(".") else { return Ok(()) };
             *last = builder.spawn(move || drop(shrink(&folder, &file, size))).ok();
         }
         Ok(())
@@ -43,9 +47,9 @@ impl Reclaimer {
 }
 
 /// After an error, closing the file frees the rest.
-fn shrink(folder: &Path, file: &fs::File, mut size: u64) -> io::Result<()> {
+fn shrink(folder: &OpenFolder, file: &fs::File, mut size: u64) -> io::Result<()> {
     // Otherwise a power cut could bring the name back, with the file cut short.
-    fs::File::open(folder)?.sync_all()?;
+    folder.sync()?;
     while size > 0 {
         size = size.saturating_sub(STEP_BYTES);
         let began = Instant::now();
@@ -66,9 +70,9 @@ mod tests {
         let files = [&only, &linked].map(|path| fs::File::create(path).unwrap());
         files.iter().for_each(|file| file.set_len(3 * STEP_BYTES + 1).unwrap());
         fs::hard_link(&linked, &backup).unwrap();
-        for path in [&only, &linked] {
-            reclaimer.remove(path).unwrap();
-            assert!(!path.exists());
+        for name in ["only", "linked"] {
+            reclaimer.remove(&OpenFolder::open(folder.path()).unwrap(), name).unwrap();
+            assert!(!folder.path().join(name).exists());
         }
         reclaimer.0.lock().unwrap().take().unwrap().join().unwrap();
         assert_eq!(files.map(|file| file.metadata().unwrap().len()), [0, 3 * STEP_BYTES + 1]);

@@ -22,17 +22,18 @@ mod tree;
 mod upgrade;
 mod version;
 
-use std::path::Path;
+use std::io::{Read, Write};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
+use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read_only::open_read_only;
 use self::tree::Tree;
-use crate::{Changes, KeyRange, RealDisk, Table, View, Visitor};
+use crate::{Changes, KeyRange, OpenFolder, RealDisk, Table, View, Visitor};
 
 /// Names the format of a table's folder. The first format has a file of this name too, with other
 /// contents, so a release that knows only that format refuses this one.
@@ -68,18 +69,18 @@ struct CompactorState {
 }
 
 impl LsmTable {
-    /// Makes an empty table in a folder that does not exist yet.
-    pub fn create(path: &Path) -> io::Result<()> {
-        Tree::create(&RealDisk::open(path.join(FILES_FOLDER))?)?;
-        write_version_file(path)
+    /// Makes an empty table in a folder that is empty.
+    pub fn create(folder: &OpenFolder) -> io::Result<()> {
+        create_tree(folder)?;
+        write_version_file(folder)
     }
 
-    pub fn open(path: &Path, memory_bytes: u64) -> io::Result<Arc<LsmTable>> {
-        if needs_upgrade(path)? {
-            upgrade::convert(path)?;
+    pub fn open(folder: &OpenFolder, memory_bytes: u64) -> io::Result<Arc<LsmTable>> {
+        if needs_upgrade(folder)? {
+            upgrade::convert(folder)?;
         }
-        upgrade::remove_first_format(path)?;
-        let tree = open_tree(path, memory_bytes)?;
+        upgrade::remove_first_format(folder)?;
+        let tree = open_tree(folder, memory_bytes)?;
         let shared =
             Arc::new(Shared { tree, compactor: Mutex::default(), changed: Condvar::new() });
         let compactor = std::thread::Builder::new().name("compactor".into()).spawn({
@@ -91,25 +92,37 @@ impl LsmTable {
 }
 
 /// Whether the table has the first format. It is an error if it has neither that nor the current.
-fn needs_upgrade(path: &Path) -> io::Result<bool> {
-    match fs::read(path.join(VERSION_FILE)) {
-        Ok(version) if version == VERSION => Ok(false),
-        Ok(version) if upgrade::is_first_format(&version) => Ok(true),
+fn needs_upgrade(folder: &OpenFolder) -> io::Result<bool> {
+    let mut version = Vec::new();
+    let file = folder.open_file(VERSION_FILE, OFlags::RDONLY);
+    match file.and_then(|mut file| file.read_to_end(&mut version)) {
+        Ok(_) if version == VERSION => Ok(false),
+        Ok(_) if upgrade::is_first_format(&version) => Ok(true),
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
         _ => Err(damaged("its format is unknown, unless a newer chunkcast wrote it")),
     }
 }
 
-fn open_tree(path: &Path, memory_bytes: u64) -> io::Result<Tree> {
-    Tree::open(Arc::new(RealDisk::open(path.join(FILES_FOLDER))?), memory_bytes, FILE_BYTES)
+fn create_tree(folder: &OpenFolder) -> io::Result<()> {
+    Tree::create(&RealDisk::locked(folder.create_subfolder(FILES_FOLDER)?)?)?;
+    folder.sync()
 }
 
-fn write_version_file(path: &Path) -> io::Result<()> {
-    let next = path.join("version.next");
-    fs::write(&next, VERSION)?;
-    fs::File::open(&next)?.sync_all()?;
-    fs::rename(&next, path.join(VERSION_FILE))?;
-    fs::File::open(path)?.sync_all()
+fn open_tree(folder: &OpenFolder, memory_bytes: u64) -> io::Result<Tree> {
+    let files = folder.subfolder(FILES_FOLDER).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => damaged("its files are missing"),
+        _ => error,
+    })?;
+    Tree::open(Arc::new(RealDisk::locked(files)?), memory_bytes, FILE_BYTES)
+}
+
+fn write_version_file(folder: &OpenFolder) -> io::Result<()> {
+    const NEXT: &str = "version.next";
+    let mut next = folder.open_file(NEXT, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
+    next.write_all(VERSION)?;
+    next.sync_all()?;
+    folder.rename(NEXT, VERSION_FILE)?;
+    folder.sync()
 }
 
 impl Shared {

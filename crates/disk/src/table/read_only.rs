@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use super::tree::Snapshot;
 use super::{needs_upgrade, open_tree, upgrade};
-use crate::{Changes, KeyRange, Table, View, Visitor};
+use crate::{Changes, KeyRange, OpenFolder, Table, View, Visitor};
 
 /// The usual temporary folder may be on the failed disk too, and then memory has to do.
 const FALLBACK_FOLDER: &str = "/dev/shm";
@@ -20,24 +20,25 @@ struct ReadOnlyTable {
     _copy: Option<TempDir>,
 }
 
-pub(crate) fn open_read_only(path: &Path, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+pub(crate) fn open_read_only(table: &OpenFolder, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
     let upgrade_in = |parent: &Path| {
         let folder = tempfile::Builder::new().prefix("chunkcast-table-").tempdir_in(parent)?;
-        copy_folder(path, folder.path())?;
-        upgrade::convert(folder.path())?;
-        upgrade::remove_first_format(folder.path())?;
-        io::Result::Ok(folder)
+        copy_folder(table.path(), folder.path())?;
+        let opened = OpenFolder::open(folder.path())?;
+        upgrade::convert(&opened)?;
+        upgrade::remove_first_format(&opened)?;
+        io::Result::Ok((folder, opened))
     };
-    let copy = needs_upgrade(path)?
+    let copy = needs_upgrade(table)?
         .then(|| {
             upgrade_in(&std::env::temp_dir()).or_else(|_| upgrade_in(FALLBACK_FOLDER.as_ref()))
         })
         .transpose()?;
-    let tree = open_tree(copy.as_ref().map_or(path, TempDir::path), memory_bytes)?;
+    let tree = open_tree(copy.as_ref().map_or(table, |(_, opened)| opened), memory_bytes)?;
     Ok(Arc::new(ReadOnlyTable {
         snapshot: tree.snapshot(),
         used_bytes: tree.used_bytes(),
-        _copy: copy,
+        _copy: copy.map(|(folder, _)| folder),
     }))
 }
 

@@ -3,14 +3,12 @@
 //! The rows are copied into new files beside the old ones, so the disk needs room for both.
 //! Replacing the version file completes the upgrade. A crash before that starts it over.
 
-use std::path::Path;
-use std::{fs, io};
+use std::io;
 
 use fjall::{Database, KeyspaceCreateOptions};
 
-use super::tree::Tree;
-use super::{FILE_BYTES, FILES_FOLDER, damaged, open_tree, write_version_file};
-use crate::{Changes, RealDisk};
+use super::{FILE_BYTES, FILES_FOLDER, create_tree, damaged, open_tree, write_version_file};
+use crate::{Changes, OpenFolder};
 
 const KEYSPACE: &str = "rows";
 
@@ -18,25 +16,24 @@ pub(super) fn is_first_format(version_file: &[u8]) -> bool {
     version_file.starts_with(b"FJL")
 }
 
-pub(super) fn convert(path: &Path) -> io::Result<()> {
-    copy_rows(path).map_err(|error| {
+pub(super) fn convert(folder: &OpenFolder) -> io::Result<()> {
+    copy_rows(folder).map_err(|error| {
         let text = format!(
             "cannot upgrade the table {}, which takes as much free space as it has: {error}",
-            path.display()
+            folder.path().display()
         );
         io::Error::new(error.kind(), text)
     })?;
-    write_version_file(path)
+    write_version_file(folder)
 }
 
-fn copy_rows(path: &Path) -> io::Result<()> {
-    let files = path.join(FILES_FOLDER);
-    if files.try_exists()? {
-        fs::remove_dir_all(&files)?;
-    }
-    Tree::create(&RealDisk::open(files)?)?;
-    let tree = open_tree(path, 0)?;
-    let database = Database::builder(path).worker_threads(1).open().map_err(to_io)?;
+fn copy_rows(folder: &OpenFolder) -> io::Result<()> {
+    folder.remove_all(FILES_FOLDER)?;
+    create_tree(folder)?;
+    let tree = open_tree(folder, 0)?;
+    // The library works by path.
+    folder.check_in_place()?;
+    let database = Database::builder(folder.path()).worker_threads(1).open().map_err(to_io)?;
     let rows = database.keyspace(KEYSPACE, KeyspaceCreateOptions::default).map_err(to_io)?;
     let mut batch = Changes::new();
     let mut bytes = 0;
@@ -53,18 +50,10 @@ fn copy_rows(path: &Path) -> io::Result<()> {
 }
 
 /// Removes what is left of the first format once the upgrade is complete.
-pub(super) fn remove_first_format(path: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        match entry.file_name().to_str() {
-            Some("keyspaces") => fs::remove_dir_all(entry.path())?,
-            Some(name) if name == "lock" || name.ends_with(".jnl") => {
-                fs::remove_file(entry.path())?
-            }
-            _ => {}
-        }
-    }
-    Ok(())
+pub(super) fn remove_first_format(folder: &OpenFolder) -> io::Result<()> {
+    let is_old = |name: &str| name == "keyspaces" || name == "lock" || name.ends_with(".jnl");
+    let names = folder.entries()?.into_iter().filter_map(|(name, _)| name.into_string().ok());
+    names.filter(|name| is_old(name)).try_for_each(|name| folder.remove_all(name))
 }
 
 fn to_io(error: fjall::Error) -> io::Error {

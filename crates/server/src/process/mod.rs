@@ -126,6 +126,7 @@ pub fn run(
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
     let folder = voter_folder(file)?;
+    let parent = seat::open_parent(&folder);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, &open_disk)?;
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
@@ -141,6 +142,7 @@ pub fn run(
         credential: &credential,
         location,
         folder,
+        parent,
         space: if file.voter_data.is_none() { voter_space } else { VoterSpace::default() },
         open_disk: &open_disk,
         events: events.clone(),

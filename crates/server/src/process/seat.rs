@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Disk, OpenFolder};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
@@ -16,7 +16,10 @@ use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::note::NotePlace;
-use super::{Event, ServerError, exists, spawn};
+use super::{Event, ServerError, VOTER_FOLDER, exists, spawn};
+
+/// Beside the voter's folder: that of the seat which was left last.
+const REMOVED_FOLDER: &str = "voter.removed";
 
 /// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
 /// network like any other, so neither one's load or failure stalls the other.
@@ -25,6 +28,8 @@ pub struct SeatHost<'a> {
     pub credential: &'a Credential,
     pub location: Location,
     pub folder: PathBuf,
+    /// What `folder` lay in at the start. One that is mounted there later may hold another seat.
+    pub parent: io::Result<OpenFolder>,
     /// Read by the chunk store on the same disk, if there is one.
     pub space: VoterSpace,
     pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
@@ -53,6 +58,15 @@ impl SharedVoterState {
 pub struct Voter {
     handle: Handle<VoterInput>,
     threads: Vec<JoinHandle<()>>,
+}
+
+/// The folder that the voter's own lies in, or will.
+pub fn open_parent(folder: &Path) -> io::Result<OpenFolder> {
+    let parent = folder.parent().expect("the voter's folder lies in a data folder");
+    if !parent.is_dir() {
+        fs::create_dir_all(parent)?;
+    }
+    OpenFolder::open(parent)
 }
 
 impl SeatHost<'_> {
@@ -128,15 +142,12 @@ impl SeatHost<'_> {
         }
         // Set aside, not deleted: the order to leave is one peer's word, and placements cannot be
         // replaced. It stays until the next seat is left, or an operator deletes it.
-        let aside = self.folder.with_extension("removed");
-        let absent_is_fine = |result: io::Result<()>| match result {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(ServerError::Folder { path: self.folder.clone(), error })
-            }
-            _ => Ok(()),
+        let set_aside = |parent: &OpenFolder| {
+            parent.remove_all(REMOVED_FOLDER)?;
+            parent.rename(VOTER_FOLDER, REMOVED_FOLDER)
         };
-        absent_is_fine(fs::remove_dir_all(&aside))?;
-        absent_is_fine(fs::rename(&self.folder, &aside))
+        let moved = self.parent().and_then(set_aside);
+        moved.map_err(|error| ServerError::Folder { path: self.folder.clone(), error })
     }
 
     pub fn hand_over(&self) {
@@ -154,8 +165,21 @@ impl SeatHost<'_> {
     }
 
     fn open(&self) -> Result<Arc<dyn Disk>, ServerError> {
-        let path = self.folder.clone();
-        (self.open_disk)(&self.folder).map_err(|error| ServerError::Folder { path, error })
+        let open = || {
+            self.parent()?;
+            let disk = (self.open_disk)(&self.folder)?;
+            self.parent().and(Ok(disk))
+        };
+        open().map_err(|error| ServerError::Folder { path: self.folder.clone(), error })
+    }
+
+    /// Fails if the voter's path no longer leads through the folder that it did at the start.
+    fn parent(&self) -> io::Result<&OpenFolder> {
+        let at_start = |error: &io::Error| {
+            io::Error::new(error.kind(), format!("{error}, when the server started"))
+        };
+        let parent = self.parent.as_ref().map_err(at_start)?;
+        parent.check_in_place().and(Ok(parent))
     }
 
     fn open_note(&self) -> Option<Arc<dyn BootNote>> {

@@ -260,6 +260,10 @@ impl Segments {
             }
         };
         if grant.is_new_file {
+            if file.size()? > 0 {
+                let text = format!("{} has appeared from elsewhere", file_name(segment.id.file));
+                return Err(io::Error::new(io::ErrorKind::AlreadyExists, text));
+            }
             self.disk.sync_names()?;
         }
         grant.grow_to.map_or(Ok(()), |size| file.allocate(size))

@@ -136,3 +136,15 @@ fn records_past_the_journals_end_stay_until_the_log_has_judged_the_disk() {
     kept.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
     retired.iter().for_each(|frame| assert_eq!(frame.read(&store), Err(Failure::Missing)));
 }
+
+#[test]
+fn a_file_that_appears_under_the_next_segments_name_is_not_overwritten() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let theirs = disk.open("segment-0000000000", Access::Buffered).unwrap();
+    theirs.write_at(0, &[&[7; 8192]]).unwrap();
+    assert!(matches!(one(&store, Frame::new(1, 100).keep()), Err(Failure::Failed(_))));
+    let mut bytes = [0; 8192];
+    theirs.read_at(0, &mut bytes).unwrap();
+    assert_eq!(bytes, [7; 8192]);
+}
