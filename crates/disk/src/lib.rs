@@ -121,4 +121,8 @@ pub trait Table: View {
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
     /// The space that the table's files take.
     fn used_bytes(&self) -> u64;
+    /// Rises with every key that a commit sets or removes. A restart may reset it.
+    fn changes_committed(&self) -> u64 {
+        0
+    }
 }

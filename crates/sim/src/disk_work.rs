@@ -61,7 +61,11 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         | Job::ClearArchive
         | Job::SaveStanding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
-        Job::Lookup(_) | Job::ReadArchive { .. } | Job::List { .. } | Job::Measure => (LOOKUPS, 0),
+        Job::Lookup(_)
+        | Job::ReadArchive { .. }
+        | Job::List { .. }
+        | Job::Walk { .. }
+        | Job::Measure => (LOOKUPS, 0),
     }
 }
 

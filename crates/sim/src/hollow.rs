@@ -54,6 +54,8 @@ pub fn assembler() -> Assembler {
 pub struct Held {
     pub noted: Option<Placement>,
     pub rotten: bool,
+    /// The store's count of writes when it came.
+    stored_at: u64,
 }
 
 /// A store that is only an index. Each job is durable as soon as it is run.
@@ -63,6 +65,7 @@ pub struct HollowStore {
     pub used_bytes: u64,
     identity: Identity,
     writes: u64,
+    walk_began_at: u64,
     map: Option<Bytes>,
     standing: Standing,
 }
@@ -104,7 +107,8 @@ impl HollowStore {
                     self.used_bytes += record_bytes(&chunk);
                 }
                 self.writes += 1;
-                self.copies.entry(chunk).or_default().rotten = false;
+                let new = Held { stored_at: self.writes, ..Held::default() };
+                self.copies.entry(chunk).or_insert(new).rotten = false;
                 Ok(Done::Kept { mark: self.mark() })
             }
             Job::WriteAhead { .. } => Ok(Done::Saved),
@@ -142,14 +146,12 @@ impl HollowStore {
                 Ok(Done::Read { bytes: bytes(chunk.size as usize), noted })
             }
             Job::Lookup(id) => Ok(Done::Found(self.lookup(id))),
-            Job::List { after, limit } => {
-                let from = after.map_or(Bound::Unbounded, Bound::Excluded);
-                let copies = self.copies.range((from, Bound::Unbounded)).take(limit);
-                let copy = |(chunk, held): (&Chunk, &Held)| Copy {
-                    chunk: chunk.clone(),
-                    noted: held.noted,
-                };
-                Ok(Done::Listed(copies.map(copy).collect()))
+            Job::List { after, limit } => Ok(self.list(after, limit, self.writes)),
+            Job::Walk { after, limit, begins } => {
+                if begins {
+                    self.walk_began_at = self.writes;
+                }
+                Ok(self.list(after, limit, self.walk_began_at))
             }
             Job::SaveIdentity(identity) => {
                 self.identity = identity;
@@ -174,6 +176,15 @@ impl HollowStore {
             Some(held) if held.rotten => Err(Failure::Damaged),
             held => held.copied().ok_or(Failure::Missing),
         }
+    }
+
+    fn list(&self, after: Option<Chunk>, limit: usize, as_of: u64) -> Done {
+        let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let copies = self.copies.range((from, Bound::Unbounded));
+        let copies = copies.filter(|(_, held)| held.stored_at <= as_of).take(limit);
+        let copy =
+            |(chunk, held): (&Chunk, &Held)| Copy { chunk: chunk.clone(), noted: held.noted };
+        Done::Listed(copies.map(copy).collect())
     }
 
     fn lookup(&self, id: ChunkId) -> Option<Record> {

@@ -37,6 +37,8 @@ pub enum Job {
     Lookup(ChunkId),
     /// Copies that sort after `after`. Ends in [`Done::Listed`]; an empty list is the end.
     List { after: Option<Chunk>, limit: usize },
+    /// The same, but only the copies that were there when the last job that `begins` a walk ran.
+    Walk { after: Option<Chunk>, limit: usize, begins: bool },
     /// Durably replaces the identity. Ends in [`Done::Saved`] or [`Done::Salvaged`].
     ///
     /// It is the first change that a server makes, and tells the store what the log thinks of its

@@ -215,6 +215,10 @@ impl Table for FaultyTable {
     fn used_bytes(&self) -> u64 {
         self.inner.used_bytes()
     }
+
+    fn changes_committed(&self) -> u64 {
+        self.inner.changes_committed()
+    }
 }
 
 #[cfg(test)]

@@ -169,6 +169,7 @@ impl Table for SimTable {
             for (key, value) in changes {
                 let bytes = key.len() + value.as_ref().map_or(0, Vec::len);
                 state.counters.bytes_written += bytes as u64;
+                state.counters.table_changes += 1;
                 match value {
                     Some(value) => rows.insert(key, value),
                     None => rows.remove(&key),
@@ -181,5 +182,9 @@ impl Table for SimTable {
     /// A simulated table takes none of its disk's capacity.
     fn used_bytes(&self) -> u64 {
         0
+    }
+
+    fn changes_committed(&self) -> u64 {
+        self.disk.state().counters.table_changes
     }
 }

@@ -49,6 +49,8 @@ pub struct Counters {
     pub syncs: u64,
     /// Calls that change the disk: those that [`SimDisk::lose_power_after`] counts.
     pub operations: u64,
+    /// Keys set or removed, in all tables.
+    pub table_changes: u64,
 }
 
 impl SimDisk {

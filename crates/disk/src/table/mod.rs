@@ -23,6 +23,8 @@ mod upgrade;
 mod version;
 
 use std::io::{Read, Write};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -51,6 +53,7 @@ const IDLE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct LsmTable {
     shared: Arc<Shared>,
     compactor: Option<JoinHandle<()>>,
+    changes_committed: AtomicU64,
 }
 
 struct Shared {
@@ -87,7 +90,7 @@ impl LsmTable {
             let shared = shared.clone();
             move || shared.run_compactor()
         })?;
-        Ok(Arc::new(LsmTable { shared, compactor: Some(compactor) }))
+        Ok(Arc::new(LsmTable { shared, compactor: Some(compactor), changes_committed: 0.into() }))
     }
 }
 
@@ -189,6 +192,7 @@ impl View for LsmTable {
 impl Table for LsmTable {
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
         self.shared.wait_for_compaction()?;
+        self.changes_committed.fetch_add(changes.len() as u64, Relaxed);
         self.shared.tree.commit(cleared, changes)?;
         lock(&self.shared.compactor).has_news = true;
         self.shared.changed.notify_all();
@@ -197,6 +201,10 @@ impl Table for LsmTable {
 
     fn used_bytes(&self) -> u64 {
         self.shared.tree.used_bytes()
+    }
+
+    fn changes_committed(&self) -> u64 {
+        self.changes_committed.load(Relaxed)
     }
 }
 

@@ -3,6 +3,9 @@
 //! A walk is a circle through the IDs. Whatever its errand, it begins where the last walk got to, and
 //! that place is saved on the disk. A routine scrub takes days, and if restarts or more urgent walks
 //! sent it back to the first ID, the last IDs might never be verified.
+//!
+//! A walk covers only the copies that were there when it began, or it would follow the writers for
+//! ever. Later ones were verified and claimed as they came.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -74,6 +77,8 @@ struct Walk {
     errand: Errand,
     /// The walk begins after this copy, and ends with it. `None` is the end of the IDs.
     origin: Option<Chunk>,
+    /// Whether the disks have been told that it has begun.
+    has_begun: bool,
     /// Whether it has passed the last ID, and gone on from the first.
     wrapped: bool,
     after: Option<Chunk>,
@@ -180,10 +185,9 @@ impl Patrol {
         }
         if walk.page.is_empty() && !walk.listed_all {
             self.listing = true;
-            jobs.submit(
-                Job::List { after: walk.after.take(), limit: PAGE_COPIES },
-                Purpose::Patrol,
-            );
+            let begins = !std::mem::replace(&mut walk.has_begun, true);
+            let job = Job::Walk { after: walk.after.take(), limit: PAGE_COPIES, begins };
+            jobs.submit(job, Purpose::Patrol);
         }
         if walk.has_room() && !walk.page.is_empty() { self.pace.ready_at() } else { Time::NEVER }
     }
@@ -224,6 +228,7 @@ impl Patrol {
         self.walk = Some(Walk {
             errand,
             origin: self.cursor.clone(),
+            has_begun: false,
             wrapped: false,
             after: self.cursor.clone(),
             page,
@@ -244,7 +249,10 @@ impl Walk {
 mod tests {
     use std::collections::BTreeSet;
 
-    use chunkcast_store::Done;
+    use bytes::Bytes;
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_store::{Done, Store, StoreConfig};
+    use chunkcast_wire::{ChunkId, ClusterId, Record, Run, ServerId};
 
     use super::*;
     use crate::core::tests::{chunk, placement};
@@ -262,7 +270,7 @@ mod tests {
             patrol.poll(now, rates, copies, jobs);
             for (_, _, job) in jobs.drain_new().collect::<Vec<_>>() {
                 match job {
-                    Job::List { after, limit } => {
+                    Job::Walk { after, limit, .. } => {
                         let later = on_disk.iter().filter(|&chunk| Some(chunk) > after.as_ref());
                         let copy =
                             |chunk: &Chunk| Copy { chunk: chunk.clone(), noted: Some(placement()) };
@@ -304,6 +312,58 @@ mod tests {
             assert_eq!((verified.len(), BTreeSet::from_iter(verified).len()), (1000, 1000));
             assert_eq!(patrol.errand(), None);
         }
+    }
+
+    /// Three runs grow, each as fast as the walk reads, and short ones come and go after them.
+    #[test]
+    fn a_walk_ends_and_meets_every_older_copy_while_several_runs_are_written() {
+        let usual = StoreConfig::new(ClusterId(1), ServerId(1));
+        let config = StoreConfig { segment_bytes: 256 << 10, checkpoint_changes: 100, ..usual };
+        let (store, _) = Store::open(SimDisk::new(0).shared(), config).unwrap();
+        let write = |id: String| {
+            let bytes = Bytes::from(vec![7; 20_000]);
+            let chunk = Chunk::of(ChunkId::new(&id).unwrap(), &bytes).unwrap();
+            store.run(vec![Job::keep(chunk.clone(), bytes)]);
+            store.run(vec![Job::Note(Record::new(chunk.clone(), placement()))]);
+            chunk
+        };
+        let write_round = |n: u64| ["a", "b", "c"].map(|run| write(format!("{run}/{n:06}")));
+        let mut older = BTreeSet::from_iter((0..150).flat_map(write_round));
+
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        let bytes_per_s = 10 * u64::from(MIN_CHARGE_BYTES);
+        let rates = Rates { routine_bytes_per_s: bytes_per_s, urgent_bytes_per_s: bytes_per_s };
+        let (mut patrol, mut verified) = (Patrol::new(Time::ZERO, None), BTreeSet::new());
+        patrol.request(Errand::Urgent);
+        let has_ended = (0..1000).any(|step| {
+            let now = Time::ZERO + Duration::from_millis(step * 100);
+            patrol.poll(now, rates, copies, jobs);
+            for (_, _, job) in jobs.drain_new().collect::<Vec<_>>() {
+                match (job.clone(), store.run(vec![job]).remove(0)) {
+                    (_, Ok(Done::Listed(listed))) => patrol.on_listed(Some(listed)),
+                    (Job::Verify(chunk), result) => {
+                        verified.insert(chunk.clone());
+                        copies.on_done(chunk, 0, result, jobs);
+                    }
+                    _ => {}
+                }
+            }
+            write_round(150 + step);
+            write(format!("d{step:06}/0"));
+            store.run(vec![Job::Retire(Run::new(&format!("d{step:06}")).unwrap())]);
+            if step == 1 {
+                // Compaction moves the survivors to a new segment, ahead of the walk.
+                let in_c = older.iter().filter(|it| it.id.as_str().starts_with('c'));
+                let freed = in_c.enumerate().filter(|(n, _)| n % 4 > 0).map(|(_, it)| it.clone());
+                for chunk in freed.collect::<Vec<_>>() {
+                    older.remove(&chunk);
+                    store.run(vec![Job::Free(chunk)]);
+                }
+            }
+            patrol.take_finished(now, copies).is_some()
+        });
+        assert!(has_ended, "the walk follows the writers");
+        assert_eq!(older.difference(&verified).count(), 0);
     }
 
     #[test]

@@ -107,6 +107,7 @@ impl Shelves {
             Job::Free(_)
                 | Job::Retire(_)
                 | Job::List { .. }
+                | Job::Walk { .. }
                 | Job::SaveMap(_)
                 | Job::SaveScrubCursor(_)
         );
@@ -234,7 +235,7 @@ fn combine(
     let Some(earlier) = earlier else { return later };
     match (job, earlier, later) {
         (
-            &Job::List { limit, .. },
+            &(Job::List { limit, .. } | Job::Walk { limit, .. }),
             (_, Ok(Done::Listed(mut all))),
             (disk, Ok(Done::Listed(more))),
         ) => {

@@ -103,7 +103,7 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
         for effect in std::mem::take(&mut out.effects) {
             let ServerEffect::Job { tag, job, .. } = effect else { continue };
             let done = match job {
-                Job::List { after, .. } => {
+                Job::List { after, .. } | Job::Walk { after, .. } => {
                     let copy = Copy { chunk: chunk(1), noted: Some(placement()) };
                     let listed = !seen.deleted && after < Some(chunk(1));
                     Done::Listed(Vec::from_iter(listed.then_some(copy)))

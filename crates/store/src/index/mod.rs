@@ -22,6 +22,7 @@ pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
 use crate::journal::{Entry, Tail};
 use crate::lock;
+use crate::record::{Extent, SegmentId};
 
 pub(crate) const TABLE: &str = "index";
 
@@ -74,6 +75,9 @@ struct State {
     /// Changes since the table's checkpoint, and how many of them are frozen.
     backlog: usize,
     frozen_backlog: usize,
+    /// How far each segment was filled when the walk began, or has been since with copies that were
+    /// there then. Segments are written from front to back, so whatever lies beyond is newer.
+    ends_at_walk: BTreeMap<SegmentId, u64>,
 }
 
 pub(crate) struct Index {
@@ -180,23 +184,49 @@ impl Index {
 
     /// Every content that is held under `id`.
     pub fn rivals(&self, id: &ChunkId) -> io::Result<Vec<(Chunk, Slot)>> {
-        self.copies_in(prefix_range(&rows::id_prefix(COPY, id)), usize::MAX)
+        self.copies_in(prefix_range(&rows::id_prefix(COPY, id)), usize::MAX, |_| true)
     }
 
     pub fn list(&self, after: Option<&Chunk>, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
+        self.list_where(after, limit, |_| true)
+    }
+
+    pub fn list_where(
+        &self,
+        after: Option<&Chunk>,
+        limit: usize,
+        is_wanted: impl Fn(&Slot) -> bool,
+    ) -> io::Result<Vec<(Chunk, Slot)>> {
         let mut range = prefix_range(&[COPY]);
         if let Some(after) = after {
             range.start = successor(rows::key(COPY, after));
         }
-        self.copies_in(range, limit)
+        self.copies_in(range, limit, is_wanted)
     }
 
-    fn copies_in(&self, mut range: KeyRange, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
+    /// Tells the copies that are here now from all later ones, until the next call.
+    pub fn begin_walk(&self) {
+        let state = &mut *lock(&self.state);
+        let segments = state.usages.occupancies().into_values();
+        state.ends_at_walk = segments.map(|it| (it.segment, it.end)).collect();
+    }
+
+    /// True of every copy from before [`Index::begin_walk`], and of few others.
+    pub fn is_older_than_walk(&self, slot: &Slot) -> bool {
+        lock(&self.state).is_older_than_walk(slot.extent)
+    }
+
+    fn copies_in(
+        &self,
+        mut range: KeyRange,
+        limit: usize,
+        is_wanted: impl Fn(&Slot) -> bool,
+    ) -> io::Result<Vec<(Chunk, Slot)>> {
         let (mut copies, mut rows) = (Vec::new(), limit.min(PAGE_ROWS));
         while copies.len() < limit {
             let page = self.page(&range, rows)?;
             rows = PAGE_ROWS;
-            copies.extend(page.copies);
+            copies.extend(page.copies.into_iter().filter(|(_, slot)| is_wanted(slot)));
             let Some(next_key) = page.next_key else { break };
             range.start = next_key;
         }
@@ -352,6 +382,10 @@ impl State {
         self.usages.is_current(slot.extent.segment)
     }
 
+    fn is_older_than_walk(&self, extent: Extent) -> bool {
+        self.ends_at_walk.get(&extent.segment).is_some_and(|&end| extent.start < end)
+    }
+
     fn update(&mut self, Update { entry, old }: Update) {
         self.backlog += 1;
         match entry {
@@ -374,6 +408,10 @@ impl State {
             self.usages.remove(extent);
         }
         if let Some(extent) = new {
+            if old.is_some_and(|old| self.is_older_than_walk(old)) {
+                let end = self.ends_at_walk.entry(extent.segment).or_default();
+                *end = extent.end().max(*end);
+            }
             self.usages.add(chunk, extent);
             self.head.unused_file = self.head.unused_file.max(extent.segment.file + 1);
         }

@@ -70,6 +70,7 @@ pub(crate) enum Errand {
     Read(Chunk),
     Lookup(ChunkId),
     List { after: Option<Chunk>, limit: usize },
+    Walk { after: Option<Chunk>, limit: usize, begins: bool },
     SaveMap(Bytes),
     SaveScrubCursor(Chunk),
     ReadArchive { offset: u64 },
@@ -96,6 +97,9 @@ impl From<Job> for Task {
             Job::Read(chunk) => Task::Errand(Errand::Read(chunk)),
             Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
             Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
+            Job::Walk { after, limit, begins } => {
+                Task::Errand(Errand::Walk { after, limit, begins })
+            }
             Job::SaveScrubCursor(chunk) => Task::Errand(Errand::SaveScrubCursor(chunk)),
             Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
             Job::ReadArchive { offset } => Task::Errand(Errand::ReadArchive { offset }),
@@ -157,10 +161,13 @@ impl Store {
                 let record = |(chunk, slot): (_, Slot)| Some(Record::new(chunk, slot.noted?));
                 Ok(Done::Found(rivals.into_iter().find_map(record)))
             }
-            Errand::List { after, limit } => {
-                let copies = self.index.list(after.as_ref(), limit).map_err(|e| self.fail(e))?;
-                let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
-                Ok(Done::Listed(copies.into_iter().map(copy).collect()))
+            Errand::List { after, limit } => self.listed(self.index.list(after.as_ref(), limit)),
+            Errand::Walk { after, limit, begins } => {
+                if begins {
+                    self.index.begin_walk();
+                }
+                let is_old = |slot: &Slot| self.index.is_older_than_walk(slot);
+                self.listed(self.index.list_where(after.as_ref(), limit, is_old))
             }
             Errand::ReadArchive { offset } => {
                 let saved = *crate::lock(&self.standing);
@@ -205,6 +212,12 @@ impl Store {
                 Ok(Done::Saved)
             }
         }
+    }
+
+    fn listed(&self, copies: io::Result<Vec<(Chunk, Slot)>>) -> Outcome {
+        let copies = copies.map_err(|error| self.fail(error))?;
+        let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
+        Ok(Done::Listed(copies.into_iter().map(copy).collect()))
     }
 
     fn verify(&self, chunk: &Chunk) -> Outcome {
