@@ -29,7 +29,7 @@ pub enum Job {
     /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
     /// back in the background. A copy that is stored later may be freed too, or may stay.
     Retire(Run),
-    /// Ends in [`Done::Measured`].
+    /// Ends in [`Done::Measured`], or in [`Done::Advancing`].
     Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
@@ -97,6 +97,8 @@ pub enum Done {
     Found(Option<Record>),
     Listed(Vec<Copy>),
     Archive(ArchivePage),
+    /// A job whose length grows with the disk is under way, and has advanced since the last `Measure`.
+    Advancing,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

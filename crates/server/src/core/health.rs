@@ -8,7 +8,7 @@ use chunkcast_wire::{Space, Time};
 /// The rate at which the disk fills is averaged over about this long, so that it nets out the
 /// retirements of short runs.
 const FILL_RATE_WINDOW: Duration = Duration::from_secs(30);
-/// A disk that has not finished its oldest job in this time is more than slow.
+/// A disk that has neither finished its oldest job in this time, nor advanced, is more than slow.
 const HUNG_AFTER: Duration = Duration::from_secs(60);
 /// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
@@ -66,6 +66,12 @@ impl DiskHealth {
         self.space = Some(space);
         self.is_measuring = false;
         self.has_refused = false;
+    }
+
+    /// The disk is at a long job, and has said so in place of its measurement.
+    pub fn on_advancing(&mut self) {
+        self.is_measuring = false;
+        self.oldest = None;
     }
 
     pub fn space(&self) -> Option<Space> {

@@ -121,6 +121,7 @@ impl Shelves {
         match (self.disks.get_mut(&disk), &outcome) {
             (Some(health), Err(failure)) => health.on_failure(failure),
             (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
+            (Some(health), Ok(Done::Advancing)) => health.on_advancing(),
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
@@ -332,6 +333,25 @@ mod tests {
             shelves.dropped.len()
         };
         assert_eq!([0..1, 600..601, 601..661].map(&mut dropped_after), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_disk_is_not_hung_while_its_long_job_advances() {
+        let mut shelves = Shelves::new(0..2);
+        shelves.submit(1, Some(1), Job::SaveIdentity(Default::default()));
+        let mut dropped_after = |seconds: std::ops::Range<u64>, measured: Done| {
+            for now in seconds.map(|at| Time(at * 1_000_000_000)) {
+                shelves.on_tick(now);
+                for (tag, _, job) in std::mem::take(&mut shelves.to_run) {
+                    if job == Job::Measure {
+                        shelves.on_done(now, tag, Ok(measured.clone()));
+                    }
+                }
+            }
+            shelves.dropped.len()
+        };
+        assert_eq!(dropped_after(0..600, Done::Advancing), 0);
+        assert_eq!(dropped_after(600..662, Done::Measured(Space::default())), 1);
     }
 
     #[test]

@@ -7,8 +7,10 @@ mod open;
 mod salvage;
 mod write_ahead;
 
+use std::cell::Cell;
 use std::io;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -28,6 +30,9 @@ use crate::{Copy, Done, Failure, Job, Meter, Standing, StoreConfig};
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
 const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
 
+/// A listing that passes over more rows than this is a [`LongJob`].
+const MANY_ROWS: usize = 1 << 18;
+
 pub(crate) type Outcome = Result<Done, Failure>;
 
 pub struct Store {
@@ -42,6 +47,8 @@ pub struct Store {
     /// Whether the server has made a change, which it does only once the log has judged this disk.
     history_confirmed: AtomicBool,
     maintenance_requested: AtomicBool,
+    /// See [`LongJob`].
+    has_advanced: AtomicBool,
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
     stuck: Mutex<Stuck>,
@@ -49,6 +56,21 @@ pub struct Store {
     standing: Mutex<SavedStanding>,
     /// Its address tells this store's partial records from those of the server's other disks.
     owner_token: Arc<()>,
+}
+
+/// Shows that a job which may take minutes is not hung: the next `Measure` tells of each step.
+struct LongJob<'a>(&'a AtomicBool);
+
+impl LongJob<'_> {
+    fn advance(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl Drop for LongJob<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
+    }
 }
 
 /// Jobs by what they wait for.
@@ -166,7 +188,13 @@ impl Store {
                 if begins {
                     self.index.begin_walk();
                 }
-                let is_old = |slot: &Slot| self.index.is_older_than_walk(slot);
+                let (job, rows) = (self.long_job(), Cell::new(0));
+                let is_old = |slot: &Slot| {
+                    if rows.replace(rows.get() + 1) >= MANY_ROWS {
+                        job.advance();
+                    }
+                    self.index.is_older_than_walk(slot)
+                };
                 self.listed(self.index.list_where(after.as_ref(), limit, is_old))
             }
             Errand::ReadArchive { offset } => {
@@ -193,6 +221,9 @@ impl Store {
                 // What the file system and the voter leave to the store changes without notice.
                 self.request_maintenance();
                 self.check_writable()?;
+                if self.has_advanced.swap(false, Relaxed) {
+                    return Ok(Done::Advancing);
+                }
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
             }
             Errand::SaveScrubCursor(chunk) => {
@@ -212,6 +243,10 @@ impl Store {
                 Ok(Done::Saved)
             }
         }
+    }
+
+    fn long_job(&self) -> LongJob<'_> {
+        LongJob(&self.has_advanced)
     }
 
     fn listed(&self, copies: io::Result<Vec<(Chunk, Slot)>>) -> Outcome {

@@ -110,6 +110,7 @@ impl Store {
             failure: OnceLock::new(),
             history_confirmed: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
+            has_advanced: AtomicBool::new(false),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
             checkpointing: Mutex::default(),

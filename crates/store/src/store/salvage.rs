@@ -26,8 +26,9 @@ impl Store {
         &self,
         trusted: &BTreeMap<u32, Occupancy>,
     ) -> Result<Vec<Chunk>, Failure> {
-        let mut found = Vec::new();
+        let (job, mut found) = (self.long_job(), Vec::new());
         for (file, (size, _)) in self.segments.survey() {
+            job.advance();
             let start = self.first_unknown_record(file, trusted.get(&file));
             let Some(first) = start.map_err(|error| self.fail(error))? else { continue };
             let mut at = first.start;
@@ -36,6 +37,7 @@ impl Store {
                 let scanned = scanned.map_err(|error| self.fail(error))?;
                 found.extend(self.adopt(first.segment, scanned.records, size)?);
                 at = scanned.next;
+                job.advance();
             }
         }
         if !found.is_empty() {

@@ -1,6 +1,9 @@
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+
 use chunkcast_disk::{Access, Disk};
 use chunkcast_store::{OpenError, audit, rot};
 
+use crate::hooked::Hooked;
 use crate::*;
 
 const JOURNAL: &str = "journal-000000000000";
@@ -147,4 +150,28 @@ fn a_file_that_appears_under_the_next_segments_name_is_not_overwritten() {
     let mut bytes = [0; 8192];
     theirs.read_at(0, &mut bytes).unwrap();
     assert_eq!(bytes, [7; 8192]);
+}
+
+#[test]
+fn the_search_of_a_disk_shows_that_it_advances() {
+    let (disk, _) = short_history();
+    let (opened, measured) = (Arc::new(OnceLock::new()), Arc::new(Mutex::new(Vec::new())));
+    let measure = {
+        let (opened, measured) = (opened.clone(), measured.clone());
+        move |name: &str| {
+            let store = opened.get().and_then(Weak::upgrade);
+            if let Some(store) = store.filter(|_| name.starts_with("segment"))
+                && let Ok(mut measured) = measured.try_lock()
+            {
+                measured.extend([0, 1].map(|_| one(&store, Job::Measure)));
+            }
+            Ok(())
+        }
+    };
+    let store = Arc::new(Store::open(Arc::new(Hooked(disk, measure)), config()).unwrap().0);
+    opened.set(Arc::downgrade(&store)).unwrap();
+    one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(2) })).unwrap();
+    let measured = measured.lock().unwrap();
+    assert!(matches!(measured[..], [Ok(Done::Advancing), Ok(Done::Measured(_))]), "{measured:?}");
+    assert!(matches!(one(&store, Job::Measure), Ok(Done::Measured(_))));
 }

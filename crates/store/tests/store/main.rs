@@ -1,5 +1,6 @@
 mod crashes;
 mod damage;
+mod hooked;
 mod jobs;
 mod space;
 mod threads;
