@@ -27,7 +27,8 @@ pub enum Job {
     /// Durably forgets the copy, and gives its space back. Ends in [`Done::Freed`].
     Free(Chunk),
     /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
-    /// back in the background. A copy that is stored later may be freed too, or may stay.
+    /// back in the background. A copy that is stored later may be freed too, or may stay, but
+    /// never one that is stored under a later incarnation.
     Retire(Run),
     /// Ends in [`Done::Measured`], or in [`Done::Advancing`].
     Measure,

@@ -32,10 +32,13 @@ impl ServerCore {
             tracing::info!(%founding, "binding the disks to the log");
             self.standings.bind(founding);
             self.retirements.start_over();
+            self.purge.start_over();
             self.registrar.end_session();
             self.begin_report_if_owed();
         }
-        self.standings.poll(now, &mut self.jobs);
+        if !self.purge.has_outdated_jobs() {
+            self.standings.poll(now, &mut self.jobs);
+        }
     }
 
     /// Call only with a session. A deletion raises the disk's mark, which before registering could

@@ -18,6 +18,8 @@ pub struct Purge {
     open_jobs: usize,
     /// Runs that a disk could not record. They wait for the next tick.
     refused: Vec<Run>,
+    /// The open jobs are on the word of an earlier log.
+    is_outdated: bool,
 }
 
 impl Purge {
@@ -28,6 +30,17 @@ impl Purge {
     /// Whether every disk has durably taken on every run that was started.
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty() && self.open_jobs == 0 && self.refused.is_empty()
+    }
+
+    /// The server has changed to a successor log, in which these names may be free.
+    pub fn start_over(&mut self) {
+        let open_jobs = self.open_jobs;
+        *self = Purge { open_jobs, is_outdated: open_jobs > 0, ..Purge::default() };
+    }
+
+    /// Until this is false, the server must take no chunk from the successor.
+    pub fn has_outdated_jobs(&self) -> bool {
+        self.is_outdated
     }
 
     pub fn poll(&mut self, copies: &mut Copies, jobs: &mut Jobs) {
@@ -42,9 +55,10 @@ impl Purge {
 
     pub fn on_done(&mut self, run: Run, is_saved: bool) {
         self.open_jobs -= 1;
-        if !is_saved {
+        if !is_saved && !self.is_outdated {
             self.refused.push(run);
         }
+        self.is_outdated &= self.open_jobs > 0;
     }
 
     pub fn on_tick(&mut self) {
@@ -71,5 +85,21 @@ mod tests {
         }
         purge.poll(copies, jobs);
         assert_eq!(jobs.drain_new().count(), 0);
+    }
+
+    #[test]
+    fn an_earlier_logs_retirement_is_not_handed_over_under_its_successor() {
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        let mut purge = Purge::default();
+        let [refused, open, waiting] = ["a", "b", "c"].map(|name| Run::new(name).unwrap());
+        [&refused, &open].into_iter().for_each(|run| purge.start(run.clone()));
+        purge.poll(copies, jobs);
+        purge.on_done(refused, false);
+        purge.start(waiting);
+        purge.start_over();
+        assert!(purge.has_outdated_jobs());
+        purge.on_done(open, false);
+        purge.on_tick();
+        assert!(purge.is_idle() && !purge.has_outdated_jobs());
     }
 }

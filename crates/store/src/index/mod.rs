@@ -288,6 +288,13 @@ impl Index {
         Ok(chunks)
     }
 
+    /// Whether a copy that was stored now could be freed for its name, at once or after a restart.
+    pub fn has_retirements(&self) -> bool {
+        let state = lock(&self.state);
+        let is_clearing = state.frozen.as_ref().is_some_and(|it| !it.cleared.is_empty());
+        is_clearing || !state.usages.sweeps.is_empty() || !state.usages.swept.is_empty()
+    }
+
     /// A retired run that may still have copies.
     pub fn next_sweep(&self) -> Option<(Run, Sweep)> {
         let state = lock(&self.state);

@@ -64,11 +64,30 @@ impl Store {
         ]
     }
 
+    /// Carries out every retirement to its end, after which the store has forgotten its name.
+    pub(super) fn finish_retirements(&self) -> Result<(), Failure> {
+        if !self.index.has_retirements() {
+            return Ok(());
+        }
+        let (job, compactor) = (self.long_job(), &mut *lock(&self.compactor));
+        while self.index.has_retirements() {
+            self.recycle_dead_segments(compactor)?;
+            let all_swept = !self.sweep_retired_run()?;
+            self.checkpoint(all_swept)?;
+            job.advance();
+        }
+        Ok(())
+    }
+
     pub(super) fn checkpoint_if_due(&self) -> Progress {
+        self.checkpoint(false)
+    }
+
+    fn checkpoint(&self, even_if_early: bool) -> Progress {
         let _alone = lock(&self.checkpointing);
         self.check_writable()?;
         let rows_to_clear = self.index.rows_to_clear() as usize;
-        if !self.is_behind(1) && rows_to_clear < self.config.checkpoint_changes {
+        if !even_if_early && !self.is_behind(1) && rows_to_clear < self.config.checkpoint_changes {
             return Ok(false);
         }
         let checkpoint = self.index.freeze();

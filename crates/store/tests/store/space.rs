@@ -236,3 +236,31 @@ fn open_segments_are_packed_to_make_room_for_a_chunk_that_was_refused() {
     one(&store, last.keep()).unwrap();
     assert!(frames.iter().all(|frame| frame.read(&store).is_ok()));
 }
+
+/// `recover` may drop a retirement, and gives every disk a new incarnation.
+#[test]
+fn a_retirement_frees_nothing_that_a_later_incarnation_stores() {
+    for restarts in 0..4 {
+        let disk = SimDisk::new(0);
+        let restart_if = |store, wanted: bool| match wanted {
+            true => {
+                disk.power_loss();
+                open(&disk).0
+            }
+            false => store,
+        };
+        let (store, _) = open(&disk);
+        one(&store, Job::SaveIdentity(identity(1))).unwrap();
+        let [old, new] = ["scan/old", "scan/new"].map(|id| Frame::named(id, 1000));
+        one(&store, old.keep()).unwrap();
+        one(&store, retire("scan")).unwrap();
+
+        let store = restart_if(store, restarts & 1 > 0);
+        one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(2) })).unwrap();
+        one(&store, new.keep()).unwrap();
+        let store = restart_if(store, restarts & 2 > 0);
+        one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(3) })).unwrap();
+        one(&store, Job::Measure).unwrap();
+        assert_eq!((old.read(&store), new.read(&store)), (Err(Failure::Missing), Ok(false)));
+    }
+}
