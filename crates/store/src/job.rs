@@ -86,8 +86,8 @@ pub enum Done {
         mark: Mark,
     },
     Saved,
-    /// The identity is saved. It has a new incarnation, so the store looked for copies that its
-    /// journal had lost, and found these. They have no note.
+    /// The identity is saved. The store first looked for records that its journal does not name,
+    /// and found these. They are copies now, which must be claimed.
     Salvaged(Vec<Chunk>),
     Measured(Space),
     Read {

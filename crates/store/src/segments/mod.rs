@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chunkcast_disk::{Access, Disk, File};
+use chunkcast_disk::{Access, Aligned, Disk, File};
 use chunkcast_wire::Chunk;
 
 pub(crate) use self::allocator::FileState;
@@ -30,7 +30,9 @@ use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, scan};
 use crate::buffer::Buffers;
-use crate::record::{Extent, LARGE_BYTES, Layout, SegmentId, directory_of, shared_directory};
+use crate::record::{
+    Extent, LARGE_BYTES, Layout, SegmentId, decode_header, directory_of, shared_directory,
+};
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
 const MAX_FILES_OPEN_FOR_READING: usize = 64;
@@ -43,7 +45,10 @@ pub(crate) fn file_name(file: u32) -> String {
 }
 
 pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<u32>> {
-    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix("segment-")?.parse().ok()).collect())
+    let number = |name: &String| {
+        name.strip_prefix("segment-")?.parse().ok().filter(|&file| file_name(file) == *name)
+    };
+    Ok(disk.list()?.iter().filter_map(number).collect())
 }
 
 /// The whole blocks that `extents`, which are in order, lie in.
@@ -302,6 +307,27 @@ impl Segments {
         scan(&*self.reader(file)?, file, range)
     }
 
+    /// Whether this store could have written the file's first block, or left it unwritten.
+    pub fn begins_as_own(&self, file: u32) -> io::Result<bool> {
+        let handle = match self.reader(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
+            handle => handle?,
+        };
+        let size = handle.size()?;
+        if size < BLOCK {
+            return Ok(size == 0);
+        }
+        let mut block = Aligned::zeroed(BLOCK as usize);
+        handle.read_at(0, &mut block)?;
+        Ok(block.iter().all(|&byte| byte == 0) || decode_header(file, 0, &block).is_some())
+    }
+
+    /// Takes a closed file out of the accounts, so that it is neither overwritten nor deleted.
+    pub fn leave_alone(&self, file: u32) {
+        tracing::warn!(name = file_name(file), "keeping a file that the store cannot account for");
+        self.forget(file);
+    }
+
     /// Makes records durable that an earlier process wrote. Its sync may have failed, after which
     /// no later one covers those blocks, so they are written again first.
     pub fn make_durable(&self, file: u32, extents: &[Extent]) -> io::Result<()> {
@@ -351,12 +377,15 @@ impl Segments {
         Ok(if is_surplus { allocator.take_oldest_free() } else { None })
     }
 
-    /// Deletes a closed file that holds no copy.
-    pub fn remove(&self, file: u32) -> io::Result<()> {
+    fn forget(&self, file: u32) {
         let mut readers = lock(&self.readers);
         lock(&self.allocator).forget(file);
         readers.retain(|(open, _)| *open != file);
-        drop(readers);
+    }
+
+    /// Deletes a closed file that holds no copy.
+    pub fn remove(&self, file: u32) -> io::Result<()> {
+        self.forget(file);
         match self.disk.remove(&file_name(file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,

@@ -116,7 +116,10 @@ impl Store {
                         dead.push(occupancy.segment);
                     }
                     Some(_) => {}
-                    None => unknown.push(file),
+                    None => match self.segments.begins_as_own(file) {
+                        Ok(true) => unknown.push(file),
+                        _ => self.segments.leave_alone(file),
+                    },
                 }
             }
         }

@@ -155,7 +155,7 @@ impl Store {
             "pages of the journal are destroyed; all copies will be claimed anew"
         );
         self.commit_all(vec![Change::Identity(Identity::default())]).map_err(io::Error::other)?;
-        self.salvage(checkpointed).map_err(io::Error::other)?;
+        self.salvage(checkpointed, false).map_err(io::Error::other)?;
         crate::lock(&self.journal).write_off(lost)
     }
 }

@@ -175,3 +175,60 @@ fn the_search_of_a_disk_shows_that_it_advances() {
     assert!(matches!(measured[..], [Ok(Done::Advancing), Ok(Done::Measured(_))]), "{measured:?}");
     assert!(matches!(one(&store, Job::Measure), Ok(Done::Measured(_))));
 }
+
+/// With a capacity, the files that compaction empties are overwritten instead of being deleted.
+#[test]
+fn no_length_of_zeroed_end_costs_a_copy_that_compaction_has_moved_between_reused_files() {
+    (0..16).for_each(zero_each_end_after_compaction);
+}
+
+/// Each bit says whether one file's survivors lie at its end, which the next segment does not reach.
+fn zero_each_end_after_compaction(at_end: usize) {
+    let config =
+        StoreConfig { capacity_bytes: Some(64 << 20), checkpoint_changes: 1 << 20, ..config() };
+    let disk = SimDisk::new(0);
+    let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    let name = |n: usize| format!("run{}/{n}", n / 16);
+    let frames = Vec::from_iter((0..64).map(|n| Frame::named(&name(n), 30_000)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
+    store.run(frames.iter().map(|frame| frame.note(1)).collect());
+    let (kept, freed): (Vec<_>, Vec<_>) =
+        (0..64).partition(|n| n % 16 / 4 == 3 * (at_end >> (n / 16) & 1));
+    let outcomes = store.run(freed.iter().map(|&n| frames[n].free()).collect());
+    let Ok(Done::Freed { mark: reported }) = outcomes[0] else { panic!() };
+    disk.kill();
+    let pages = Store::open(disk.shared(), config.clone()).unwrap().1.mark.writes;
+    assert!(pages > reported.writes + 4, "compaction has run");
+
+    let compacted = disk.snapshot();
+    for first_lost in reported.writes..pages {
+        let disk = SimDisk::new(0);
+        disk.restore(&compacted);
+        let zeros = vec![0; (pages - first_lost) as usize * 8192];
+        disk.open(JOURNAL, Access::Buffered)
+            .unwrap()
+            .write_at(first_lost * 8192, &[&zeros])
+            .unwrap();
+        let (store, recovered) = Store::open(disk.shared(), config.clone()).unwrap();
+        assert_eq!(recovered.identity, identity(1));
+        one(&store, Job::SaveIdentity(identity(2))).unwrap();
+        (0..40).for_each(|n| drop(one(&store, Frame::new(n, 30_000).keep())));
+        kept.iter().for_each(|&n| assert_eq!(frames[n].read(&store), Ok(true), "{first_lost}"));
+    }
+}
+
+#[test]
+fn a_file_that_the_store_did_not_write_is_kept() {
+    let (disk, _) = short_history();
+    let mut bytes = vec![0; 8192];
+    disk.open("segment-0000000000", Access::Buffered).unwrap().read_at(0, &mut bytes).unwrap();
+    let strays = ["segment-0000000009", "segment-7"];
+    for name in strays {
+        disk.open(name, Access::Buffered).unwrap().write_at(0, &[&bytes]).unwrap();
+    }
+    let (store, _) = open(&disk);
+    one(&store, Job::SaveIdentity(identity(2))).unwrap();
+    one(&store, Frame::new(4, 100).keep()).unwrap();
+    assert!(strays.iter().all(|name| disk.list().unwrap().contains(&name.to_string())));
+}
