@@ -137,6 +137,7 @@ pub struct Identity {
 /// What a store found when it was opened. All of it is durable.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
+    /// With no incarnation if copies are known to be gone, so that the log stops counting on them.
     pub identity: Identity,
     /// At least every mark that a job ever returned from this history of the disk.
     pub mark: Mark,

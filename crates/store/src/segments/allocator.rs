@@ -271,6 +271,10 @@ impl Allocator {
         self.total_bytes -= self.files.remove(&file).map_or(0, |info| info.size);
     }
 
+    pub fn sizes_from(&self, first: u32) -> impl Iterator<Item = (u32, u64)> {
+        self.files.range(first..).map(|(&file, info)| (file, info.size))
+    }
+
     pub fn contains(&self, file: u32) -> bool {
         self.files.contains_key(&file)
     }

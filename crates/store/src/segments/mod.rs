@@ -339,6 +339,19 @@ impl Segments {
         file.sync()
     }
 
+    /// The sizes of at most `count` files, from `first` on, as the accounts have them.
+    pub fn sizes_from(&self, first: u32, count: usize) -> Vec<(u32, u64)> {
+        lock(&self.allocator).sizes_from(first).take(count).collect()
+    }
+
+    /// Of the file that has the name now. 0 if there is none.
+    pub fn real_size(&self, file: u32) -> io::Result<u64> {
+        match self.disk.open_read_only(&file_name(file), Access::Direct) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            handle => handle?.size(),
+        }
+    }
+
     /// Every file's size and state.
     pub fn survey(&self) -> BTreeMap<u32, (u64, FileState)> {
         lock(&self.allocator).survey()

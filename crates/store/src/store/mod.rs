@@ -2,6 +2,7 @@
 
 mod commit;
 mod compaction;
+mod inventory;
 mod maintenance;
 mod open;
 mod salvage;
@@ -9,8 +10,8 @@ mod write_ahead;
 
 use std::cell::Cell;
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -49,6 +50,7 @@ pub struct Store {
     maintenance_requested: AtomicBool,
     /// See [`LongJob`].
     has_advanced: AtomicBool,
+    next_file_to_check: AtomicU32,
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
     stuck: Mutex<Stuck>,
@@ -224,6 +226,7 @@ impl Store {
                 if self.has_advanced.swap(false, Relaxed) {
                     return Ok(Done::Advancing);
                 }
+                self.check_some_files().map_err(|error| self.fail(error))?;
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
             }
             Errand::SaveScrubCursor(chunk) => {

@@ -111,6 +111,7 @@ impl Store {
             history_confirmed: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
             has_advanced: AtomicBool::new(false),
+            next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
             checkpointing: Mutex::default(),
@@ -131,8 +132,12 @@ impl Store {
         // If this file is damaged, the scrub starts from the first ID.
         let scrub_cursor = label::read(&*store.disk, SCRUB_CURSOR_FILE)?
             .and_then(|file| chunkcast_wire::codec::decode(label::unseal(&file)?).ok());
+        let mut identity = store.index.head().identity;
+        if store.lacks_copies()? {
+            identity.incarnation = 0;
+        }
         let recovered = Recovered {
-            identity: store.index.head().identity,
+            identity,
             mark: store.mark(),
             map,
             scrub_cursor,

@@ -232,3 +232,45 @@ fn a_file_that_the_store_did_not_write_is_kept() {
     one(&store, Frame::new(4, 100).keep()).unwrap();
     assert!(strays.iter().all(|name| disk.list().unwrap().contains(&name.to_string())));
 }
+
+/// Leaves so much of the first segment file, or with 0 removes it.
+fn cut_short(disk: &SimDisk, size: usize) {
+    const NAME: &str = "segment-0000000000";
+    let mut bytes = vec![0; size];
+    disk.open(NAME, Access::Buffered).unwrap().read_at(0, &mut bytes).unwrap();
+    disk.remove(NAME).unwrap();
+    if size > 0 {
+        disk.open(NAME, Access::Buffered).unwrap().write_at(0, &[&bytes]).unwrap();
+    }
+}
+
+#[test]
+fn a_disk_that_starts_without_some_copies_gives_up_its_incarnation_until_they_are_freed() {
+    for blocks_left in 0..3 {
+        let (disk, frames) = short_history();
+        cut_short(&disk, blocks_left * 4096);
+        let (store, recovered) = open(&disk);
+        assert_eq!(recovered.identity.incarnation, 0);
+        let anew = Identity { incarnation: 2, ..identity(2) };
+        one(&store, Job::SaveIdentity(anew)).unwrap();
+        one(&store, Job::Measure).unwrap();
+        for frame in &frames[blocks_left..] {
+            assert_eq!(frame.read(&store), Err(Failure::Damaged));
+            one(&store, frame.free()).unwrap();
+        }
+        disk.kill();
+        assert_eq!(open(&disk).1.identity, anew);
+    }
+}
+
+#[test]
+fn a_disk_that_loses_a_file_while_it_runs_fails_at_once() {
+    for blocks_left in 0..3 {
+        let (disk, _) = short_history();
+        let (store, _) = open(&disk);
+        one(&store, Job::SaveIdentity(identity(2))).unwrap();
+        one(&store, Job::Measure).unwrap();
+        cut_short(&disk, blocks_left * 4096);
+        assert!(matches!(one(&store, Job::Measure), Err(Failure::Failed(_))));
+    }
+}
