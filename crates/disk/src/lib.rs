@@ -15,6 +15,8 @@ use std::io;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
 pub use aligned::{Aligned, is_aligned};
 pub use folder::OpenFolder;
 pub use real::RealDisk;
@@ -46,6 +48,18 @@ pub trait Disk: Send + Sync {
     }
     /// Removes a table that nobody has open. It is no error if there is none.
     fn remove_table(&self, name: &str) -> io::Result<()>;
+}
+
+/// Whether the process or the machine is out of descriptors or memory. That says nothing about the
+/// disk, and passes.
+pub fn is_shortage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
+/// The kind for an error that is made of this one's text, such that [`is_shortage`] holds of both.
+fn kind_of(error: &io::Error) -> io::ErrorKind {
+    if is_shortage(error) { io::ErrorKind::OutOfMemory } else { error.kind() }
 }
 
 /// What direct I/O asks of offsets, lengths and memory. It is also the unit in which writes tear.

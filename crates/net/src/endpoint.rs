@@ -131,6 +131,13 @@ impl Endpoint {
         Ok(endpoint)
     }
 
+    /// Keeps to so many streams, and so leaves the process its other descriptors. The bounds for
+    /// strangers and for each key follow.
+    pub fn with_streams_max(mut self, streams_max: usize) -> Endpoint {
+        self.streams.set_max(streams_max);
+        self
+    }
+
     /// The key that a client's datagrams carry.
     pub fn key_id(&self) -> KeyId {
         self.key_id

@@ -21,3 +21,4 @@ pub use counters::NetCounters;
 pub use driver::{Driver, Handle};
 pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig, NetError};
 pub use keys::Credential;
+pub use stream::STREAMS_MAX;

@@ -28,10 +28,12 @@ use crate::{Credential, clock, sys};
 pub const LISTENER: Token = Token(SOCKETS_MAX);
 const FIRST_STREAM: usize = SOCKETS_MAX + 1;
 
-/// With this many streams, a node turns new ones away.
-const STREAMS_MAX: usize = 16_384;
+/// With this many streams, a node turns new ones away, or with fewer if it is short of descriptors.
+pub const STREAMS_MAX: usize = 16_384;
 /// With this many strangers in their handshakes, the oldest makes way for the newest.
 const HANDSHAKES_MAX: usize = 2048;
+/// They never have more than this fraction of the streams.
+const HANDSHAKES_SHARE: usize = 4;
 const ACCEPTS_PER_TURN: usize = 64;
 /// How long to leave the listener alone when the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -49,6 +51,7 @@ pub struct Streams {
     /// When to look for new connections.
     accept_at: Time,
     accepted: u64,
+    streams_max: usize,
     streams: HashMap<StreamId, Stream>,
     /// Those that are not up yet, oldest first within each kind, with their deadlines.
     handshakes: [BTreeMap<StreamId, Time>; 2],
@@ -121,6 +124,7 @@ impl Streams {
             listener: None,
             accept_at: Time::NEVER,
             accepted: 0,
+            streams_max: STREAMS_MAX,
             streams: HashMap::new(),
             handshakes: Default::default(),
             to_read: ReadLine::default(),
@@ -132,6 +136,10 @@ impl Streams {
             events: VecDeque::new(),
             denied: 0,
         }
+    }
+
+    pub fn set_max(&mut self, streams_max: usize) {
+        self.streams_max = streams_max.min(STREAMS_MAX);
     }
 
     /// Returns the port, which `addr` may leave to the kernel.
@@ -221,8 +229,9 @@ impl Streams {
                 return;
             };
             match listener.accept() {
-                Ok((socket, _)) if self.streams.len() < STREAMS_MAX => {
-                    if self.handshakes[ACCEPTED].len() >= HANDSHAKES_MAX
+                Ok((socket, _)) if self.streams.len() < self.streams_max => {
+                    let handshakes_max = HANDSHAKES_MAX.min(self.streams_max / HANDSHAKES_SHARE);
+                    if self.handshakes[ACCEPTED].len() >= handshakes_max
                         && let Some((oldest, _)) = self.handshakes[ACCEPTED].pop_first()
                     {
                         self.remove(oldest);
@@ -297,7 +306,8 @@ impl Streams {
         match stream.connection.peer() {
             None | Some((Role::Server(_), _)) => {}
             Some((_, key)) => {
-                stream.charge = Some(self.budgets.admit(key).ok_or(Break::OverBudget)?)
+                stream.charge =
+                    Some(self.budgets.admit(key, self.streams_max).ok_or(Break::OverBudget)?)
             }
         }
         Ok(())

@@ -116,6 +116,9 @@ pub enum Failure {
     /// Lasts until the store is opened again. Reads go on.
     #[error("the disk failed ({0}) and takes no more writes; check it and restart the server")]
     Failed(String),
+    /// Says nothing about the disk or the copy. The same job may be run again.
+    #[error("the process is out of file descriptors or memory; raise its limits")]
+    Shortage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -135,7 +135,8 @@ impl Shared {
                 Ok(if self.tree.compact()? || removed { Duration::ZERO } else { IDLE_PAUSE })
             });
             let mut state = lock(&self.compactor);
-            state.failure = round.as_ref().err().map(|error| (error.kind(), error.to_string()));
+            state.failure =
+                round.as_ref().err().map(|error| (crate::kind_of(error), error.to_string()));
             self.changed.notify_all();
             let pause = *round.as_ref().unwrap_or(&IDLE_PAUSE);
             let rests = |state: &mut CompactorState| !state.stopping && !state.has_news;

@@ -22,7 +22,7 @@ pub(super) fn convert(folder: &OpenFolder) -> io::Result<()> {
             "cannot upgrade the table {}, which takes as much free space as it has: {error}",
             folder.path().display()
         );
-        io::Error::new(error.kind(), text)
+        io::Error::new(crate::kind_of(&error), text)
     })?;
     write_version_file(folder)
 }

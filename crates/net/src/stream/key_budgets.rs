@@ -7,8 +7,8 @@ use std::collections::HashMap;
 
 use chunkcast_wire::KeyFingerprint;
 
-/// One key may have this part of all streams. Many programs may share a key.
-const STREAMS_PER_KEY_MAX: usize = super::STREAMS_MAX / 2;
+/// One key may have this fraction of all streams. Many programs may share a key.
+const STREAMS_SHARE: usize = 2;
 /// What may wait in the buffers of one key's streams, apart from the chunks that the core holds.
 const BYTES_PER_KEY_MAX: usize = 64 << 20;
 
@@ -30,9 +30,9 @@ pub struct Charge {
 
 impl KeyBudgets {
     /// Counts one more stream, unless the key has too many.
-    pub fn admit(&mut self, key: KeyFingerprint) -> Option<Charge> {
+    pub fn admit(&mut self, key: KeyFingerprint, streams_max: usize) -> Option<Charge> {
         let usage = self.0.entry(key).or_default();
-        (usage.streams < STREAMS_PER_KEY_MAX).then(|| {
+        (usage.streams < streams_max / STREAMS_SHARE).then(|| {
             usage.streams += 1;
             Charge { key, bytes: 0 }
         })

@@ -74,6 +74,10 @@ impl DiskHealth {
         self.oldest = None;
     }
 
+    pub fn on_not_measured(&mut self) {
+        self.is_measuring = false;
+    }
+
     pub fn space(&self) -> Option<Space> {
         self.space
     }

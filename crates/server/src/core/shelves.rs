@@ -1,6 +1,7 @@
 //! Making a server's disks look like one store.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{Chunk, DiskNumber, Mark, Space, Time};
@@ -11,6 +12,7 @@ type Outcome = Result<Done, Failure>;
 
 /// The server's own tags start at 1.
 const NO_SERVER_JOB: u64 = 0;
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
 ///
@@ -27,6 +29,10 @@ pub struct Shelves {
     errands: BTreeMap<u64, Errand>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
     open: BTreeMap<u64, (DiskNumber, u64)>,
+    /// The same of the jobs that met a shortage of descriptors or memory. They run again at the
+    /// next tick, so to the server the disk is only slow.
+    postponed: Vec<(DiskNumber, u64)>,
+    complain_at: Time,
     last_tag: u64,
     /// For the shell.
     pub to_run: Vec<(u64, DiskNumber, Job)>,
@@ -53,6 +59,8 @@ impl Shelves {
             read_only: Vec::new(),
             errands: BTreeMap::new(),
             open: BTreeMap::new(),
+            postponed: Vec::new(),
+            complain_at: Time::ZERO,
             last_tag: 0,
             to_run: Vec::new(),
             finished: Vec::new(),
@@ -119,6 +127,10 @@ impl Shelves {
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
         let Some((disk, tag)) = self.open.remove(&own_tag) else { return };
         match (self.disks.get_mut(&disk), &outcome) {
+            (Some(health), Err(Failure::Shortage)) if tag == NO_SERVER_JOB => {
+                health.on_not_measured();
+            }
+            (_, Err(Failure::Shortage)) => return self.postponed.push((disk, tag)),
             (Some(health), Err(failure)) => health.on_failure(failure),
             (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
             (Some(health), Ok(Done::Advancing)) => health.on_advancing(),
@@ -130,6 +142,16 @@ impl Shelves {
     }
 
     pub fn on_tick(&mut self, now: Time) {
+        if !self.postponed.is_empty() && now >= self.complain_at {
+            self.complain_at = now + COMPLAINT_PAUSE;
+            tracing::warn!("{}", Failure::Shortage);
+        }
+        for (disk, tag) in self.postponed.drain(..) {
+            let Some(errand) = self.errands.get(&tag) else { continue };
+            self.last_tag += 1;
+            self.open.insert(self.last_tag, (disk, tag));
+            self.to_run.push((self.last_tag, disk, errand.job.clone()));
+        }
         for (&disk, health) in &mut self.disks {
             let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
             health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
@@ -151,8 +173,9 @@ impl Shelves {
                 self.read_only.push(disk);
             }
             self.dropped.push(disk);
-            let orphans: Vec<_> = self.open.extract_if(.., |_, (on, _)| *on == disk).collect();
-            for (_, (_, tag)) in orphans {
+            let open = self.open.extract_if(.., |_, (on, _)| *on == disk).map(|(_, job)| job);
+            let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
+            for (_, tag) in Vec::from_iter(open.chain(postponed)) {
                 self.take_outcome(tag, disk, Err(Failure::Missing));
             }
         }
@@ -222,7 +245,9 @@ enum Worth {
 fn worth(outcome: &Outcome) -> Worth {
     match outcome {
         Err(Failure::Missing) | Ok(Done::Found(None)) => Worth::Absent,
-        Err(Failure::Damaged | Failure::Full | Failure::Failed(_)) => Worth::Trouble,
+        Err(Failure::Damaged | Failure::Full | Failure::Failed(_) | Failure::Shortage) => {
+            Worth::Trouble
+        }
         Ok(Done::Read { noted: false, .. }) => Worth::Unnoted,
         Ok(_) | Err(Failure::WrongBytes) => Worth::Final,
     }
@@ -352,6 +377,23 @@ mod tests {
         };
         assert_eq!(dropped_after(0..600, Done::Advancing), 0);
         assert_eq!(dropped_after(600..662, Done::Measured(Space::default())), 1);
+    }
+
+    #[test]
+    fn a_job_that_meets_a_shortage_waits_for_as_long_as_that_lasts() {
+        let mut shelves = Shelves::new(0..2);
+        shelves.submit(1, None, Job::Verify(chunk(1)));
+        for second in 0..=100 {
+            assert_eq!(shelves.finished, []);
+            let now = Time(second * 1_000_000_000);
+            shelves.on_tick(now);
+            let outcome = if second < 100 { Err(Failure::Shortage) } else { Ok(Done::Saved) };
+            assert_eq!(shelves.to_run.len(), 3, "the job, and a measurement of each disk");
+            for (tag, ..) in std::mem::take(&mut shelves.to_run) {
+                shelves.on_done(now, tag, outcome.clone());
+            }
+        }
+        assert!(matches!(shelves.finished[..], [(1, _, Ok(_))]) && shelves.dropped.is_empty());
     }
 
     #[test]

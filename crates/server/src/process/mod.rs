@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 
 use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_net::{
-    ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError, keys,
+    ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError,
+    STREAMS_MAX, keys,
 };
 use chunkcast_store::{OpenError, Recovered, Store, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
@@ -32,6 +33,10 @@ use crate::{JobDone, ServerCore, ServerEffect};
 /// Within the data folder.
 pub const CHUNKS_FOLDER: &str = "chunks";
 pub const VOTER_FOLDER: &str = "voter";
+
+/// A store keeps up to 256 segments open for writing, 64 for reading and 128 files of its index. A
+/// voter has up to two tables.
+const FILES_PER_FOLDER: usize = 512;
 
 /// A voter whose disk was full or failing is opened again this often.
 const RETRY_VOTER_EVERY: Duration = Duration::from_secs(1);
@@ -126,6 +131,7 @@ pub fn run(
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
     let folder = voter_folder(file)?;
+    let streams_max = share_descriptors(file);
     let parent = seat::open_parent(&folder);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, &open_disk)?;
@@ -133,7 +139,7 @@ pub fn run(
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
-    let endpoint = Endpoint::bind(&cluster, &credential, config)?;
+    let endpoint = Endpoint::bind(&cluster, &credential, config)?.with_streams_max(streams_max);
 
     let (events, inbox) = mpsc::channel();
     let note_folder = file.note_folder.clone().unwrap_or(note::USUAL_FOLDER.into());
@@ -143,6 +149,7 @@ pub fn run(
         location,
         folder,
         parent,
+        streams_max,
         space: if file.voter_data.is_none() { voter_space } else { VoterSpace::default() },
         open_disk: &open_disk,
         events: events.clone(),
@@ -176,6 +183,22 @@ pub fn run(
     host.halt();
     drop(serving.join());
     Ok(result?)
+}
+
+/// Raises the limit on open files, and sets aside what the folders need of it. The server's port and
+/// the voter's each get half of the rest, which is returned.
+fn share_descriptors(file: &ServerFile) -> usize {
+    let for_files = FILES_PER_FOLDER * (file.more_data.len() + 2);
+    let wanted = for_files + 2 * STREAMS_MAX;
+    let limit = chunkcast_sys::allow_open_files(wanted as u64).min(wanted as u64) as usize;
+    let streams_max = (limit - for_files.min(limit * 3 / 4)) / 2;
+    if limit < wanted {
+        tracing::warn!(
+            "the limit of {limit} open files leaves each port {streams_max} streams; raise it to \
+             {wanted}, as with LimitNOFILE"
+        );
+    }
+    streams_max
 }
 
 /// A log that `voter_data` has left behind would look like a lost disk, and cost the server its seat.
@@ -241,6 +264,11 @@ fn check_one_lineage(
 fn is_failed_disk(error: &ServerError) -> bool {
     use io::ErrorKind::{PermissionDenied, ResourceBusy};
     match error {
+        ServerError::Folder { error, .. } | ServerError::Store(OpenError::Io(error))
+            if chunkcast_disk::is_shortage(error) =>
+        {
+            false
+        }
         ServerError::Folder { error, .. } => {
             !matches!(error.kind(), PermissionDenied | ResourceBusy)
         }

@@ -30,6 +30,7 @@ pub struct SeatHost<'a> {
     pub folder: PathBuf,
     /// What `folder` lay in at the start. One that is mounted there later may hold another seat.
     pub parent: io::Result<OpenFolder>,
+    pub streams_max: usize,
     /// Read by the chunk store on the same disk, if there is one.
     pub space: VoterSpace,
     pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
@@ -207,7 +208,8 @@ impl SeatHost<'_> {
         let (core, voter_disk) = VoterCore::open(disk, config, chunkcast_net::now())?;
         let (listen, rack) = (Some(self.location.voter_addr()), Some(self.location.rack));
         let config = EndpointConfig { listen, rack, ..EndpointConfig::default() };
-        let driver = Driver::new(Endpoint::bind(self.cluster, self.credential, config)?);
+        let endpoint = Endpoint::bind(self.cluster, self.credential, config)?;
+        let driver = Driver::new(endpoint.with_streams_max(self.streams_max));
         let handle = driver.handle();
 
         // The core bounds the work that it has out. A lane ends when the voter's thread does.

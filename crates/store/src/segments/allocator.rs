@@ -31,7 +31,7 @@ const WRITES_PER_LATE_SYNC: u64 = 64;
 /// so that no other thread can be told of a failed sync in its place.
 pub(super) struct OpenSegment {
     pub id: SegmentId,
-    /// `None` until its first write.
+    /// `None` until its first write, or after a shortage of descriptors.
     pub file: Option<Arc<dyn File>>,
     pub pin: Pin,
     pub end: u64,
@@ -62,6 +62,7 @@ pub(super) struct Grant {
     pub segment: OpenSegment,
     pub chunks: usize,
     pub is_new_file: bool,
+    pub size_before: u64,
     /// The size to which the file must first grow, which is accounted for already.
     pub grow_to: Option<u64>,
 }
@@ -147,7 +148,7 @@ impl Allocator {
         });
         self.set_size(segment.id.file, grow_to.unwrap_or(size));
         let is_new_file = self.files.len() > files_before;
-        Some(Grant { segment, chunks: place + 1, is_new_file, grow_to })
+        Some(Grant { segment, chunks: place + 1, is_new_file, size_before: size, grow_to })
     }
 
     /// `fits` says whether a file of some size, filled to some end, takes the first chunk.
@@ -227,6 +228,10 @@ impl Allocator {
     pub fn put_back(&mut self, segment: OpenSegment) {
         self.busy -= 1;
         self.idle.push(segment);
+    }
+
+    pub fn close_idle_files(&mut self) {
+        self.idle.iter_mut().for_each(|open| open.file = None);
     }
 
     /// Ends a grant whose write failed. Nothing is appended after a failed write.

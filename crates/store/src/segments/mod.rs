@@ -224,6 +224,9 @@ impl Segments {
         mut grant: Grant,
         chunks: &[&(Chunk, Bytes)],
     ) -> io::Result<Vec<(Extent, Pin)>> {
+        if let Err(error) = self.prepare(&mut grant) {
+            return Err(self.abandon_unprepared(grant, error));
+        }
         match self.write_granted(&mut grant, chunks) {
             Ok(extents) => {
                 let pin = grant.segment.pin.clone();
@@ -242,12 +245,20 @@ impl Segments {
         error
     }
 
+    /// The same after [`Segments::prepare`] has failed. A file that it could not open has not grown.
+    fn abandon_unprepared(&self, grant: Grant, error: io::Error) -> io::Error {
+        if grant.segment.file.is_some() {
+            return self.abandon(grant.segment, error);
+        }
+        lock(&self.allocator).abandon(grant.segment, Some(grant.size_before));
+        error
+    }
+
     fn write_granted(
         &self,
         grant: &mut Grant,
         chunks: &[&(Chunk, Bytes)],
     ) -> io::Result<Vec<Extent>> {
-        self.prepare(grant)?;
         let segment = &mut grant.segment;
         let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
         self.write_layout(segment, &layout)?;
@@ -292,6 +303,12 @@ impl Segments {
         readers.truncate(MAX_FILES_OPEN_FOR_READING - 1);
         readers.push_front((number, file.clone()));
         Ok(file)
+    }
+
+    /// Gives back the descriptors that nobody is using. The files are opened again when needed.
+    pub fn close_idle_files(&self) {
+        lock(&self.readers).clear();
+        lock(&self.allocator).close_idle_files();
     }
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {

@@ -50,7 +50,7 @@ impl Segments {
         let granted = self.grant(directory_of(chunk), &[chunk], Writer::Ingest, MIN_SPARE_SEGMENTS);
         let Some(mut grant) = granted? else { return Ok(None) };
         if let Err(error) = self.prepare(&mut grant) {
-            return Err(self.abandon(grant.segment, error));
+            return Err(self.abandon_unprepared(grant, error));
         }
         Ok(Some(Reservation {
             chunk: chunk.clone(),

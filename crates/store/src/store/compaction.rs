@@ -13,7 +13,7 @@ use super::maintenance::Progress;
 use super::{Change, Store};
 use crate::index::Occupancy;
 use crate::record::SegmentId;
-use crate::segments::{Budget, FileState, Writer};
+use crate::segments::{Budget, FileState, Writer, file_name};
 use crate::{Failure, lock};
 
 /// One step moves the survivors among this many bytes.
@@ -178,10 +178,7 @@ impl Store {
     /// Moves the live records that start in `from..to`, and returns where to go on. What cannot be
     /// read stays where it is, for the scrubber to find.
     fn move_survivors(&self, segment: SegmentId, from: u64, to: u64) -> Result<u64, Failure> {
-        let unreadable = |error: io::Error| {
-            tracing::warn!(%error, segment.file, "could not read a segment in order to compact it");
-            Ok(to)
-        };
+        let unreadable = |error| self.unreadable(file_name(segment.file), error).and(Ok(to));
         let scanned = match self.segments.scan(segment.file, from..to) {
             Ok(scanned) => scanned,
             Err(error) => return unreadable(error),

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::compaction::Compactor;
 use super::{Change, Store};
-use crate::segments::FileState;
+use crate::segments::{FileState, file_name};
 use crate::{Failure, journal, lock};
 
 /// Writes of chunks wait once the index is this many checkpoints behind.
@@ -118,7 +118,11 @@ impl Store {
                     Some(_) => {}
                     None => match self.segments.begins_as_own(file) {
                         Ok(true) => unknown.push(file),
-                        _ => self.segments.leave_alone(file),
+                        Ok(false) => self.segments.leave_alone(file),
+                        Err(error) => {
+                            self.unreadable(file_name(file), error)?;
+                            self.segments.leave_alone(file);
+                        }
                     },
                 }
             }

@@ -9,13 +9,14 @@ mod salvage;
 mod write_ahead;
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Disk, is_shortage};
 use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement};
 
 pub(crate) use self::commit::{Change, Staged};
@@ -54,6 +55,8 @@ pub struct Store {
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
     stuck: Mutex<Stuck>,
+    /// What salvage has found, and the server has not been told of yet.
+    salvaged: Mutex<Vec<Chunk>>,
     checkpointing: Mutex<()>,
     standing: Mutex<SavedStanding>,
     /// Its address tells this store's partial records from those of the server's other disks.
@@ -201,10 +204,9 @@ impl Store {
             }
             Errand::ReadArchive { offset } => {
                 let saved = *crate::lock(&self.standing);
-                let page = saved.read_archive(&*self.disk, offset).unwrap_or_else(|error| {
-                    tracing::warn!(%error, "could not read the archive of retirements");
-                    None
-                });
+                let page = saved.read_archive(&*self.disk, offset).or_else(|error| {
+                    self.unreadable("the archive of retirements", error).and(Ok(None))
+                })?;
                 page.map(Done::Archive).ok_or(Failure::Damaged)
             }
             Errand::ClearArchive => {
@@ -274,7 +276,7 @@ impl Store {
             match self.segments.read(slot.extent) {
                 Ok(bytes) if chunk.matches(&bytes) => return Ok((bytes, slot)),
                 Ok(_) => {}
-                Err(error) => tracing::warn!(%error, id = %chunk.id, "could not read a copy"),
+                Err(error) => self.unreadable(format_args!("the copy of {}", chunk.id), error)?,
             }
         }
     }
@@ -292,7 +294,24 @@ impl Store {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
+    /// For a read that the store can do without. Only a shortage is an error.
+    fn unreadable(&self, what: impl Display, error: io::Error) -> Result<(), Failure> {
+        if is_shortage(&error) {
+            return Err(self.fail(error));
+        }
+        tracing::warn!(%error, "could not read {what}");
+        Ok(())
+    }
+
     fn fail(&self, error: io::Error) -> Failure {
+        if is_shortage(&error) {
+            self.segments.close_idle_files();
+            return Failure::Shortage;
+        }
+        self.fail_for_good(error)
+    }
+
+    fn fail_for_good(&self, error: io::Error) -> Failure {
         let first = || {
             tracing::error!(%error, "the store takes no more writes");
             Failure::Failed(error.to_string())

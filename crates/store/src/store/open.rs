@@ -14,7 +14,7 @@ use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
 use crate::segments::{self, Segments};
 use crate::standing::SavedStanding;
-use crate::{Identity, Meter, OpenError, Recovered, StoreConfig};
+use crate::{Failure, Identity, Meter, OpenError, Recovered, StoreConfig};
 
 struct Loaded {
     store: Store,
@@ -114,6 +114,7 @@ impl Store {
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
+            salvaged: Mutex::default(),
             checkpointing: Mutex::default(),
             owner_token: Arc::default(),
         };
@@ -159,8 +160,14 @@ impl Store {
             ?lost,
             "pages of the journal are destroyed; all copies will be claimed anew"
         );
-        self.commit_all(vec![Change::Identity(Identity::default())]).map_err(io::Error::other)?;
-        self.salvage(checkpointed, false).map_err(io::Error::other)?;
+        let to_io = |failure| match failure {
+            Failure::Shortage => io::Error::new(io::ErrorKind::OutOfMemory, failure),
+            _ => io::Error::other(failure),
+        };
+        self.commit_all(vec![Change::Identity(Identity::default())]).map_err(to_io)?;
+        self.salvage(checkpointed, false).map_err(to_io)?;
+        // The server hears of them as undecided copies.
+        crate::lock(&self.salvaged).clear();
         crate::lock(&self.journal).write_off(lost)
     }
 }

@@ -15,15 +15,15 @@ use chunkcast_wire::{Chunk, Record};
 use super::{Change, Store};
 use crate::index::Occupancy;
 use crate::record::{Extent, SegmentId};
-use crate::segments::{Pin, Scanned};
-use crate::{BLOCK, Copy, Failure};
+use crate::segments::{Pin, Scanned, file_name};
+use crate::{BLOCK, Copy, Failure, lock};
 
 /// So much of a file is read and journaled at a time.
 const STEP_BYTES: u64 = 16 << 20;
 
 impl Store {
     /// `trusted` is the segments' state as far as the journal can be believed. Nothing else may
-    /// write or free meanwhile. Returns the chunks that were found.
+    /// write or free meanwhile. Adds the chunks that it finds to `salvaged`.
     ///
     /// If the journal `covers_claims`, only moved copies are looked for, and a bad sector is left
     /// to the scrub.
@@ -31,12 +31,9 @@ impl Store {
         &self,
         trusted: &BTreeMap<u32, Occupancy>,
         covers_claims: bool,
-    ) -> Result<Vec<Chunk>, Failure> {
+    ) -> Result<(), Failure> {
         let unreadable = |file: u32, error: io::Error| match covers_claims {
-            true => {
-                tracing::warn!(%error, file, "could not search a segment");
-                Ok(())
-            }
+            true => self.unreadable(file_name(file), error),
             false => Err(self.fail(error)),
         };
         let job = self.long_job();
@@ -73,7 +70,7 @@ impl Store {
                 at = next;
             }
         }
-        let mut found = Vec::new();
+        let mut found = lock(&self.salvaged);
         for batch in batches {
             job.advance();
             found.extend(self.adopt(batch)?);
@@ -81,7 +78,7 @@ impl Store {
         if !found.is_empty() {
             tracing::warn!(copies = found.len(), "found copies that the journal did not name");
         }
-        Ok(found)
+        Ok(())
     }
 
     /// Segments are written from front to back, so one look tells whether a file has more in it.
@@ -122,9 +119,11 @@ impl Store {
             let slot = self.slot(&chunk)?;
             let is_needed = match slot {
                 None => !only_moved,
-                Some(slot) => {
-                    overwritten.contains(&slot.extent.segment) || self.verify(&chunk).is_err()
-                }
+                Some(slot) => match self.verify(&chunk) {
+                    Ok(_) => overwritten.contains(&slot.extent.segment),
+                    Err(Failure::Damaged | Failure::Missing) => true,
+                    Err(failure) => return Err(failure),
+                },
             };
             if is_needed {
                 chosen.push((Copy { chunk, noted: slot.and_then(|slot| slot.noted) }, extent));

@@ -274,3 +274,36 @@ fn a_disk_that_loses_a_file_while_it_runs_fails_at_once() {
         assert!(matches!(one(&store, Job::Measure), Err(Failure::Failed(_))));
     }
 }
+
+#[test]
+fn a_shortage_of_descriptors_or_memory_is_neither_a_failed_disk_nor_a_damaged_copy() {
+    const ENOMEM_ENFILE_EMFILE: [i32; 3] = [12, 23, 24];
+    for code in ENOMEM_ENFILE_EMFILE {
+        let (disk, frames) = short_history();
+        let is_short = Arc::new(Mutex::new(false));
+        let refuse = {
+            let is_short = is_short.clone();
+            move |_: &str| match *is_short.lock().unwrap() {
+                true => Err(std::io::Error::from_raw_os_error(code)),
+                false => Ok(()),
+            }
+        };
+        let (store, _) = Store::open(Arc::new(Hooked(disk.clone(), refuse)), config()).unwrap();
+        let new = Frame::new(4, 100);
+        let jobs = [
+            Job::SaveIdentity(identity(2)),
+            new.keep(),
+            Job::Read(frames[0].chunk.clone()),
+            Job::SaveMap(Bytes::from_static(b"map")),
+        ];
+        for job in jobs {
+            *is_short.lock().unwrap() = true;
+            assert_eq!(one(&store, job.clone()), Err(Failure::Shortage), "{job:?}");
+            *is_short.lock().unwrap() = false;
+            one(&store, job).unwrap();
+        }
+        disk.power_loss();
+        let (store, _) = open(&disk);
+        frames.iter().chain([&new]).for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    }
+}
