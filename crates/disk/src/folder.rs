@@ -12,6 +12,9 @@ use std::{fs, io};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
 
+const PRIVATE_FILE: u32 = 0o600;
+pub(crate) const PRIVATE_FOLDER: u32 = 0o700;
+
 pub struct OpenFolder {
     /// Where it was when it was opened.
     path: PathBuf,
@@ -37,6 +40,24 @@ impl OpenFolder {
         }
     }
 
+    /// Shuts other accounts out of a folder that lets them in, as older releases made them, and out
+    /// of all that is in it.
+    pub fn make_private(&self) -> io::Result<()> {
+        if self.handle.metadata()?.mode() & 0o077 == 0 {
+            return Ok(());
+        }
+        // This comes first, since it is enough by itself.
+        rustix::fs::fchmod(&self.handle, Mode::from_raw_mode(PRIVATE_FOLDER))?;
+        let mode = Mode::from_raw_mode(PRIVATE_FILE);
+        self.entries()?.into_iter().try_for_each(|(name, kind)| match kind {
+            FileType::Directory => self.subfolder(name)?.make_private(),
+            FileType::RegularFile => {
+                Ok(rustix::fs::chmodat(&self.handle, name, mode, AtFlags::empty())?)
+            }
+            _ => Ok(()),
+        })
+    }
+
     pub(crate) fn path(&self) -> &Path {
         &self.path
     }
@@ -46,7 +67,7 @@ impl OpenFolder {
     }
 
     pub(crate) fn open_file(&self, name: impl AsRef<Path>, flags: OFlags) -> io::Result<fs::File> {
-        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666));
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::from_raw_mode(PRIVATE_FILE));
         Ok(retry_on_intr(|| rustix::fs::openat(&self.handle, name.as_ref(), flags, mode))?.into())
     }
 
@@ -57,7 +78,7 @@ impl OpenFolder {
 
     /// Its name is not durable yet.
     pub(crate) fn create_subfolder(&self, name: &str) -> io::Result<OpenFolder> {
-        rustix::fs::mkdirat(&self.handle, name, Mode::from_raw_mode(0o777))?;
+        rustix::fs::mkdirat(&self.handle, name, Mode::from_raw_mode(PRIVATE_FOLDER))?;
         self.subfolder(name)
     }
 

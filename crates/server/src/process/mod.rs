@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use chunkcast_disk::{Disk, RealDisk};
+use chunkcast_disk::{Disk, OpenFolder, RealDisk};
 use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError,
     STREAMS_MAX, keys,
@@ -141,6 +141,8 @@ pub fn run(
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
     let endpoint = Endpoint::bind(&cluster, &credential, config)?.with_streams_max(streams_max);
 
+    make_private(&folder);
+    make_private(&folder.with_file_name(seat::REMOVED_FOLDER));
     let (events, inbox) = mpsc::channel();
     let note_folder = file.note_folder.clone().unwrap_or(note::USUAL_FOLDER.into());
     let mut host = SeatHost {
@@ -221,6 +223,7 @@ fn open_stores(
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
     let open = |folder: &PathBuf| {
         let path = folder.join(CHUNKS_FOLDER);
+        make_private(&path);
         let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
         let mut config = file.store_config(cluster);
         if *folder == file.data {
@@ -344,6 +347,18 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
         }
+    }
+}
+
+/// New folders are private from the start. One that cannot be opened is reported where it is needed.
+fn make_private(path: &Path) {
+    if let Ok(folder) = OpenFolder::open(path)
+        && let Err(error) = folder.make_private()
+    {
+        let path = path.display();
+        tracing::warn!(
+            "other accounts may be able to read {path}: {error}; run `chmod -R go= {path}`"
+        );
     }
 }
 

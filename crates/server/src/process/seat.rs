@@ -19,7 +19,7 @@ use super::note::NotePlace;
 use super::{Event, ServerError, VOTER_FOLDER, exists, spawn};
 
 /// Beside the voter's folder: that of the seat which was left last.
-const REMOVED_FOLDER: &str = "voter.removed";
+pub const REMOVED_FOLDER: &str = "voter.removed";
 
 /// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
 /// network like any other, so neither one's load or failure stalls the other.
