@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::{Disk, Table};
+use chunkcast_disk::{Disk, Table, is_shortage};
 
 use super::{Change, Store};
 use crate::index::{self, Index, Occupancy};
@@ -123,7 +123,14 @@ impl Store {
 
     fn report(self) -> Result<(Store, Recovered), OpenError> {
         let store = self;
-        let map = label::read(&*store.disk, MAP_FILE)?.and_then(|file| {
+        let read_hint = |name| match label::read(&*store.disk, name) {
+            Err(error) if !is_shortage(&error) => {
+                tracing::warn!(%error, "going on without the file `{name}`, which cannot be read");
+                Ok(None)
+            }
+            result => result,
+        };
+        let map = read_hint(MAP_FILE)?.and_then(|file| {
             let map = label::unseal(&file).map(Bytes::copy_from_slice);
             if map.is_none() {
                 tracing::warn!("the saved map is damaged; the voters will send a new one");
@@ -131,7 +138,7 @@ impl Store {
             map
         });
         // If this file is damaged, the scrub starts from the first ID.
-        let scrub_cursor = label::read(&*store.disk, SCRUB_CURSOR_FILE)?
+        let scrub_cursor = read_hint(SCRUB_CURSOR_FILE)?
             .and_then(|file| chunkcast_wire::codec::decode(label::unseal(&file)?).ok());
         let mut identity = store.index.head().identity;
         if store.lacks_copies()? {
