@@ -206,7 +206,8 @@ impl Segments {
             Writer::Ingest => (budget, budget.spare_bytes()),
             Writer::Compaction => {
                 let mut own = budget.for_compaction();
-                if allocator.packing_makes_room(self.refused_bytes.load(Relaxed), &budget) {
+                // The victim is closed by now, so `packing_makes_room` would no longer count it.
+                if self.refused_bytes.load(Relaxed) > 0 {
                     // The copies then go to segments that are open already, whatever their directory.
                     own.max_open_segments = 1;
                 }

@@ -4,8 +4,9 @@
 //! and runs that share a segment. The victim is the segment with the largest dead share, the
 //! "greedy" policy of Rosenblum and Ousterhout's log-structured file system (1992).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use chunkcast_wire::Space;
 
@@ -33,6 +34,9 @@ const MIN_GAIN_WHEN_SHORT: u64 = 16;
 pub(super) struct Compactor {
     /// The segment that is being emptied, and how far that has come.
     victim: Option<(SegmentId, u64)>,
+    /// The segments that compaction has written to since a copy last came or went. None of them is a
+    /// victim, so a store that is left alone moves no copy twice, and comes to rest.
+    written: BTreeSet<SegmentId>,
     /// What the free files took just after the last retirement, or after the store was opened. The
     /// next run is likely to need as much, so files beyond this are given back to the file system.
     pub reusable_bytes: Option<u64>,
@@ -117,9 +121,15 @@ impl Store {
     }
 
     pub(super) fn compact(&self, compactor: &mut Compactor) -> Progress {
+        if self.copies_changed.swap(false, Relaxed) {
+            compactor.written.clear();
+        }
         let victim = match compactor.victim.take() {
             Some(victim) => Some(victim),
-            None => self.choose_victim().map_err(|error| self.fail(error))?.map(|it| (it, 0)),
+            None => self
+                .choose_victim(&compactor.written)
+                .map_err(|error| self.fail(error))?
+                .map(|it| (it, 0)),
         };
         let Some((segment, from)) = victim else { return Ok(false) };
         let occupancy = self.index.occupancy(segment.file);
@@ -131,12 +141,17 @@ impl Store {
             lock(&self.stuck).insert(segment, occupancy.copies);
             return Ok(true);
         }
-        let next = self.move_survivors(segment, from, occupancy.end.min(from + STEP_BYTES))?;
+        let next = self.move_survivors(
+            segment,
+            from,
+            occupancy.end.min(from + STEP_BYTES),
+            &mut compactor.written,
+        )?;
         compactor.victim = Some((segment, next));
         Ok(true)
     }
 
-    fn choose_victim(&self) -> io::Result<Option<SegmentId>> {
+    fn choose_victim(&self, exempt: &BTreeSet<SegmentId>) -> io::Result<Option<SegmentId>> {
         let budget = self.segments.budget()?;
         if budget.for_compaction().available_bytes() <= 0 {
             return Ok(None);
@@ -155,7 +170,7 @@ impl Store {
         let mut stuck = lock(&self.stuck);
         stuck.retain(|id, _| occupancies.get(&id.file).is_some_and(|it| it.segment == *id));
         let candidates = survey.into_iter().filter_map(|(file, (size, state))| {
-            let occupancy = *occupancies.get(&file)?;
+            let occupancy = *occupancies.get(&file).filter(|it| !exempt.contains(&it.segment))?;
             let is_idle = matches!(state, FileState::Open { .. } | FileState::Closed);
             // The room in an open segment is lost too, if the chunk that is wanted does not fit it.
             let state = if needs_packing { FileState::Closed } else { state };
@@ -177,7 +192,13 @@ impl Store {
 
     /// Moves the live records that start in `from..to`, and returns where to go on. What cannot be
     /// read stays where it is, for the scrubber to find.
-    fn move_survivors(&self, segment: SegmentId, from: u64, to: u64) -> Result<u64, Failure> {
+    fn move_survivors(
+        &self,
+        segment: SegmentId,
+        from: u64,
+        to: u64,
+        written: &mut BTreeSet<SegmentId>,
+    ) -> Result<u64, Failure> {
         let unreadable = |error| self.unreadable(file_name(segment.file), error).and(Ok(to));
         let scanned = match self.segments.scan(segment.file, from..to) {
             Ok(scanned) => scanned,
@@ -201,6 +222,7 @@ impl Store {
         let appended = self.segments.append(&Vec::from_iter(&survivors), Writer::Compaction);
         let failure = appended.error.map_or(Failure::Full, |error| self.fail_unless_full(error));
         let all_written = appended.places.iter().all(Option::is_some);
+        written.extend(appended.places.iter().flatten().map(|(extent, _)| extent.segment));
         let moves = survivors.into_iter().zip(sources).zip(appended.places);
         let moves = moves.filter_map(|(((chunk, _), from), place)| {
             place.map(|(to, pin)| Change::Moved { chunk, from, to, _pin: pin })

@@ -49,6 +49,8 @@ pub struct Store {
     /// Whether the server has made a change, which it does only once the log has judged this disk.
     history_confirmed: AtomicBool,
     maintenance_requested: AtomicBool,
+    /// Whether a copy has come or gone since compaction last looked.
+    copies_changed: AtomicBool,
     /// See [`LongJob`].
     has_advanced: AtomicBool,
     next_file_to_check: AtomicU32,

@@ -110,6 +110,7 @@ impl Store {
             failure: OnceLock::new(),
             history_confirmed: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
+            copies_changed: AtomicBool::new(false),
             has_advanced: AtomicBool::new(false),
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
