@@ -158,6 +158,12 @@ impl Attachment {
         self.current
     }
 
+    /// The streams to all voters that have answered on them, whether in use or not.
+    pub fn answering_streams(&self) -> impl Iterator<Item = StreamId> {
+        let connections = self.links.iter().filter_map(|link| link.connection.as_ref());
+        connections.filter(|it| it.status.is_some()).map(|it| it.stream)
+    }
+
     /// The voter's last word, or no leader if there is no voter.
     pub fn status(&self) -> LeaderStatus {
         self.in_use().and_then(|connection| connection.status).unwrap_or_default()

@@ -61,6 +61,8 @@ struct Fetch {
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
     refused: Vec<ServerId>,
+    /// The holders that have the bytes but have not heard of the commit, and so are told of it.
+    undecided: Vec<ServerId>,
     busy: bool,
     /// Some holder has said that it cannot serve the chunk, for another reason than being busy.
     disowned: bool,
@@ -69,7 +71,7 @@ struct Fetch {
 }
 
 impl Fetch {
-    /// A holder refuses until it has heard of the commit, which the reader may have heard of first.
+    /// A holder that was busy, or was mending its copy, may be able to serve it by now.
     fn forgive_if_stuck(&mut self, now: Time, rng: &mut SmallRng) {
         if self.untried.is_empty() && !self.open.is_empty() && now >= self.ask_again_at {
             self.untried = std::mem::take(&mut self.refused);
@@ -129,7 +131,7 @@ impl Fetcher {
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let mut untried = record.placement.servers().to_vec();
         untried.retain(|&server| Some(server) != except);
-        let (open, refused) = Default::default();
+        let (open, refused, undecided) = Default::default();
         let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
         let fetch = Fetch {
@@ -137,6 +139,7 @@ impl Fetcher {
             untried,
             open,
             refused,
+            undecided,
             busy: false,
             disowned: false,
             backoff,
@@ -207,10 +210,15 @@ impl Fetcher {
             if let Some(fetch) = self.fetches.get_mut(&token)
                 && fetch.open.contains(&(number, server))
             {
-                fetch.refused.push(server);
-                let busy = reply == Reply::Refused(Refusal::Busy);
-                fetch.busy |= busy;
-                fetch.disowned |= !busy;
+                if reply == Reply::Undecided && !fetch.undecided.contains(&server) {
+                    fetch.undecided.push(server);
+                    fetch.untried.push(server);
+                } else {
+                    fetch.refused.push(server);
+                    let busy = reply == Reply::Refused(Refusal::Busy);
+                    fetch.busy |= busy;
+                    fetch.disowned |= !busy;
+                }
             }
             return self.on_failed(token, number);
         };
@@ -284,7 +292,10 @@ impl Fetcher {
         line.requests.insert(number, (token, fetch.record.chunk.size));
         fetch.untried.retain(|&server| server != holder.server);
         fetch.open.push((number, holder.server));
-        let request = Request::Read(fetch.record.chunk.clone());
+        let request = match fetch.undecided.contains(&holder.server) {
+            true => Request::ReadCommitted(fetch.record.chunk.clone()),
+            false => Request::Read(fetch.record.chunk.clone()),
+        };
         net.send(line.stream, Message::Request { number, request });
         self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
     }

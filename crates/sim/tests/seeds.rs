@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use chunkcast_check::Rule;
+use chunkcast_check::{Call, Outcome, Rule};
 use chunkcast_lab::Workload;
 use chunkcast_sim::{
     Hazards, Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
@@ -402,6 +402,37 @@ fault = [{ at_s = 0.3, for_s = 8, kind = "partition", target = "server:6,reader:
 fn an_acknowledged_chunk_that_its_holder_cannot_serve_is_caught() {
     let flaw = Flaw::FirstAttemptTrustsSilentHolders;
     is_caught_in(A_HOLDER_IS_CUT_OFF_UNDER_LOAD, Transport::Multicast, flaw, Rule::HolderServes);
+}
+
+/// Dozens of verdicts are on their way to the server when it is cut off. The writer dies then, so those
+/// writes are never acknowledged, and the cut outlasts every pending claim.
+const VERDICTS_THAT_NEVER_ARRIVE: &str = r#"
+duration_s = 0.8
+drain_s = 20
+cluster = { servers = 6, repair_after_s = 600 }
+fabric.delay_us = 10000
+writers = { count = 1, chunks_per_s = 500, sizes = [[100, 1]] }
+readers = { count = 1, reads_per_s = 5000, pick = "uniform" }
+fault = [
+    { at_s = 0.6, for_s = 12, kind = "partition", target = "server:5,reader:0" },
+    { at_s = 0.6, for_s = 12, kind = "kill", target = "writer:0" },
+]"#;
+
+// Known issue: nobody on the reader's side can tell these chunks from ones that were never committed.
+// journal/bug-unacknowledged-chunk-in-a-minority.md has the proof.
+#[test]
+#[should_panic(expected = "a minority refused a committed chunk that it holds")]
+fn a_minority_serves_a_committed_chunk_although_nobody_there_has_heard_of_the_commit() {
+    let workload = Workload::parse(VERDICTS_THAT_NEVER_ARRIVE, &[]).unwrap();
+    let (report, history) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!(report.first_violations, []);
+    let records = history.audit.unwrap().records;
+    let held = records.iter().filter(|it| it.placement.holders.contains(&5));
+    let held = BTreeSet::from_iter(held.map(|record| &record.id));
+    let refused = history.ops.iter().find(|op| {
+        (op.call, &op.outcome) == (Call::Get, &Outcome::Unavailable) && held.contains(&op.id)
+    });
+    assert_eq!(refused, None, "a minority refused a committed chunk that it holds");
 }
 
 /// Nine servers in ten are full, as the old ones are after a cluster has grown. The voters keep their room.

@@ -168,6 +168,9 @@ pub enum Request {
     /// To a voter: is there anything under this name to retire? It changes nothing. The answer is
     /// `Retirable`, or else `Located(None)`.
     FindRetirable(Retirable),
+    /// To a server that has answered `Read` with `Undecided`, from a reader that has the chunk's
+    /// committed record. The digest in that record shows which bytes are the committed ones.
+    ReadCommitted(Chunk),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -212,6 +215,8 @@ pub enum Reply {
     Runs(RunPage),
     /// The name has chunks, or is retired already.
     Retirable,
+    /// The server has a good copy, but has not heard whether the chunk is committed.
+    Undecided,
 }
 
 /// A place in the order of all commits.

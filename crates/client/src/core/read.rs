@@ -1,14 +1,16 @@
 //! One `get` or `locate`.
 //!
 //! A read asks a voter, whose answer has a majority's word. Without a leader it falls back on what
-//! single nodes know: first the table of the voter that it is attached to, and then the servers
-//! themselves. Each of those can say that a chunk is committed, but none that there is no such chunk.
+//! single nodes know: first the table of the voter that it is attached to, and then the other voters
+//! and the servers themselves.
+//!
+//! Each of those can say that a chunk is committed, but none that there is no such chunk.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chunkcast_links::Fetched;
-use chunkcast_wire::{ChunkId, Message, Record, Refusal, Reply, Request, Time, timeouts};
+use chunkcast_wire::{ChunkId, Message, Record, Refusal, Reply, Request, StreamId, Time, timeouts};
 
 use super::fallback::SearchId;
 use super::question::Question;
@@ -27,6 +29,8 @@ pub struct Read {
     /// An old one counts too: a holder that was cut off has been replaced, but still has its copy.
     unconfirmed: BTreeMap<u32, (Record, u32)>,
     fallback: Fallback,
+    /// The streams on which voters were asked what their own tables say.
+    tables_asked: Vec<StreamId>,
     /// Why the last attempt failed, if it did.
     refusal: Option<Refusal>,
     state: State,
@@ -65,6 +69,7 @@ impl Read {
             started_at: now,
             unconfirmed: BTreeMap::new(),
             fallback: Fallback::NotNeeded,
+            tables_asked: Vec::new(),
             refusal: None,
             state: State::Locating,
         }
@@ -129,6 +134,9 @@ impl Read {
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+        if means.attachment.majority_lost(turn.now) {
+            self.ask_every_voters_table(turn, means);
+        }
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(Record { chunk, .. }, bytes) => {
                 Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })))
@@ -206,12 +214,35 @@ impl Read {
 
     fn ask_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
         if let Some(stream) = means.attachment.stream() {
-            let request = Request::Lookup(vec![self.id.clone()]);
-            means.net.send(stream, Message::Request { number: turn.token, request });
+            self.ask_table(stream, turn, means);
         }
         let servers = means.attachment.directory().members.len() as u32;
         self.fallback =
             Fallback::AskingVoter { until: turn.now + timeouts::LOOKUP_DELAY_PER_SERVER * servers };
+    }
+
+    /// In a minority, any one voter may be the only node that has heard of the commit.
+    fn ask_every_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
+        let attachment = means.attachment;
+        for stream in attachment.answering_streams() {
+            if self.ask_table(stream, turn, means)
+                && let Fallback::AskingServers { since, .. } = &mut self.fallback
+            {
+                // The search must not end before this voter has had time to answer.
+                *since = turn.now;
+            }
+        }
+    }
+
+    /// Returns false if it has been asked already.
+    fn ask_table(&mut self, stream: StreamId, turn: &Turn, means: &mut Means<'_>) -> bool {
+        if self.tables_asked.contains(&stream) {
+            return false;
+        }
+        self.tables_asked.push(stream);
+        let request = Request::Lookup(vec![self.id.clone()]);
+        means.net.send(stream, Message::Request { number: turn.token, request });
+        true
     }
 
     /// Starts the search among the servers if its time has come. Returns when it will have.
@@ -253,6 +284,7 @@ mod tests {
     }
 
     const VOTER: u16 = 0;
+    const OTHER_VOTER: u16 = 5;
 
     /// Reads a chunk from scripted servers, which all accept streams. `answer` gives each server's
     /// reply to a request, if any. Returns the result, if it comes within `millis`.
@@ -263,7 +295,7 @@ mod tests {
     ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
         let servers =
-            [0, 1, 2, 3, 4].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
+            [0, 1, 2, 3, 4, 5].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
         let sender = SenderConfig {
             transport: Transport::Fanout,
             mtu: 1500,
@@ -271,7 +303,7 @@ mod tests {
             share_transfers: true,
             seed: 1,
         };
-        let map = ClusterMap::seed(addr(9), &servers, &[ServerId(0)]);
+        let map = ClusterMap::seed(addr(9), &servers, &[VOTER, OTHER_VOTER].map(ServerId));
         let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO);
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
         let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
@@ -286,11 +318,19 @@ mod tests {
                 let event = match op {
                     StreamOp::Open(addr) => {
                         let server = ServerId((addr.port() - 7000) / 2);
-                        streams.insert(stream, server.0);
+                        streams.insert(stream, (server.0, addr.port() % 2 == 1));
                         StreamEvent::Up { peer: Role::Server(server), key: KeyFingerprint(0) }
                     }
                     StreamOp::Send(Message::Request { number, request }) => {
-                        let Some(reply) = answer(request, streams[&stream]) else { continue };
+                        let (server, is_voters_port) = streams[&stream];
+                        let reply = match server {
+                            // These servers have no copies. Only their voters know of any.
+                            VOTER | OTHER_VOTER if !is_voters_port => {
+                                Some(Reply::Unconfirmed(vec![]))
+                            }
+                            _ => answer(request, server),
+                        };
+                        let Some(reply) = reply else { continue };
                         StreamEvent::Message(Message::Reply { number, reply })
                     }
                     StreamOp::Send(_) => StreamEvent::Message(Message::Pong {
@@ -338,6 +378,23 @@ mod tests {
             _ => None,
         });
         assert!(matches!(result, Some(Ok(Answer::Fetched(_)))), "{result:?}");
+    }
+
+    /// The write was never acknowledged, as the holder was cut off before it had the verdict.
+    #[test]
+    fn a_minority_reads_from_an_undecided_holder_if_any_of_its_voters_knows_of_the_commit() {
+        for knowing in [VOTER, OTHER_VOTER] {
+            let result = get(5000, None, |request, server| match (request, server) {
+                (Request::Lookup(_), _) if server == knowing => {
+                    Some(Reply::Unconfirmed(vec![record(1, [1, 3, 4])]))
+                }
+                (Request::Lookup(_), VOTER | OTHER_VOTER | 1) => Some(Reply::Unconfirmed(vec![])),
+                (Request::Read(_), 1) => Some(Reply::Undecided),
+                (Request::ReadCommitted(_), 1) => Some(Reply::Bytes("frame".into())),
+                _ => None,
+            });
+            assert!(matches!(result, Some(Ok(Answer::Fetched(_)))), "{knowing}: {result:?}");
+        }
     }
 
     #[test]

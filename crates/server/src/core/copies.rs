@@ -178,19 +178,25 @@ impl Copies {
         })
     }
 
-    /// Whether the log has named this server a holder, though the disk may not say so yet.
-    pub fn known_committed(&self, chunk: &Chunk) -> bool {
-        let phase = self.table.get(chunk).map(|copy| &copy.phase);
-        matches!(phase, Some(Phase::Noting { .. } | Phase::Unnoted { .. }))
+    /// The record in which the log has named this server a holder, if the disk may not say so yet.
+    pub fn unnoted_record(&self, id: &ChunkId) -> Option<&Record> {
+        self.rivals(id).find_map(|copy| match &copy.phase {
+            Phase::Noting { record, .. } | Phase::Unnoted { record, .. } => Some(record),
+            _ => None,
+        })
+    }
+
+    fn rivals(&self, id: &ChunkId) -> impl Iterator<Item = &Copy> + use<'_> {
+        let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
+        let last = Chunk { id: id.clone(), digest: Digest([u8::MAX; 32]), size: u32::MAX };
+        self.table.range(first..=last).map(|(_, copy)| copy)
     }
 
     /// For an ID with a copy that is not at rest: whether a note may be expected.
     pub fn note_expected(&self, id: &ChunkId) -> Option<bool> {
-        let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
-        let rivals = self.table.range(first..).take_while(|(chunk, _)| chunk.id == *id);
-        rivals
-            .filter(|(_, copy)| !matches!(copy.phase, Phase::Unfreed))
-            .map(|(_, copy)| !matches!(copy.phase, Phase::Unnoted { .. } | Phase::Damaged { .. }))
+        self.rivals(id)
+            .filter(|copy| !matches!(copy.phase, Phase::Unfreed))
+            .map(|copy| !matches!(copy.phase, Phase::Unnoted { .. } | Phase::Damaged { .. }))
             .max()
     }
 

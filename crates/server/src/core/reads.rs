@@ -22,6 +22,8 @@ pub struct Read {
     pub from: Requester,
     pub number: u64,
     pub chunk: Chunk,
+    /// The reader has the committed record.
+    pub committed: bool,
 }
 
 pub struct ReadQueue {
@@ -159,7 +161,7 @@ mod tests {
 
     fn read(key: u64, stream: u64, size: usize) -> Read {
         let from = Requester { key: KeyFingerprint(key), stream: StreamId::Accepted(stream) };
-        Read { from, number: 0, chunk: Chunk { size: size as u32, ..chunk(1) } }
+        Read { from, number: 0, chunk: Chunk { size: size as u32, ..chunk(1) }, committed: false }
     }
 
     /// Key 1 asks for all that it can on so many streams, and then takes none of it.

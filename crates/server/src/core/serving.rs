@@ -90,16 +90,25 @@ impl ServerCore {
         let connection = self.connections.get_mut(&stream)?;
         let (from, is_admin) =
             (Requester { key: connection.key, stream }, connection.role == Role::Admin);
+        let committed = matches!(request, Request::ReadCommitted(_));
         match request {
-            Request::Read(chunk) if chunk.size as usize > MAX_CHUNK_BYTES => {
+            Request::Read(chunk) | Request::ReadCommitted(chunk)
+                if chunk.size as usize > MAX_CHUNK_BYTES =>
+            {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
-            Request::Read(chunk) => {
-                (!self.reads.push(Read { from, number, chunk })).then_some(busy)
+            Request::Read(chunk) | Request::ReadCommitted(chunk) => {
+                (!self.reads.push(Read { from, number, chunk, committed })).then_some(busy)
             }
             Request::Lookup(ids) if self.lookups.start(from, number, ids.len()) => {
                 for id in ids {
-                    self.jobs.submit(Job::Lookup(id), Purpose::Lookup(from));
+                    let Some(record) = self.copies.unnoted_record(&id) else {
+                        self.jobs.submit(Job::Lookup(id), Purpose::Lookup(from));
+                        continue;
+                    };
+                    if let Some(reply) = self.lookups.on_done(from, Some(record.clone())) {
+                        net.send(stream, reply);
+                    }
                 }
                 None
             }
@@ -146,14 +155,16 @@ impl ServerCore {
     pub(super) fn on_read(
         &mut self,
         now: Time,
-        Read { from: Requester { stream, .. }, number, chunk }: Read,
+        Read { from: Requester { stream, .. }, number, chunk, committed }: Read,
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
         if !self.reads.on_read(now, stream, chunk.size as usize) {
             return;
         }
-        let committed = self.copies.known_committed(&chunk) || planted(Flaw::ServeBeforeCommit);
+        let committed = committed
+            || self.copies.unnoted_record(&chunk.id).is_some_and(|it| it.chunk == chunk)
+            || planted(Flaw::ServeBeforeCommit);
         let reply = match result {
             Ok(Done::Read { bytes, noted }) if noted || committed => {
                 self.tally.served_bytes += bytes.len() as u64;
@@ -162,7 +173,9 @@ impl ServerCore {
             other => {
                 self.reads.release(now, stream, chunk.size as usize);
                 match other {
-                    Ok(_) => {}
+                    Ok(_) => {
+                        return net.send(stream, Message::Reply { number, reply: Reply::Undecided });
+                    }
                     Err(Failure::Missing) => self.ask_about_missing_copy(now, chunk.id, net),
                     Err(_) => self.inspect(chunk),
                 }

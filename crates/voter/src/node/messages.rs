@@ -213,6 +213,7 @@ impl VoterCore {
             Request::Map if self.can_serve() => return self.queries.skip_majority(asker, request),
             Request::Map
             | Request::Read(_)
+            | Request::ReadCommitted(_)
             | Request::Scrub
             | Request::Discard
             | Request::Vitals => Refusal::Unavailable,
