@@ -155,6 +155,12 @@ impl Ledger {
         self.pending.claims().count() + self.replaced.values().map(BTreeSet::len).sum::<usize>()
     }
 
+    /// The pending claims of draining servers. Each may yet make its server a holder.
+    pub fn draining_claims(&self) -> usize {
+        let is_draining = |server| self.map().members.get(&server).is_some_and(|it| it.draining);
+        self.pending.claims().filter(|claim| is_draining(claim.holder.server)).count()
+    }
+
     /// Whether [`Command::Expire`] would release anything.
     pub fn has_pending_through(&self, index: u64) -> bool {
         self.pending.claims().any(|claim| claim.index <= index)

@@ -57,7 +57,7 @@ impl Healer {
         Healing {
             surveyed: self.upheavals == Some(machine.ledger.upheavals()) && self.survey.is_done(),
             short: [none, one, two],
-            to_move,
+            to_move: to_move + machine.ledger.draining_claims() as u64,
             rebuilt: machine.ledger.counters().rebuilt,
         }
     }

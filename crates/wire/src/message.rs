@@ -300,7 +300,7 @@ pub struct Healing {
     pub surveyed: bool,
     /// Chunks by how many sound copies they have left: none, one, two.
     pub short: [u64; 3],
-    /// Whole chunks that still have a copy on a draining server.
+    /// Whole chunks that still have a copy on a draining server, and its claims that may yet commit.
     pub to_move: u64,
     /// Copies rebuilt or moved since the founding.
     pub rebuilt: u64,

@@ -174,7 +174,8 @@ impl ServerCore {
                 self.reads.release(now, stream, chunk.size as usize);
                 match other {
                     Ok(_) => {
-                        return net.send(stream, Message::Reply { number, reply: Reply::Undecided });
+                        return net
+                            .send(stream, Message::Reply { number, reply: Reply::Undecided });
                     }
                     Err(Failure::Missing) => self.ask_about_missing_copy(now, chunk.id, net),
                     Err(_) => self.inspect(chunk),
