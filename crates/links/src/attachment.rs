@@ -62,6 +62,8 @@ pub struct Attachment {
     /// When the owner was asked to poll again.
     wake_at: Time,
     denied: bool,
+    /// Some node of the cluster has accepted this node's key.
+    accepted: bool,
     seeker: MapSeeker,
     rng: SmallRng,
 }
@@ -105,6 +107,7 @@ impl Attachment {
             majority: MajorityWatch::new(now),
             wake_at: Time::NEVER,
             denied: false,
+            accepted: false,
             seeker: MapSeeker::new(spread),
             rng: SmallRng::seed_from_u64(spread as u64 ^ now.0),
         };
@@ -207,13 +210,15 @@ impl Attachment {
         self.majority.has_proof() || self.route().is_some()
     }
 
-    /// Whether voters refuse this node's key.
+    /// Whether voters refuse this node's key. If any node has accepted it, the one that refuses is of
+    /// another cluster, and has only inherited a voter's address.
     pub fn denied(&self) -> bool {
-        self.denied
+        self.denied && !self.accepted
     }
 
     /// Names a server that is known to be in reach, in case a map is needed and no voter is.
     pub fn note_in_reach(&mut self, server: ServerId) {
+        self.accepted = true;
         self.seeker.prefer(server);
     }
 
@@ -225,6 +230,7 @@ impl Attachment {
         net: &mut NetOut,
     ) -> Heard {
         if self.seeker.owns(stream) {
+            self.accepted |= matches!(event, StreamEvent::Message(_));
             if let Some((from, update)) = self.seeker.on_stream(now, stream, event, net) {
                 self.on_sought(now, from, update, net);
             }
@@ -288,7 +294,7 @@ impl Attachment {
         let Some(pinged_at) = connection.on_pong(now) else { return };
         connection.status = Some(status);
         let stream = connection.stream;
-        self.denied = false;
+        self.accepted = true;
         self.links[index].failed_dials = 0;
         if let Some(age_ms) = majority_age_ms {
             self.majority.on_proof(Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000)));

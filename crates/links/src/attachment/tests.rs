@@ -341,4 +341,19 @@ fn only_the_voter_in_use_is_believed_about_full_servers() {
     }
 }
 
+#[test]
+fn a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted() {
+    let refuse = |rig: &mut Rig| {
+        let (stream, closed) = (rig.attachment.stream(), StreamEvent::Closed { denied: true });
+        rig.attachment.on_stream(ms(rig.now), stream.unwrap(), closed, &mut rig.net);
+        rig.attachment.denied()
+    };
+    assert!(!refuse(&mut Rig::settled()));
+    let mut new = Rig::new(6, None, 0);
+    new.step();
+    assert!(refuse(&mut new));
+    new.attachment.note_in_reach(ServerId(5));
+    assert!(!new.attachment.denied());
+}
+
 mod authority;
