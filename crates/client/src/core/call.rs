@@ -36,6 +36,8 @@ pub enum Command {
     Start { token: u64, call: Call, waited: Duration, timeout: Duration },
     /// The call ends with no answer. A write may still take effect.
     Cancel { token: u64 },
+    /// A call is waiting for its turn. Unless this is cancelled first, it ends as busy after `timeout`.
+    Wait { token: u64, timeout: Duration },
 }
 
 #[derive(Debug)]

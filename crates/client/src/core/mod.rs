@@ -56,6 +56,8 @@ pub struct ClientCore {
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
     calls: BTreeMap<u64, Open>,
+    /// The deadlines of the calls that wait for their turn. Each is on the agenda.
+    waiting: BTreeMap<u64, Time>,
     /// How many of the calls are writes.
     open_writes: usize,
     by_id: BTreeSet<(ChunkId, u64)>,
@@ -148,6 +150,7 @@ impl ClientCore {
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: BTreeMap::new(),
+            waiting: BTreeMap::new(),
             open_writes: 0,
             by_id: BTreeSet::new(),
             agenda: BTreeSet::new(),
@@ -264,6 +267,10 @@ impl ClientCore {
     }
 
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
+        if self.waiting.remove(&token).is_some() {
+            let (result, counters) = (Err(Error::Busy), self.counters());
+            return out.effects.push(Finished { token, result, counters });
+        }
         let Some(open) = self.calls.get_mut(&token) else { return };
         let majority_lost = self.attachment.majority_lost(now) && now >= open.may_refuse_at;
         let turn = &Turn {
@@ -311,6 +318,9 @@ impl ClientCore {
     }
 
     fn end(&mut self, now: Time, token: u64, net: &mut NetOut) {
+        if let Some(deadline) = self.waiting.remove(&token) {
+            self.agenda.remove(&(deadline, token));
+        }
         let Some(Open { task, .. }) = self.calls.remove(&token) else { return };
         if let Some(id) = task.id() {
             self.by_id.remove(&(id.clone(), token));
@@ -339,6 +349,11 @@ impl Core for ClientCore {
         let (token, call, waited, timeout) = match command {
             Command::Start { token, call, waited, timeout } => (token, call, waited, timeout),
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
+            Command::Wait { token, timeout } => {
+                self.waiting.insert(token, now + timeout);
+                self.agenda.insert((now + timeout, token));
+                return;
+            }
         };
         let task = match call {
             Call::Put { chunk, bytes } => {
