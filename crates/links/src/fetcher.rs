@@ -21,6 +21,8 @@ const TELLING_REPLY_BYTES: u32 = 256 << 10;
 /// Large fetches wait their turn while holders that are not silent owe this much. More would only
 /// share the same link, until each took so long that it was given up.
 const WINDOW_BYTES: u64 = 64 << 20;
+/// The wait for a holder's first reply is doubled at most this often.
+const MAX_SLOW_STARTS: u32 = 4;
 
 /// The end of a fetch: the bytes, not verified yet, or none if every holder failed.
 pub struct Fetched {
@@ -41,7 +43,14 @@ pub struct Fetched {
 pub struct Fetcher {
     fetches: BTreeMap<u64, Fetch>,
     lines: BTreeMap<ServerId, Line>,
+    /// For each holder, the oldest line that was given up during its handshake. A new line gets
+    /// through sooner after a partition, but only an old one ever does if the holder is slow.
+    slow_lines: BTreeMap<ServerId, Line>,
+    /// How many streams in a row a holder has accepted, and then not answered in time.
+    slow_starts: BTreeMap<ServerId, u32>,
     suspect_until: BTreeMap<ServerId, Time>,
+    /// Streams to close at the next poll.
+    unwanted: Vec<StreamId>,
     /// Fetches that need another holder.
     stalled: Vec<u64>,
     /// Large fetches that have not begun, oldest first.
@@ -97,9 +106,9 @@ struct Line {
 impl Line {
     /// A stream that falls silent may be caught in TCP's backoff, so it is replaced. But if the holder
     /// has accepted a new one and is still silent, it is slow, and yet another would only add to its work.
-    fn stuck_after(&self) -> Duration {
+    fn stuck_after(&self, slow_starts: u32) -> Duration {
         match self.heard_at {
-            Some(_) if !self.has_replied => timeouts::HOLDER_SLOW,
+            Some(_) if !self.has_replied => timeouts::HOLDER_SLOW * (1 << slow_starts),
             _ => timeouts::HOLDER_STUCK,
         }
     }
@@ -114,7 +123,10 @@ impl Fetcher {
         Fetcher {
             fetches: BTreeMap::new(),
             lines: BTreeMap::new(),
+            slow_lines: BTreeMap::new(),
+            slow_starts: BTreeMap::new(),
             suspect_until: BTreeMap::new(),
+            unwanted: Vec::new(),
             stalled: Vec::new(),
             queued: VecDeque::new(),
             finished: VecDeque::new(),
@@ -177,6 +189,10 @@ impl Fetcher {
         stream: StreamId,
         event: StreamEvent,
     ) -> Option<StreamEvent> {
+        if let Some((&server, _)) = self.slow_lines.iter().find(|(_, line)| line.stream == stream) {
+            self.on_slow_line(now, server, event);
+            return None;
+        }
         let Some((&server, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
         else {
             return Some(event);
@@ -189,10 +205,32 @@ impl Fetcher {
                 self.on_reply(now, server, number, reply)
             }
             StreamEvent::Message(Message::Pong { .. }) => self.on_pong(now, server),
-            StreamEvent::Closed { .. } => self.drop_line(now, server),
+            StreamEvent::Closed { .. } => _ = self.drop_line(now, server),
             _ => {}
         }
         None
+    }
+
+    /// A line that gets through after all takes the place of a newer one that has not.
+    fn on_slow_line(&mut self, now: Time, server: ServerId, event: StreamEvent) {
+        if let StreamEvent::BytesSent(_) = event {
+            return;
+        }
+        let Some(slow) = self.slow_lines.remove(&server) else { return };
+        let is_needed = self.lines.get(&server).is_none_or(|line| line.heard_at.is_none());
+        if is_needed && matches!(event, StreamEvent::Up { .. }) {
+            if let Some(newer) = self.drop_line(now, server) {
+                self.unwanted.push(newer.stream);
+                for (token, _) in newer.requests.values() {
+                    self.fetches.entry(*token).and_modify(|fetch| fetch.untried.push(server));
+                }
+            }
+            let line = Line { active_at: now, pinged_at: None, heard_at: Some(now), ..slow };
+            self.lines.insert(server, line);
+            self.check_at = now;
+        } else {
+            self.unwanted.push(slow.stream);
+        }
     }
 
     fn on_pong(&mut self, now: Time, server: ServerId) {
@@ -205,6 +243,7 @@ impl Fetcher {
         let Some(line) = self.lines.get_mut(&server) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
         (line.silent, line.has_replied) = (false, true);
+        self.slow_starts.remove(&server);
         let took = now - std::mem::replace(&mut line.active_at, now);
         let Reply::Bytes(bytes) = reply else {
             if let Some(fetch) = self.fetches.get_mut(&token)
@@ -232,6 +271,7 @@ impl Fetcher {
     }
 
     pub fn poll(&mut self, now: Time, map: &ClusterMap, net: &mut NetOut) -> Time {
+        self.unwanted.drain(..).for_each(|stream| net.close(stream));
         if now >= self.check_at {
             self.check_lines(now, net);
         }
@@ -326,7 +366,11 @@ impl Fetcher {
             let crowd = Duration::from_nanos(crowd as u64);
             let frozen =
                 line.pinged_at.is_some_and(|at| now - at >= self.ping_timeout.timeout() + crowd);
-            if quiet >= line.stuck_after() + usual * 8 {
+            let slow_starts = self.slow_starts.get(&server).copied().unwrap_or(0);
+            if quiet >= line.stuck_after(slow_starts) + usual * 8 {
+                if line.heard_at.is_some() && !line.has_replied {
+                    self.slow_starts.insert(server, MAX_SLOW_STARTS.min(slow_starts + 1));
+                }
                 // The link may be slower than we think, and must get longer next time.
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
@@ -343,17 +387,25 @@ impl Fetcher {
             }
         }
         for server in unwanted {
-            net.close(self.lines[&server].stream);
-            self.drop_line(now, server);
+            let Some(line) = self.drop_line(now, server) else { continue };
+            let is_too_old = |slow: &Line| now - slow.active_at >= timeouts::STREAM_HANDSHAKE;
+            let unwanted =
+                if line.heard_at.is_none() && self.slow_lines.get(&server).is_none_or(is_too_old) {
+                    self.slow_lines.insert(server, line)
+                } else {
+                    Some(line)
+                };
+            unwanted.into_iter().for_each(|line| net.close(line.stream));
         }
     }
 
-    fn drop_line(&mut self, now: Time, server: ServerId) {
-        let requests = self.lines.remove(&server).map(|line| line.requests).unwrap_or_default();
-        for (number, (token, _)) in requests {
+    fn drop_line(&mut self, now: Time, server: ServerId) -> Option<Line> {
+        let line = self.lines.remove(&server)?;
+        for (&number, &(token, _)) in &line.requests {
             self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
             self.on_failed(token, number);
         }
+        Some(line)
     }
 
     fn on_failed(&mut self, token: u64, number: u64) {
@@ -457,6 +509,23 @@ mod tests {
         (300..3000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
         fetcher.on_stream(ms(3000), slow, reply(number, Reply::Bytes("frame".into())));
         assert!(fetcher.next_fetched().unwrap().bytes.is_some());
+    }
+
+    #[test]
+    fn a_holder_that_is_slow_over_its_first_reply_gets_longer_each_time() {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        let record = fetcher.fetches.remove(&7).unwrap().record;
+        let is_read = [0, 10_000].map(|began| {
+            fetcher.start(7, record.clone(), None);
+            fetcher.fetches.get_mut(&7).unwrap().untried.truncate(1);
+            let (slow, number) = asked(&mut fetcher, ms(began), net).unwrap();
+            let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
+            fetcher.on_stream(ms(began), slow, up);
+            (began..began + 8000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
+            fetcher.on_stream(ms(began + 8000), slow, reply(number, Reply::Bytes("frame".into())));
+            fetcher.next_fetched().unwrap().bytes.is_some()
+        });
+        assert_eq!(is_read, [false, true]);
     }
 
     #[test]
