@@ -12,14 +12,14 @@ Only the command carried the servers' archives of retirements over, and the log 
 
 A server sends its archives before it reports (`server/src/core/handover.rs`), and the voters verify the signatures. So a log cannot open without the retirements of a server that it waits for.
 Once the log is open, an inherited retirement counts only if its run has no chunks. Otherwise the server clears that archive, so that no later successor meets it. A successor also takes none from a server
-without which an earlier log opened, if it has that log's table to know it from.
+without which an earlier log opened, which the map says, so that it is known even if no table survives.
 
 ## Cost
 
 Each server sends each of its distinct archives once, 48 retirements to a round trip, before it reads its chunks. That was not measured with a large archive.
-A retirement that only a server declared lost knew of can be void. If that server first returns after yet another recovery, which no table survived, its retirement is still obeyed.
+A retirement that only a server declared lost knew of can be void. The map has one more field.
 
 ## Test
 
 `a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals`, `a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks`,
-`an_inherited_retirement_deletes_nothing_once_its_name_has_been_free`, and `scripts/repro/retirement-undone-when-cut-heals`.
+`an_inherited_retirement_deletes_nothing_once_its_name_has_been_free`, `such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost`, and `scripts/repro/retirement-undone-when-cut-heals`.

@@ -52,16 +52,18 @@ impl Atlas {
             last_seat,
             ..
         } = old;
-        let (founding, warrants) = (None, Vec::new());
-        let map = ClusterMap { version, multicast, members, groups, seats, founding, warrants };
+        let (founding, warrants, outlived) = Default::default();
+        let map =
+            ClusterMap { version, multicast, members, groups, seats, founding, warrants, outlived };
         Atlas { map, changes: VecDeque::new(), remembered_since: version, next_group, last_seat }
     }
 
     pub(crate) fn from_format4(old: format4::Atlas) -> Atlas {
         let format4::Atlas { version, multicast, members, groups, seats, founding, .. } = old;
         let format4::Atlas { changes, remembered_since, next_group, last_seat, .. } = old;
-        let warrants = Vec::new();
-        let map = ClusterMap { version, multicast, members, groups, seats, founding, warrants };
+        let (warrants, outlived) = Default::default();
+        let map =
+            ClusterMap { version, multicast, members, groups, seats, founding, warrants, outlived };
         Atlas { map, changes, remembered_since, next_group, last_seat }
     }
 
@@ -103,6 +105,7 @@ impl Atlas {
             seats,
             founding,
             warrants,
+            outlived: self.map.outlived.clone(),
         })
     }
 
@@ -133,6 +136,12 @@ impl Atlas {
     /// Format 3 counted a retirement as a change of the map, and replaying its entries must too.
     pub(crate) fn raise_version(&mut self) {
         self.map.version += 1;
+    }
+
+    pub(crate) fn set_outlived(&mut self, server: ServerId, is_outlived: bool) {
+        let outlived = &mut self.map.outlived;
+        let changed = if is_outlived { outlived.insert(server) } else { outlived.remove(&server) };
+        self.map.version += u64::from(changed);
     }
 
     pub(crate) fn set_seats(&mut self, seats: Vec<Seat>) {

@@ -429,7 +429,7 @@ impl Ledger {
     ) -> io::Result<()> {
         let mut winners = claims.iter().filter(|claim| claim.content == third.content);
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
-        let placement = Placement { generation: self.counter_base() + 1, holders };
+        let placement = Placement { generation: self.first_generation() + 1, holders };
         let (digest, size) = third.content;
         let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
         // Pending claims die with their session, so all three holders are sound.

@@ -1,6 +1,6 @@
 //! The cluster's map: its servers, their multicast groups, and who votes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,9 @@ pub struct ClusterMap {
     pub founding: Option<Founding>,
     /// For every server that the log has seated, but for the founders of a log that `init` made.
     pub warrants: Vec<Warrant>,
+    /// Servers without which a successor log has opened, and that have not reported since. The names
+    /// that only they know to be retired have been free. This outlasts the log, as every server saves it.
+    pub outlived: BTreeSet<ServerId>,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -108,6 +111,7 @@ pub struct MapUpdate {
     pub founding: Option<Founding>,
     /// All of them, or none if they have not changed.
     pub warrants: Vec<Warrant>,
+    pub outlived: BTreeSet<ServerId>,
 }
 
 impl ClusterMap {
@@ -120,6 +124,7 @@ impl ClusterMap {
             groups: BTreeMap::new(),
             founding: None,
             warrants: Vec::new(),
+            outlived: BTreeSet::new(),
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -158,6 +163,7 @@ impl ClusterMap {
         if update.since == 0 || !update.warrants.is_empty() {
             self.warrants = update.warrants;
         }
+        self.outlived = update.outlived;
         self.seats = update.seats;
         self.founding = update.founding;
         self.version = update.version;
@@ -174,6 +180,7 @@ impl ClusterMap {
             seats: self.seats.clone(),
             founding: self.founding,
             warrants: self.warrants.clone(),
+            outlived: self.outlived.clone(),
         }
     }
 
@@ -207,8 +214,8 @@ mod tests {
     fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
-        let (members, seats, warrants) = Default::default();
-        MapUpdate { since, version, members, groups, seats, founding: None, warrants }
+        let (members, seats, warrants, outlived) = Default::default();
+        MapUpdate { since, version, members, groups, seats, founding: None, warrants, outlived }
     }
 
     #[test]

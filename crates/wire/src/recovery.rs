@@ -30,7 +30,7 @@ impl Founding {
         })
     }
 
-    /// Where this log's generations, sessions and incarnations start.
+    /// Where the generations, sessions and incarnations of logs with so many recoveries start.
     pub fn counter_base(self) -> u32 {
         u32::from(self.recoveries) << COUNTER_BITS
     }
@@ -40,7 +40,18 @@ impl Founding {
         counter.checked_sub(self.counter_base()).is_some_and(|it| it < 1 << (COUNTER_BITS - 1))
     }
 
-    /// The cursor before this log's first commit.
+    /// Two successors of one log are spread over the first half of their range by their nonces. So
+    /// the one that the other yields to starts beyond it, unless the nonces are very close.
+    pub fn first_generation(self) -> u32 {
+        self.counter_base() + (u32::from(self.nonce) << (COUNTER_BITS - u16::BITS - 1))
+    }
+
+    /// The cursor before this log's first commit, spread in the same way.
+    pub fn first_cursor(self) -> u64 {
+        self.cursor_base() + (u64::from(self.nonce) << (WIDE_COUNTER_BITS - u16::BITS - 1))
+    }
+
+    /// The lowest cursor of logs with so many recoveries.
     pub fn cursor_base(self) -> u64 {
         u64::from(self.recoveries) << WIDE_COUNTER_BITS
     }

@@ -393,6 +393,18 @@ fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks(
     lab.assert_holds("run/new", b"frame");
 }
 
+#[test]
+fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost() {
+    let lab = &retire_behind_a_cut(&format!("--lost {}", names(0..3)));
+    lab.put("run/new", b"frame");
+    lab.run(&format!("dev fault . kill {}", names(0..8))).ok();
+    lab.run("dev heal .").ok();
+    (0..8).for_each(|server| lose_log(lab, server));
+    start_together(lab, 0..8);
+    lab.run("recover --yes").ok();
+    lab.assert_holds("run/new", b"frame");
+}
+
 /// Servers with two disks each, none of which is ever destroyed. So every chunk keeps its copies.
 struct Schedule {
     lab: Lab,
@@ -533,9 +545,9 @@ impl Schedule {
         eventually(
             &format!("one log is open and has every server, after {:#?}", self.steps),
             || {
-                lab.run("recover --yes");
-                let status = lab.run("status --json");
-                status.code == 0 && status.json()["health"] == "healthy"
+                let (recover, status) = (lab.run("recover --yes"), lab.run("status").text());
+                println!("{}{status}", recover.stderr);
+                status.starts_with("Health   healthy")
             },
         );
         self.known.iter().for_each(|id| lab.assert_holds(id, id.as_bytes()));

@@ -28,8 +28,9 @@ pub(crate) struct Opening {
     pub missing_disks: BTreeSet<(ServerId, DiskNumber)>,
     /// Too few servers remember the lost log for their maps to be taken as the list of all servers.
     pub count_is_in_doubt: bool,
-    /// Servers without which an earlier successor opened, and that have not reported since.
-    pub outlived: BTreeSet<ServerId>,
+    /// Where a successor's generations and cursors start.
+    pub first_generation: u32,
+    pub first_cursor: u64,
 }
 
 impl Ledger {

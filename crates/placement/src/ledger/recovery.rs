@@ -22,7 +22,7 @@ use super::opening::Opening;
 use super::{Counters, Ledger, tell};
 use crate::account::Account;
 use crate::pending::PendingClaim;
-use crate::{Entry, Notice, Records};
+use crate::{Entry, Notice, Records, oldest_in_feed};
 
 /// With so many voters, no one or two servers that are cut off are a majority.
 const VOTERS_TO_OPEN: usize = VOTERS - 1;
@@ -80,21 +80,23 @@ impl Ledger {
         let owing = seed.members.keys().map(|&server| (server, Owes::AllCopies)).collect();
         let stage = RecoveryStage::InheritingRetirements;
         let recovery = Some(Recovery { stage, owing, awaited: BTreeSet::new() });
-        let Opening { mut outlived, count_is_in_doubt, .. } =
-            self.opening.take().unwrap_or_default();
-        let opened = self.custody.recovery.iter().filter(|it| it.stage == RecoveryStage::Complete);
-        outlived.extend(opened.flat_map(|it| it.owing.keys()));
+        let opening = Opening {
+            count_is_in_doubt: self.opening.as_ref().is_some_and(|it| it.count_is_in_doubt),
+            first_generation: founding.first_generation(),
+            first_cursor: founding.first_cursor(),
+            ..Opening::default()
+        };
         let Counters { chunks, bytes, .. } = self.counters;
         let mut successor = Ledger {
             counters: Counters {
-                commits: founding.cursor_base(),
+                commits: opening.first_cursor,
                 chunks,
                 bytes,
                 ..Counters::default()
             },
             ever_flagged: true,
             custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
-            opening: Some(Opening { outlived, count_is_in_doubt, ..Opening::default() }),
+            opening: Some(opening),
             ..Ledger::found(seed)
         };
         // Servers have the seed as version 1, and the groups may just have been planned anew.
@@ -113,7 +115,7 @@ impl Ledger {
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
         let (recovery, none) = (self.custody.recovery.as_ref()?, Opening::default());
-        let Opening { lost, missing_disks, outlived, count_is_in_doubt, .. } =
+        let Opening { lost, missing_disks, count_is_in_doubt, .. } =
             self.opening.as_ref().unwrap_or(&none);
         let owing = recovery.owing.keys().filter(|server| !lost.contains(server));
         let (mut reporting, mut unheard): (Vec<_>, Vec<_>) =
@@ -128,7 +130,7 @@ impl Ledger {
             unheard,
             missing_disks: missing_disks.copied().collect(),
             count_is_in_doubt: *count_is_in_doubt,
-            outlived: outlived.iter().copied().collect(),
+            outlived: self.map().outlived.iter().copied().collect(),
         })
     }
 
@@ -152,8 +154,7 @@ impl Ledger {
     /// Whether retirements that only this server has archived may still be in force. They are not
     /// if an earlier log has opened without them, and so called their names free.
     pub fn inherits_from(&self, server: ServerId) -> bool {
-        let is_outlived = self.opening.as_ref().is_some_and(|it| it.outlived.contains(&server));
-        self.owes_report(server) && !is_outlived
+        self.owes_report(server) && !self.map().outlived.contains(&server)
     }
 
     /// Whether it is too late to inherit this retirement, because the log is open and has chunks
@@ -191,7 +192,17 @@ impl Ledger {
     /// The placement of an inherited record, as this log gives it out. The old log may have given
     /// out later generations than the one that was inherited, and all of those are below this one.
     pub fn current_placement(&self, placement: Placement) -> Placement {
-        Placement { generation: placement.generation.max(self.counter_base()), ..placement }
+        Placement { generation: placement.generation.max(self.first_generation()), ..placement }
+    }
+
+    pub(super) fn first_generation(&self) -> u32 {
+        self.opening.as_ref().map_or(self.counter_base(), |opening| opening.first_generation)
+    }
+
+    /// The number of the oldest commit that a follower can still be given.
+    pub fn oldest_cursor(&self) -> u64 {
+        let first = self.opening.as_ref().map_or(0, |opening| opening.first_cursor);
+        oldest_in_feed(self.counters.commits).max(first)
     }
 
     pub(super) fn counter_base(&self) -> u32 {
@@ -291,8 +302,8 @@ impl Ledger {
         if self.lacks_a_disk(server) {
             return self.set_in_touch(server, false);
         }
-        if let Some(opening) = self.opening.as_mut().filter(|_| complete) {
-            opening.outlived.remove(&server);
+        if complete {
+            self.atlas.set_outlived(server, false);
         }
         self.change_recovery(|recovery| match recovery.owing.get_mut(&server) {
             Some(owes) if !complete => *owes = Owes::UnmarkedCopies,
@@ -338,6 +349,9 @@ impl Ledger {
             && self.has_enough_voters()
         {
             recovery.stage = Complete;
+            for &server in recovery.owing.keys().filter(|_| self.opening.is_some()) {
+                self.atlas.set_outlived(server, true);
+            }
         }
         self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
         self.custody.recovery = Some(recovery);
@@ -373,7 +387,7 @@ impl Ledger {
         let overtaken = self.pending.take_id(&id);
         notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
         let (digest, size) = claim.content;
-        let placement = Placement { generation: self.counter_base(), holders };
+        let placement = Placement { generation: self.first_generation(), holders };
         let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
         self.insert(id.clone(), entry, records)?;
         Ok(self.revise(id, entry, claim.holder, kind, records, notices))

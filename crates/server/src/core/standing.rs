@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_store::{Job, Recovered, Standing};
 use chunkcast_wire::{
     ClusterMap, DiskNumber, Founding, Group, GroupId, MapUpdate, Member, Retirement, Run, Seat,
-    Time, Warrant, codec,
+    ServerId, Time, Warrant, codec,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -21,7 +21,7 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
 
 /// Starts a saved map. The first format starts with a 0, and lists the retired runs.
 const MAP_FORMAT: u8 = 3;
-/// It lacks the warrants, which come last.
+/// It lacks the warrants and the outlived servers, which come last.
 const SECOND_MAP_FORMAT: u8 = 2;
 
 pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
@@ -37,11 +37,14 @@ pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
         return codec::decode(map).ok();
     }
     if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
-        return codec::decode(&[map, &codec::encode(&Vec::<Warrant>::new())].concat()).ok();
+        return codec::decode(
+            &[map, &codec::encode(&<(Vec<Warrant>, Vec<ServerId>)>::default())].concat(),
+        )
+        .ok();
     }
     let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
-    let (founding, warrants) = (Some(Founding::LEGACY), Vec::new());
-    Some(MapUpdate { since, version, members, groups, seats, founding, warrants })
+    let (founding, (warrants, outlived)) = (Some(Founding::LEGACY), Default::default());
+    Some(MapUpdate { since, version, members, groups, seats, founding, warrants, outlived })
 }
 
 /// The standing that every working disk should have, and the saving of it.

@@ -1,6 +1,6 @@
 use chunkcast_wire::*;
 
-use crate::{Command, Ledger, MemoryRecords, Notice, Records, oldest_in_feed};
+use crate::{Command, Ledger, MemoryRecords, Notice, Records};
 
 const SERVERS: u16 = 8;
 const UNMARKED: ClaimKind = ClaimKind::Inherited { marked: None, damaged: false };
@@ -32,12 +32,16 @@ impl Log {
 
     /// The successor of a log that committed `old/1` on servers 0, 1 and 2. `heard` are in touch.
     fn successor(heard: std::ops::Range<u16>) -> Log {
+        Log::successor_with(9, heard)
+    }
+
+    fn successor_with(nonce: u16, heard: std::ops::Range<u16>) -> Log {
         let mut log = Log::first(Command::Found);
         for server in 0..3 {
             log.register(server);
             log.claim(server, "old/1", b"old", ClaimKind::Holds);
         }
-        let founding = Founding::first(1).successor(9).unwrap();
+        let founding = Founding::first(1).successor(nonce).unwrap();
         let seed = log.ledger.map().clone().for_successor(founding, ServerId(0));
         log.ledger = log.ledger.into_successor(seed, &mut log.records);
         log.register(0);
@@ -155,7 +159,23 @@ fn generations_and_cursors_start_beyond_the_old_logs() {
     let first = log.ledger.current_placement(inherited).generation;
     let Outcome::Holder { placement, .. } = log.claim(1, "old/1", b"old", MARKED) else { panic!() };
     assert!(first >= 1 << 20 && placement.generation == first + 1);
-    assert_eq!(oldest_in_feed(log.ledger.counters().commits), 1 << 48);
+    assert_eq!(log.ledger.oldest_cursor(), log.ledger.counters().commits);
+    assert!(log.ledger.oldest_cursor() >= 1 << 48);
+}
+
+#[test]
+fn generations_and_cursors_start_beyond_those_of_a_sibling_that_yields() {
+    let reached = |nonce| {
+        let mut log = Log::successor_with(nonce, 0..SERVERS);
+        let start = log.ledger.oldest_cursor();
+        let generations = [0, 1, 2].map(|server| match log.claim(server, "run/1", b"", MARKED) {
+            Outcome::Holder { placement, .. } => placement.generation,
+            other => panic!("{other:?}"),
+        });
+        (generations, start..log.ledger.counters().commits)
+    };
+    let (loser, winner) = (reached(9), reached(10));
+    assert!(loser.0[2] < winner.0[0] && loser.1.end < winner.1.start);
 }
 
 #[test]
@@ -241,7 +261,7 @@ fn an_inherited_retirement_deletes_nothing_once_its_name_has_been_free() {
 
     let founding = log.ledger.founding().unwrap().successor(0).unwrap();
     let seed = log.ledger.map().clone().for_successor(founding, ServerId(0));
-    let next = log.ledger.into_successor(seed, &mut log.records);
+    let next = Ledger::found(seed.clone()).into_successor(seed, &mut MemoryRecords::default());
     assert!(next.inherits_from(ServerId(0)) && !next.inherits_from(ServerId(SERVERS - 1)));
 }
 
