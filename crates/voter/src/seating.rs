@@ -272,9 +272,39 @@ impl Seating {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{ClusterMap, Location};
+    use chunkcast_placement::{Command, MemoryRecords};
+    use chunkcast_wire::{ClusterMap, Location, Registration};
 
     use super::*;
+
+    #[test]
+    fn a_server_wins_no_seat_by_naming_an_empty_rack_as_its_own() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let at = |n| Location { server: ServerId(n), rack: u16::from(n == 5), addr };
+        let servers = [0, 1, 2, 3, 4, 5].map(at);
+        let map = ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId));
+        let mut ledger = Ledger::found(map);
+        for location in servers {
+            let disks = vec![Some(Default::default())];
+            let command =
+                Command::Register(Registration { location, nonce: 1, replaces: 0, disks });
+            ledger.apply(command, &mut MemoryRecords::default(), &mut Vec::new()).unwrap();
+        }
+        let gets_a_seat = |listed_rack: Option<u16>| {
+            let founders = (0..5).map(|n| (ServerId(n), 0));
+            let listed_racks = &founders.chain(listed_rack.map(|it| (ServerId(5), it))).collect();
+            let servers = Servers {
+                is_up: &|_| true,
+                has_room: &|_| true,
+                short_of_space: &[],
+                listed_racks,
+            };
+            let mut seating = Seating::new(SeatId(1), Duration::from_secs(10));
+            let times = [Time::ZERO, Time::ZERO + BETTER_SEAT_STEADY];
+            times.into_iter().any(|now| seating.next_move(now, &ledger, &[], &servers).is_some())
+        };
+        assert_eq!([Some(0), None, Some(1)].map(gets_a_seat), [false, false, true]);
+    }
 
     #[test]
     fn a_learner_that_answers_but_never_catches_up_is_given_up() {
