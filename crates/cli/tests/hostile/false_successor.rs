@@ -45,11 +45,15 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
     let (mut cluster, thief, forged) = announce(1);
     // Servers that follow the map report every copy unasked. Each is told that it is not needed.
     let (end, session) = (Instant::now() + Duration::from_secs(10), 1 << 20);
+    let mut followers = 0;
     while let Ok((stream, message)) = thief.heard.recv_timeout(end - Instant::now()) {
         let status = LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() };
         let pong = Message::Pong { status, majority_age_ms: Some(0) };
         let answers = match message {
-            Message::Attach { .. } => vec![Message::Map(forged.clone()), pong],
+            Message::Attach { .. } => {
+                followers += 1;
+                vec![Message::Map(forged.clone()), pong]
+            }
             Message::Ping | Message::Activate => vec![pong],
             Message::Register(Registration { nonce, disks, .. }) => {
                 let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
@@ -77,6 +81,7 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
         copies >= 2 * FRAMES,
         "the five honest servers have {copies} copies of {FRAMES} frames"
     );
+    assert_eq!(followers, 0, "servers took the thief for a voter");
 }
 
 /// The thief sends its five messages and leaves. The operator does all that the documents offer.

@@ -7,7 +7,7 @@ const THIEF: ServerId = ServerId(5);
 /// `Council::Raft(PeerMessage { from, to, boot, term, body: Body::Removed })`, whose types are
 /// private. The sender's seat is one that was never issued.
 fn removed(seat: SeatId) -> Message {
-    let (version, raft, removed) = (2u8, 3u8, 13u8);
+    let (version, raft, removed) = (3u8, 3u8, 13u8);
     let (from, boot, term) = (SeatId(1000), 1u64, 1u64);
     Message::Council(codec::encode(&(version, raft, from, seat, boot, term, removed)).into())
 }
@@ -32,4 +32,15 @@ fn a_server_that_never_had_a_seat_cannot_unseat_the_voters() {
     let voters = (0..5).filter(has_log).count();
     let write = cluster.put("run/1", b"frame");
     assert!(voters == 5 && write.is_ok(), "{voters} voters are left, and put gives {write:?}");
+
+    // This shows that `removed` is still encoded as voters expect.
+    let key = cluster.file.credential(Role::Server(ServerId(1))).unwrap();
+    let (voter, to) =
+        (Peer::start(&cluster.file, &key, Default::default()), cluster.file.servers[0]);
+    voter.order(move |net| {
+        let stream = net.open(to.voter_addr());
+        net.send(stream, removed(SeatId(1)));
+    });
+    let set_aside = cluster.room.path().join("data/server-0/voter.removed");
+    assert!(within(60, || set_aside.exists()), "a voter's key was not heard either");
 }
