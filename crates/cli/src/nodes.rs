@@ -99,8 +99,9 @@ impl Server {
     pub fn run(self) -> Result<()> {
         let stop = stop_on_signal()?;
         let file = ServerFile::load(self.config.path())?;
-        let open = |path: &Path| {
-            Ok(Arc::new(RealDisk::open(path)?.with_direct_io(!self.no_direct_io)) as Arc<dyn Disk>)
+        let direct_io = !self.no_direct_io;
+        let open = move |path: &Path| {
+            Ok(Arc::new(RealDisk::open(path)?.with_direct_io(direct_io)) as Arc<dyn Disk>)
         };
         Ok(chunkcast_server::run(&ServerFile { trust_disk: self.trust_disk, ..file }, open, stop)?)
     }

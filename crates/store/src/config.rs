@@ -1,6 +1,6 @@
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use chunkcast_wire::{ClusterId, ServerId};
@@ -22,6 +22,7 @@ pub struct StoreConfig {
     pub index_memory_bytes: u64,
     /// How many threads of [`crate::Workers`] may hash and write at once, each to its own segment.
     pub write_lanes: usize,
+    pub pulse: Pulse,
 }
 
 impl StoreConfig {
@@ -36,7 +37,24 @@ impl StoreConfig {
             checkpoint_changes: 16_384,
             index_memory_bytes: 32 << 20,
             write_lanes: 3,
+            pulse: Pulse::default(),
         }
+    }
+}
+
+/// Shows that work whose length grows with the disk, such as opening the store, is not hung. Clones
+/// share it.
+#[derive(Clone, Debug, Default)]
+pub struct Pulse(Arc<AtomicBool>);
+
+impl Pulse {
+    pub fn beat(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    /// Whether the work has advanced since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
     }
 }
 

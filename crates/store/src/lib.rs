@@ -25,7 +25,7 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
-pub use config::{Meter, OpenError, StoreConfig, VoterSpace};
+pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace};
 pub use job::*;
 #[cfg(feature = "faults")]
 pub use rot::rot;

@@ -9,7 +9,7 @@ use chunkcast_wire::{Space, Time};
 /// retirements of short runs.
 const FILL_RATE_WINDOW: Duration = Duration::from_secs(30);
 /// A disk that has neither finished its oldest job in this time, nor advanced, is more than slow.
-const HUNG_AFTER: Duration = Duration::from_secs(60);
+pub const HUNG_AFTER: Duration = Duration::from_secs(60);
 /// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 

@@ -6,6 +6,7 @@
 mod file;
 mod monitor;
 mod note;
+mod opening;
 mod seat;
 
 use std::io;
@@ -27,7 +28,7 @@ pub use self::file::ServerFile;
 use self::monitor::Monitored;
 use self::note::NotePlace;
 use self::seat::SeatHost;
-use crate::core::founding_of;
+use crate::core::{HUNG_AFTER, founding_of};
 use crate::{JobDone, ServerCore, ServerEffect};
 
 /// Within the data folder.
@@ -86,6 +87,8 @@ impl ServerError {
     }
 }
 
+type OpenDisk = dyn Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync;
+
 /// What the calling thread of [`run`] waits for. The core sends a few a second at most.
 enum Event {
     TakeSeat(SeatId, ClusterMap),
@@ -118,7 +121,7 @@ pub fn init(file: &ServerFile) -> Result<(), ServerError> {
 /// [`RealDisk`].
 pub fn run(
     file: &ServerFile,
-    open_disk: impl Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+    open_disk: impl Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync + 'static,
     stop: mpsc::Receiver<()>,
 ) -> Result<(), ServerError> {
     abort_on_panic();
@@ -132,9 +135,10 @@ pub fn run(
     }
     let folder = voter_folder(file)?;
     let streams_max = share_descriptors(file);
-    let parent = seat::open_parent(&folder);
+    let mut parent = seat::open_parent(&folder);
     let voter_space = VoterSpace::default();
-    let stores = open_stores(file, &cluster, &voter_space, &open_disk)?;
+    let open_disk: Arc<OpenDisk> = Arc::new(open_disk);
+    let stores = open_stores(file, &cluster, &voter_space, &open_disk, &mut parent)?;
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
@@ -153,7 +157,7 @@ pub fn run(
         parent,
         streams_max,
         space: if file.voter_data.is_none() { voter_space } else { VoterSpace::default() },
-        open_disk: &open_disk,
+        open_disk: &*open_disk,
         events: events.clone(),
         trust_disk: file.trust_disk,
         note: NotePlace::new(note_folder, cluster.id, file.id),
@@ -213,27 +217,37 @@ fn voter_folder(file: &ServerFile) -> Result<PathBuf, ServerError> {
     Ok(configured)
 }
 
-/// A disk that cannot be read is left out, so long as another can. A mistake in the configuration
+/// A disk that hangs or cannot be read is left out, so long as another can. A mistake in the configuration
 /// is never taken for that: it would start the rebuilding of a whole disk.
 fn open_stores(
     file: &ServerFile,
     cluster: &ClusterFile,
     voter_space: &VoterSpace,
-    open_disk: &dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+    open_disk: &Arc<OpenDisk>,
+    voters_parent: &mut io::Result<OpenFolder>,
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
-    let open = |folder: &PathBuf| {
-        let path = folder.join(CHUNKS_FOLDER);
-        make_private(&path);
-        let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
+    let opener = |folder: &PathBuf| {
+        let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
         let mut config = file.store_config(cluster);
         if *folder == file.data {
             config.voter_space = voter_space.clone();
         }
-        Ok(Store::open(disk, config)?)
+        (config.pulse.clone(), move || {
+            make_private(&path);
+            let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
+            Ok(Store::open(disk, config)?)
+        })
     };
+    let folders = || [&file.data].into_iter().chain(&file.more_data);
+    let opened = opening::open_side_by_side(folders().map(opener).collect(), HUNG_AFTER)?;
     let (mut stores, mut trouble) = (Vec::new(), None);
-    for folder in [&file.data].into_iter().chain(&file.more_data) {
-        match open(folder) {
+    for (folder, opened) in folders().zip(opened) {
+        if opened.is_none() && file.voter_folder().parent() == Some(folder) {
+            // Opening the voter there would hang too.
+            *voters_parent = Err(stopped_answering());
+        }
+        let hung = || ServerError::Folder { path: folder.clone(), error: stopped_answering() };
+        match opened.unwrap_or_else(|| Err(hung())) {
             Ok(store) => stores.push(Some(store)),
             Err(error) if is_failed_disk(&error) => {
                 tracing::error!(folder = %folder.display(), "{error}");
@@ -245,6 +259,10 @@ fn open_stores(
     }
     check_one_lineage(file, &stores)?;
     trouble.filter(|_| stores.iter().all(Option::is_none)).map_or(Ok(stores), Err)
+}
+
+fn stopped_answering() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer")
 }
 
 /// A server answers to one log, which must not get to decide about another log's disk.

@@ -113,8 +113,10 @@ impl Segments {
         meter: Meter,
         unused_file: u32,
     ) -> io::Result<Segments> {
-        let size =
-            |file| Ok((file, disk.open_read_only(&file_name(file), Access::Direct)?.size()?));
+        let size = |file| {
+            config.pulse.beat();
+            Ok((file, disk.open_read_only(&file_name(file), Access::Direct)?.size()?))
+        };
         let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
         Ok(Segments {
             allocator: Arc::new(Mutex::new(Allocator::new(sizes, unused_file))),

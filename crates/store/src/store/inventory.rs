@@ -26,6 +26,7 @@ impl Store {
         }
         // What is gone may have been freed since.
         let is_gone = |Slot { extent, .. }: &Slot| {
+            self.config.pulse.beat();
             short.get(&extent.segment.file).is_some_and(|&size| size < extent.end())
         };
         let Some((_, slot)) = self.index.list_where(None, 1, is_gone)?.pop() else {

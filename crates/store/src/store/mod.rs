@@ -11,7 +11,6 @@ mod write_ahead;
 use std::cell::Cell;
 use std::fmt::Display;
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -27,7 +26,7 @@ use crate::journal::Journal;
 use crate::label::{self, MAP_FILE, SCRUB_CURSOR_FILE};
 use crate::segments::Segments;
 use crate::standing::SavedStanding;
-use crate::{Copy, Done, Failure, Job, Meter, Standing, StoreConfig};
+use crate::{Copy, Done, Failure, Job, Meter, Pulse, Standing, StoreConfig};
 
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
 const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
@@ -51,8 +50,6 @@ pub struct Store {
     maintenance_requested: AtomicBool,
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
-    /// See [`LongJob`].
-    has_advanced: AtomicBool,
     next_file_to_check: AtomicU32,
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
@@ -66,17 +63,17 @@ pub struct Store {
 }
 
 /// Shows that a job which may take minutes is not hung: the next `Measure` tells of each step.
-struct LongJob<'a>(&'a AtomicBool);
+struct LongJob<'a>(&'a Pulse);
 
 impl LongJob<'_> {
     fn advance(&self) {
-        self.0.store(true, Relaxed);
+        self.0.beat();
     }
 }
 
 impl Drop for LongJob<'_> {
     fn drop(&mut self) {
-        self.0.store(false, Relaxed);
+        self.0.take();
     }
 }
 
@@ -227,7 +224,7 @@ impl Store {
                 // What the file system and the voter leave to the store changes without notice.
                 self.request_maintenance();
                 self.check_writable()?;
-                if self.has_advanced.swap(false, Relaxed) {
+                if self.config.pulse.take() {
                     return Ok(Done::Advancing);
                 }
                 self.check_some_files().map_err(|error| self.fail(error))?;
@@ -253,7 +250,7 @@ impl Store {
     }
 
     fn long_job(&self) -> LongJob<'_> {
-        LongJob(&self.has_advanced)
+        LongJob(&self.config.pulse)
     }
 
     fn listed(&self, copies: io::Result<Vec<(Chunk, Slot)>>) -> Outcome {

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::Bytes;
 use chunkcast_disk::{Disk, Table, is_shortage};
 
-use super::{Change, Store};
+use super::{Change, LongJob, Store};
 use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
@@ -27,9 +27,10 @@ impl Store {
     /// Opens the store in a folder, founding it if there is none. A full disk can be opened, and so
     /// can a read-only one.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<(Store, Recovered), OpenError> {
+        let _job = LongJob(&config.pulse);
         match Store::open_writable(disk.clone(), config.clone()) {
             Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
-                Store::open_read_only(disk, config, error)
+                Store::open_read_only(disk, config.clone(), error)
             }
             Ok(store) => store.report(),
             Err(error) => Err(error),
@@ -111,7 +112,6 @@ impl Store {
             history_confirmed: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
-            has_advanced: AtomicBool::new(false),
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
