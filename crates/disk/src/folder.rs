@@ -49,9 +49,14 @@ impl OpenFolder {
         // This comes first, since it is enough by itself.
         rustix::fs::fchmod(&self.handle, Mode::from_raw_mode(PRIVATE_FOLDER))?;
         let mode = Mode::from_raw_mode(PRIVATE_FILE);
+        let is_shared = |name: &OsString| {
+            let stat = rustix::fs::statat(&self.handle, name, AtFlags::empty())?;
+            io::Result::Ok(stat.st_mode & 0o077 != 0)
+        };
         self.entries()?.into_iter().try_for_each(|(name, kind)| match kind {
             FileType::Directory => self.subfolder(name)?.make_private(),
-            FileType::RegularFile => {
+            // A change of mode would tell a voter that its folder has been tampered with.
+            FileType::RegularFile if is_shared(&name)? => {
                 Ok(rustix::fs::chmodat(&self.handle, name, mode, AtFlags::empty())?)
             }
             _ => Ok(()),
