@@ -137,8 +137,20 @@ impl Shelves {
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
+        if outcome == Err(Failure::Full) && self.holds_up_others(disk, tag) {
+            let failure = Failure::Failed("it is too full even for its journal".into());
+            self.disks.entry(disk).and_modify(|health| health.on_failure(&failure));
+        }
         self.drop_broken();
         self.take_outcome(tag, disk, outcome);
+    }
+
+    /// Whether disks that have room must wait until this one has done the job.
+    fn holds_up_others(&self, disk: DiskNumber, tag: u64) -> bool {
+        let job = self.errands.get(&tag).map(|errand| &errand.job);
+        let has_room = |it: &DiskHealth| it.space().is_some() && !it.is_full() && !it.is_broken();
+        matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_)))
+            && self.disks.iter().any(|(&other, health)| other != disk && has_room(health))
     }
 
     pub fn on_tick(&mut self, now: Time) {
@@ -394,6 +406,22 @@ mod tests {
             }
         }
         assert!(matches!(shelves.finished[..], [(1, _, Ok(_))]) && shelves.dropped.is_empty());
+    }
+
+    #[test]
+    fn a_disk_that_is_too_full_to_retire_a_run_is_dropped_if_another_has_room() {
+        for (free_bytes, dropped) in [(0, vec![]), (1 << 30, vec![1])] {
+            let mut shelves = Shelves::new(0..2);
+            shelves.on_tick(Time::ZERO);
+            let space = Space { capacity_bytes: 1 << 30, free_bytes, ..Space::default() };
+            for (tag, ..) in std::mem::take(&mut shelves.to_run) {
+                shelves.on_done(Time::ZERO, tag, Ok(Done::Measured(space)));
+            }
+            let job = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
+            let disk = |disk| if disk == 1 { Err(Failure::Full) } else { Ok(Done::Saved) };
+            let (_, outcome) = run(&mut shelves, job, disk);
+            assert_eq!((outcome.is_ok(), &shelves.dropped), (free_bytes > 0, &dropped));
+        }
     }
 
     #[test]

@@ -311,6 +311,15 @@ impl Index {
         self.page(&range, PAGE_ROWS)
     }
 
+    /// Reads one row at most.
+    pub fn may_have_copy_of(&self, run: &Run) -> io::Result<bool> {
+        if !lock(&self.state).usages.may_hold(run) {
+            return Ok(false);
+        }
+        let first = self.page(&rows::run_range(COPY, run), 1)?;
+        Ok(first.next_key.is_some())
+    }
+
     /// Records that the copies of a [`Index::sweep_page`] are freed.
     pub fn advance_sweep(&self, run: Run, from: &Sweep, next_key: Option<Vec<u8>>) {
         let usages = &mut lock(&self.state).usages;

@@ -24,6 +24,13 @@ pub(crate) enum Entry {
     Recycle(SegmentId),
 }
 
+impl Entry {
+    /// Whether it may use the last pages of a full disk.
+    pub fn is_vital(&self) -> bool {
+        matches!(self, Entry::Identity(_) | Entry::Retire(_) | Entry::Recycle(_))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Page {
     pub number: u64,

@@ -264,3 +264,12 @@ fn a_retirement_frees_nothing_that_a_later_incarnation_stores() {
         assert_eq!((old.read(&store), new.read(&store)), (Err(Failure::Missing), Ok(false)));
     }
 }
+
+#[test]
+fn a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    one(&store, Frame::named("no-run", 1000).keep()).unwrap();
+    disk.set_full(true);
+    (0..300).for_each(|n| assert_eq!(one(&store, retire(&format!("run{n}"))), Ok(Done::Saved)));
+}

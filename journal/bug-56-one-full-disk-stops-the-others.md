@@ -1,0 +1,25 @@
+# One full disk stopped retirements and writes on a server's other disks
+
+## How it showed
+
+`scripts/repro/one-full-disk-stops-the-others`: something else filled one of two disks. After 150 retirements the server freed nothing on the other, and after a restart it took no writes.
+
+## Cause
+
+The journal's spare pages went to whoever came first, and every retirement took one on every disk. A retirement and a session each need every disk.
+
+## Fix
+
+A disk that has nothing of a run writes nothing for it. The last 24 pages are kept for retiring, recycling and identities. A disk that refuses even those is dropped, and still serves reads, if
+another disk has room.
+
+A full disk still cannot bind itself to a new log, so it holds up its server during `recover` until it has room.
+
+## Cost
+
+Notes and frees on a full file system have 24 pages fewer. A retirement has a sync to itself. Neither was measured. No format changed.
+
+## Test
+
+`single_frees_do_not_use_up_the_pages_that_a_retirement_needs`, `a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks`,
+`a_disk_that_is_too_full_to_retire_a_run_is_dropped_if_another_has_room`, and the script.
