@@ -1,6 +1,6 @@
 //! Making a server's disks look like one store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
@@ -12,6 +12,8 @@ type Outcome = Result<Done, Failure>;
 
 /// The server's own tags start at 1.
 const NO_SERVER_JOB: u64 = 0;
+/// Many times what a walk has listed and not yet dealt with.
+const MAX_DUPLICATES: usize = 16_384;
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
@@ -33,6 +35,9 @@ pub struct Shelves {
     /// next tick, so to the server the disk is only slow.
     postponed: Vec<(DiskNumber, u64)>,
     complain_at: Time,
+    /// Chunks that the walk has met on several disks, as after a disk was away. Once the log has
+    /// named one of those disks as a holder, and that disk has noted it, the others free theirs.
+    duplicates: BTreeSet<Chunk>,
     last_tag: u64,
     /// For the shell.
     pub to_run: Vec<(u64, DiskNumber, Job)>,
@@ -49,6 +54,8 @@ struct Errand {
     untried: Vec<DiskNumber>,
     awaited: usize,
     best: Option<(DiskNumber, Outcome)>,
+    /// It was a note, whose outcome stands while the duplicates are freed.
+    is_decided: bool,
 }
 
 impl Shelves {
@@ -61,6 +68,7 @@ impl Shelves {
             open: BTreeMap::new(),
             postponed: Vec::new(),
             complain_at: Time::ZERO,
+            duplicates: BTreeSet::new(),
             last_tag: 0,
             to_run: Vec::new(),
             finished: Vec::new(),
@@ -120,7 +128,8 @@ impl Shelves {
                 | Job::SaveScrubCursor(_)
         );
         let count = if at_once { untried.len() } else { 1 };
-        self.errands.insert(tag, Errand { job, untried, awaited: 0, best: None });
+        self.errands
+            .insert(tag, Errand { job, untried, awaited: 0, best: None, is_decided: false });
         self.go_on(tag, count);
     }
 
@@ -196,7 +205,24 @@ impl Shelves {
     fn take_outcome(&mut self, tag: u64, disk: DiskNumber, outcome: Outcome) {
         let Some(errand) = self.errands.get_mut(&tag) else { return };
         errand.awaited -= 1;
-        if self.disks.contains_key(&disk) || is_read(&errand.job) {
+        if let (Job::Walk { .. }, Some((_, Ok(Done::Listed(earlier)))), Ok(Done::Listed(later))) =
+            (&errand.job, &errand.best, &outcome)
+        {
+            let is_twice =
+                |chunk: &&Chunk| earlier.binary_search_by(|it| it.chunk.cmp(chunk)).is_ok();
+            if self.duplicates.len() >= MAX_DUPLICATES {
+                self.duplicates.clear();
+            }
+            self.duplicates.extend(later.iter().map(|it| &it.chunk).filter(is_twice).cloned());
+        }
+        if let (Job::Note(record), Ok(_)) = (&errand.job, &outcome)
+            && let Some(chunk) = self.duplicates.take(&record.chunk)
+        {
+            errand.job = Job::Free(chunk);
+            errand.untried = self.disks.keys().copied().filter(|&other| other != disk).collect();
+            errand.best = Some((disk, outcome));
+            errand.is_decided = true;
+        } else if !errand.is_decided && (self.disks.contains_key(&disk) || is_read(&errand.job)) {
             if worth(&outcome) == Worth::Final {
                 errand.untried.clear();
             }
@@ -422,6 +448,31 @@ mod tests {
             let (_, outcome) = run(&mut shelves, job, disk);
             assert_eq!((outcome.is_ok(), &shelves.dropped), (free_bytes > 0, &dropped));
         }
+    }
+
+    #[test]
+    fn a_chunk_that_lies_on_two_disks_stays_only_on_the_one_that_notes_it() {
+        let mut shelves = Shelves::new(0..2);
+        let listed = |disk| {
+            let held = (0..=usize::from(disk)).map(|n| Copy { chunk: chunk(n), noted: None });
+            Ok(Done::Listed(held.collect()))
+        };
+        drop(run(&mut shelves, Job::Walk { after: None, limit: 9, begins: true }, listed));
+        let mut note_on_1 = |index, outcome: Outcome| {
+            let record = chunkcast_wire::Record::new(chunk(index), crate::core::tests::placement());
+            shelves.submit(1, Some(1), Job::Note(record));
+            let mut others = Vec::new();
+            while let Some((tag, disk, job)) = shelves.to_run.pop() {
+                let result = if disk == 1 { outcome.clone() } else { Err(Failure::Full) };
+                others.extend((!matches!(job, Job::Note(_))).then_some((disk, job)));
+                shelves.on_done(Time::ZERO, tag, result);
+            }
+            assert_eq!(std::mem::take(&mut shelves.finished), [(1, 1, outcome)]);
+            others
+        };
+        assert_eq!(note_on_1(1, Ok(Done::Saved)), []);
+        assert_eq!(note_on_1(0, Err(Failure::Missing)), []);
+        assert_eq!(note_on_1(0, Ok(Done::Saved)), [(0, Job::Free(chunk(0)))]);
     }
 
     #[test]
