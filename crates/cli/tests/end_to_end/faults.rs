@@ -163,15 +163,17 @@ fn a_voter_that_meets_rot_in_its_table_is_replaced() {
     let lab = Lab::up("--servers 7 --repair-after 600");
     fs::create_dir(lab.dir().join("frames")).unwrap();
     (0..2000).for_each(|n| fs::write(lab.dir().join(format!("frames/{n}")), "frame").unwrap());
-    lab.run("put run/ frames").ok();
     // The ledger comes first in a file and the index last. Without either, the voter would not start.
     let tables = lab.data("server:0").join("voter/placements-a.table/tables");
     let is_large =
         |path: &std::path::PathBuf| fs::read(path).is_ok_and(|bytes| bytes.len() > 100_000);
-    let mut file = None;
+    // A checkpoint may split the records over small files. With more of them, those are merged.
+    let mut puts = 0;
     eventually("the records reached the table", || {
-        file = fs::read_dir(&tables).unwrap().map(|it| it.unwrap().path()).find(is_large);
-        file.is_some()
+        lab.run(&format!("put run/{puts}/ frames")).ok();
+        puts += 1;
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        fs::read_dir(&tables).unwrap().any(|it| is_large(&it.unwrap().path()))
     });
     lab.kill("server:0");
     for path in fs::read_dir(&tables).unwrap().map(|it| it.unwrap().path()).filter(is_large) {
@@ -188,5 +190,5 @@ fn a_voter_that_meets_rot_in_its_table_is_replaced() {
         let voters: Vec<_> = lab.servers().into_iter().filter(|it| it["voter"] == true).collect();
         voters.len() == 5 && voters.iter().all(|it| it["name"] != "server:0")
     });
-    assert_eq!(lab.run("ls run/").ok().text().lines().count(), 2000);
+    assert_eq!(lab.run("ls run/").ok().text().lines().count(), 2000 * puts);
 }
