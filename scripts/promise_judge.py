@@ -228,9 +228,9 @@ class Judge:
         }
         return 3 * sum(sizes.values()) > self.record.room / 2
 
-    def may_hear_late(self, call, since):
+    def may_hear_late(self, call, holder, since):
         """A paused writer, or one behind a slow link, may hear after `since` what was said long before."""
-        slowed = {"pause": {call.host}, "slow_link": {call.host, *call.holders}}
+        slowed = {"pause": {call.host}, "slow_link": {call.host, holder}}
         return any(
             slowed.get(it.kind, set()) & set(it.targets)
             and it.start <= call.end
@@ -329,8 +329,9 @@ class Judge:
         is_retry = known_since < call.start
         self.seen["acknowledged retries"] += is_retry
         lately = max(call.start, call.end - HEARD_WITHIN_S)
-        heard_since = call.start if self.may_hear_late(call, lately) else lately
-        dead = self.surely_away(call.holders, call.host, heard_since, call.end)
+        dead = self.surely_away(call.holders, call.host, call.start, call.end)
+        prompt = [it for it in call.holders if not self.may_hear_late(call, it, lately)]
+        dead |= self.surely_away(prompt, call.host, lately, call.end)
         self.expect(
             not dead, f"{2 if is_retry else 1}: an acknowledgement names living holders", (dead, call)
         )
