@@ -18,10 +18,11 @@ Every write ends with the same roll call (`client/src/core/roll_call.rs`), so th
 - It begins when the placement is known, and counts nothing from before. So all three holders had their copies at one moment of the call, whatever any clock says.
 - A holder counts by its verdict, or by `Verified`. Once it has verified its copy for this write, `Noted` is enough, so a write also ends on slow disks.
 - A holder that confirmed over 500 ms ago, or two of its round trips, is asked again.
+- A writer that has stood still for a second does not count the verdicts that waited in its socket, and asks afresh.
 - A holder that is silent, has no copy, cannot note the commit or needs over 2 s is replaced. With no third server the write fails.
 - Each holder is asked at its own pace, and not while its window of questions is full. The first version asked at the pace of the usual server, and gave up holders behind slow links.
 
-What remains is a holder that dies after its last word, while that is on its way or the writer is paused. It is then one of the two failures that the chunk survives.
+What remains is a holder that dies after its last word, while that is on its way, or while the writer is paused with the answers to its last questions in hand. It is then one of the two failures that the chunk survives.
 
 ## Cost
 
@@ -39,7 +40,8 @@ that includes other changes to the transport. Real processes were not measured.
 
 ## Test
 
-`a_write_is_never_acknowledged_with_a_holder_that_is_silent_or_lacks_its_copy_or_its_note`, `holders_that_confirmed_long_before_the_last_are_asked_again` and
+`a_write_is_never_acknowledged_with_a_holder_that_is_silent_or_lacks_its_copy_or_its_note`, `holders_that_confirmed_long_before_the_last_are_asked_again`,
+`a_writer_that_wakes_does_not_count_the_verdicts_that_waited_for_it` and
 `a_retry_counts_only_the_holders_that_have_verified_their_copies`. The flaws `first-attempt-trusts-silent-holders` and `confirmations-never-age` take the fix out.
 
 The checker had no rule for first attempts, and counted no killed server as down. *holders-live* now demands that no holder was down for the whole call, or for its last 2 s.

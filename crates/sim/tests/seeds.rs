@@ -389,6 +389,33 @@ fn a_write_that_is_acknowledged_with_a_long_dead_holder_is_caught() {
     is_caught_in(A_CLAIM_OUTLIVES_ITS_SERVER, Transport::Fanout, flaw, Rule::HoldersLive);
 }
 
+/// Verdicts reach the writer's socket while it is paused. Two of their senders die before it wakes.
+const HOLDERS_DIE_WHILE_THE_WRITER_IS_PAUSED: &str = r#"
+duration_s = 2
+drain_s = 15
+cluster = { servers = 7, repair_after_s = 600 }
+fabric.delay_us = 2000
+writers = { count = 1, chunks_per_s = 500, sizes = [[1000, 1]] }
+fault = [
+    { at_s = 0.5, for_s = 3, kind = "pause", target = "writer:0" },
+    { at_s = 1, for_s = 9, kind = "kill", target = "server:5,server:6" },
+]"#;
+
+#[test]
+fn a_writer_that_wakes_does_not_count_the_verdicts_that_waited_for_it() {
+    for seed in 1..=4 {
+        let settings = [format!("seed={seed}")];
+        let workload = Workload::parse(HOLDERS_DIE_WHILE_THE_WRITER_IS_PAUSED, &settings).unwrap();
+        let (report, history) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
+        let dead = history.faults[1].start_ns..history.faults[1].end_ns.unwrap();
+        let wrong = history.ops.iter().filter(|op| dead.contains(&op.return_ns)).find(
+            |op| matches!(&op.outcome, Outcome::Acked(it) if it.holders.iter().any(|&at| at >= 5)),
+        );
+        assert_eq!(wrong, None, "with seed {seed}");
+    }
+}
+
 /// The server is cut off between its claims and their verdicts, and the reader with it.
 const A_HOLDER_IS_CUT_OFF_UNDER_LOAD: &str = r#"
 duration_s = 4

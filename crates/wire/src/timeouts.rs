@@ -280,6 +280,8 @@ pub const HOLDER_CONFIRMATION: Duration = ms(2000);
 /// A holder's word that it has the chunk counts for this long, or for two round trips if those take
 /// longer. If the write is still waiting for another holder then, it is asked again.
 pub const CONFIRMATION_LIFE: Duration = ms(500);
+/// A writer that has stood still for this long asks the holders of its open writes afresh.
+pub const CLIENT_STALLED: Duration = ms(1000);
 
 /// A writer asks about each open transfer at least this often.
 pub const TRANSFER_KEEPALIVE: Duration = ms(500);

@@ -64,6 +64,7 @@ pub struct ClientCore {
     /// Calls to look at, and when. Looking at one too often does no harm.
     agenda: BTreeSet<(Time, u64)>,
     review_at: Time,
+    polled_at: Time,
     /// The route and map version at the last review.
     reviewed: (u64, u64),
     had_leader: bool,
@@ -155,6 +156,7 @@ impl ClientCore {
             by_id: BTreeSet::new(),
             agenda: BTreeSet::new(),
             review_at: now,
+            polled_at: now,
             reviewed: (0, 0),
             had_leader: false,
         }
@@ -238,6 +240,20 @@ impl ClientCore {
         for token in in_run.map(|&(_, token)| token).collect::<Vec<_>>() {
             if let Some(Task::Put(put)) = self.stir(token) {
                 put.on_retired();
+            }
+        }
+    }
+
+    /// A client with open calls is polled every [`REVIEW_EVERY`], unless its process is paused.
+    fn notice_stall(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.polled_at, now) < timeouts::CLIENT_STALLED {
+            return;
+        }
+        for (&token, open) in &mut self.calls {
+            if let Task::Put(put) = &mut open.task
+                && self.sender.is_open(token)
+            {
+                put.on_client_stalled(now);
             }
         }
     }
@@ -433,6 +449,7 @@ impl Core for ClientCore {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<Finished>) -> Time {
+        self.notice_stall(now);
         if self.open_writes > 0 {
             self.attachment.note_writing(now);
         }
