@@ -114,6 +114,9 @@ pub struct LeaderStatus {
     pub losses: u32,
     /// There is no leader for the reason of [`ClusterStatus::awaited_voters`].
     pub awaits_voters: bool,
+    /// The log is new, and waits to hear from servers that may be following another. It takes no
+    /// unknown ID, and its placements are not the last word.
+    pub shut: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -178,6 +178,9 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
     lab.run("get run/99 --timeout 2").exits(4);
+    lab.feed("put run/98 - --timeout 2", b"frame").exits(4);
+    // The old log still confirms its own placements.
+    assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
 
     lab.run("dev heal .").ok();
     lab.await_status("they have joined the successor", |status| {

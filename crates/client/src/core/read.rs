@@ -144,7 +144,8 @@ impl Read {
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if !self.wants_bytes => {
-                Ending::Now(Ok(Answer::Located(Located { record, confirmed: true })))
+                let confirmed = !means.attachment.status().shut;
+                Ending::Now(Ok(Answer::Located(Located { record, confirmed })))
             }
             state if turn.now >= turn.deadline => {
                 let has_leader = means.attachment.leaderless_for(turn.now).is_zero();

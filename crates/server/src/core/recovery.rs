@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    Location, MAX_STEP_SERVERS, MapUpdate, Member, Message, NetOut, RecoveryReply, RecoveryRequest,
+    Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, RecoveryReply, RecoveryRequest,
     Refusal, Reply, ServerId, StreamId, Time,
 };
 
@@ -170,7 +170,7 @@ impl ServerCore {
         {
             self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
             let complete = !self.copies.has_unsettled_inherited();
-            let strangers = self.strangers().take(MAX_STEP_SERVERS).collect();
+            let strangers = self.strangers().take(MAX_STRANGERS).collect();
             net.send(route, Message::Reported { session, complete, strangers });
         }
     }

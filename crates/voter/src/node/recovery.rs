@@ -3,9 +3,8 @@
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Location, MAX_PAGE_RETIREMENTS, MAX_STEP_SERVERS, Message, NetOut, RecoveryReply,
-    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session,
-    StreamId, Time,
+    Location, MAX_PAGE_RETIREMENTS, MAX_STRANGERS, Message, NetOut, RecoveryReply, RecoveryRequest,
+    RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -90,7 +89,7 @@ impl VoterCore {
         if ledger.session(server).0 != session {
             return;
         }
-        strangers.truncate(MAX_STEP_SERVERS);
+        strangers.truncate(MAX_STRANGERS);
         let introduction = RecoveryStep::Introduce(strangers);
         if ledger.owes_report(server) && !ledger.has_taken_step(&introduction) {
             self.intake.push(&Command::Recover(introduction));
