@@ -74,7 +74,7 @@ impl Recover {
         let live = block_on(client.status()).ok().filter(|status| {
             status.leader.is_some() && status.custody.founding == Some(census.founding)
         });
-        let live = live.filter(|_| !self.force);
+        let live = live.filter(|it| !self.force && !it.custody.history.needs_recovery());
         let doubt = match self.servers {
             Some(_) => Some(false),
             None => (live.is_none() && self.may_lack_servers(&census)).then_some(true),
@@ -84,6 +84,9 @@ impl Recover {
             Some(status) if status.custody.recovery.is_some() || !self.lost.is_empty() => {
                 output::note("The log has a leader; carrying on with it");
                 (census.founding, census.servers.keys().copied().collect())
+            }
+            Some(status) if !status.custody.history.awaited.is_empty() => {
+                return Err(Error::Unavailable).context(awaiting(&status));
             }
             Some(_) => {
                 return Err(bad_input(
@@ -285,6 +288,11 @@ fn stopped_servers(status: &ClusterStatus) -> Vec<ServerId> {
     }
 }
 
+fn awaiting(status: &ClusterStatus) -> String {
+    let awaited = output::list(&status.custody.history.awaited);
+    format!("the log waits to hear from {awaited}; start them, or repeat this with --lost")
+}
+
 fn progress(status: &ClusterStatus) -> Result<(), String> {
     let up = status.servers.iter().filter(|it| it.up);
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
@@ -292,6 +300,7 @@ fn progress(status: &ClusterStatus) -> Result<(), String> {
     let up = up.filter(|it| it.member.could_vote()).count();
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
     match &status.custody.recovery {
+        _ if !status.custody.history.awaited.is_empty() => Err(awaiting(status)),
         Some(_) if reporting > 0 => Err(format!(
             "{} chunks so far; {reporting} servers are still verifying and reporting their copies",
             HumanCount(status.chunks),

@@ -88,6 +88,8 @@ fn health(status: &ClusterStatus) -> &'static str {
     let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
         _ if status.leader.is_none() => "no-majority",
+        _ if status.custody.history.needs_recovery() => "log-went-back",
+        _ if !status.custody.history.awaited.is_empty() => "awaiting-servers",
         _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
         _ if !status.custody.unheard.is_empty() => "founding",

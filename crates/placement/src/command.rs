@@ -2,8 +2,8 @@
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, Outcome, RecoveryStep, Registration, Retirable,
-    Retirement, Run, ServerId, Session, Warrant,
+    Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, RecoveryStep, Registration,
+    Retirable, Retirement, Run, ServerId, Session, Warrant,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,17 @@ pub enum Command {
     /// `Retire`, for a retirement that an earlier log committed. It does nothing if it would delete
     /// a chunk of a log that is open, which may have been acknowledged while the name was free.
     Inherit(Retirement),
+    /// A leader's first command, which begins an epoch of this name. It begins another whenever it
+    /// hears of a voter's doubt: a random number that stands for a start on disks that may be old.
+    Begin {
+        epoch: u64,
+        doubts: Vec<u64>,
+    },
+    /// The newest entry that this server has heard of.
+    Shown {
+        server: ServerId,
+        position: Option<LogPosition>,
+    },
 }
 
 impl Command {

@@ -1,6 +1,7 @@
 //! The rule itself.
 
 mod custody;
+mod history;
 mod opening;
 mod recovery;
 mod retiring;
@@ -16,6 +17,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::custody::Custody;
+use self::history::History;
 use self::opening::Opening;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
@@ -64,6 +66,7 @@ pub struct Ledger {
     /// They expire as pending claims do.
     cleared: BTreeMap<(ChunkId, ServerId, Suspicion), u64>,
     opening: Option<Opening>,
+    history: History,
 }
 
 impl Ledger {
@@ -84,6 +87,7 @@ impl Ledger {
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
             opening: None,
+            history: History::default(),
         }
     }
 
@@ -104,6 +108,7 @@ impl Ledger {
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
             opening: None,
+            history: History::default(),
         }
     }
 
@@ -123,6 +128,7 @@ impl Ledger {
             replaced: old.replaced,
             cleared: old.cleared,
             opening: None,
+            history: History::default(),
         }
     }
 
@@ -163,8 +169,9 @@ impl Ledger {
 
     /// Whether [`Command::Expire`] would release anything.
     pub fn has_pending_through(&self, index: u64) -> bool {
-        self.pending.claims().any(|claim| claim.index <= index)
-            || self.cleared.values().any(|&cleared_at| cleared_at <= index)
+        !self.is_in_doubt()
+            && (self.pending.claims().any(|claim| claim.index <= index)
+                || self.cleared.values().any(|&cleared_at| cleared_at <= index))
     }
 
     /// A server's newest session, and whether it is still open.
@@ -216,7 +223,12 @@ impl Ledger {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
+        if !matches!(command, Command::Begin { .. }) {
+            self.history.on_command(self.index);
+        }
         match command {
+            Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
+            Command::Shown { server, position } => self.on_shown(server, position),
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
             Command::Register(_)
@@ -244,6 +256,7 @@ impl Ledger {
                     self.silences.retain(|_, millis| *millis > 0);
                 }
             }
+            Command::Expire { .. } if self.is_in_doubt() => {}
             Command::Expire { through } => {
                 self.cleared.retain(|_, cleared_at| *cleared_at > through);
                 let expired = self.pending.take(|claim| claim.index <= through);
@@ -350,7 +363,13 @@ impl Ledger {
         let holder = Holder { server, incarnation };
         account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
+        let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
         for Claim { number, chunk, kind } in claims {
+            if in_doubt {
+                let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+                notices.push(Notice::Outcome { server, session, number, outcome });
+                continue;
+            }
             let replaced_copy = self.take_replaced(server, &chunk);
             let Chunk { id, digest, size } = chunk;
             let content = (digest, size);
@@ -392,6 +411,29 @@ impl Ledger {
             notices.push(tell(&claim, outcome));
         }
         Ok(())
+    }
+
+    /// A log that may have lost commits only repeats to a holder what it has decided before.
+    fn outcome_in_doubt(
+        &self,
+        chunk: &Chunk,
+        claimant: Holder,
+        kind: ClaimKind,
+        records: &mut impl Records,
+    ) -> io::Result<Outcome> {
+        if kind.is_damaged() || records.is_retired(chunk.id.as_str())? {
+            return Ok(Outcome::Pending);
+        }
+        let held = records.get(&chunk.id)?.filter(|entry| {
+            (entry.digest, entry.size) == (chunk.digest, chunk.size)
+                && entry.placement.holders.contains(&claimant)
+                && entry.damaged == 0
+        });
+        Ok(held.map_or(Outcome::Pending, |entry| Outcome::Holder {
+            placement: self.current_placement(entry.placement),
+            whole: entry.is_whole(self.map()),
+            existing: true,
+        }))
     }
 
     fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {

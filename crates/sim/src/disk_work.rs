@@ -53,6 +53,8 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
     match job {
         Job::Keep { .. } | Job::WriteAhead { .. } => (KEEPS, job.new_bytes() as u64),
         Job::Note(_)
+        | Job::NoteAt(..)
+        | Job::SavePosition(_)
         | Job::Free(_)
         | Job::Retire(_)
         | Job::SaveIdentity(_)

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use chunkcast_lab::{Payload, mix};
 use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered, Standing};
 use chunkcast_wire::{
-    Assembler, Assembly, Chunk, ChunkId, Digest, MAX_CHUNK_BYTES, Mark, Placement, Record, Space,
+    Assembler, Assembly, Chunk, ChunkId, Digest, LogPosition, MAX_CHUNK_BYTES, Mark, Placement,
+    Record, Space,
 };
 
 /// What the real store rounds a record up to, header included.
@@ -68,6 +69,7 @@ pub struct HollowStore {
     walk_began_at: u64,
     map: Option<Bytes>,
     standing: Standing,
+    position: Option<LogPosition>,
 }
 
 impl HollowStore {
@@ -81,6 +83,7 @@ impl HollowStore {
             mark: self.mark(),
             map,
             standing: self.standing,
+            position: self.position,
             undecided,
             read_only: false,
         }
@@ -116,6 +119,14 @@ impl HollowStore {
             Job::Note(Record { chunk, placement, .. }) => {
                 self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);
                 *bytes_written += RECORD_BYTES;
+                Ok(Done::Saved)
+            }
+            Job::NoteAt(record, position) => {
+                self.position = Some(position);
+                self.run(Job::Note(record), capacity, bytes_written)
+            }
+            Job::SavePosition(position) => {
+                self.position = Some(position);
                 Ok(Done::Saved)
             }
             Job::Free(chunk) => {

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ArchivePage, Chunk, ChunkId, Incarnation, Mark, Placement, Record, Retirement, Run, Session,
-    Space,
+    ArchivePage, Chunk, ChunkId, Incarnation, LogPosition, Mark, Placement, Record, Retirement,
+    Run, Session, Space,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,11 @@ pub enum Job {
     Verify(Chunk),
     /// Durably notes that the copy is committed. Ends in [`Done::Saved`].
     Note(Record),
+    /// A `Note` and a `SavePosition`, of which the note is never durable alone.
+    NoteAt(Record, LogPosition),
+    /// Durably replaces the newest entry of the log that this disk knows of. These and `NoteAt` jobs
+    /// take effect in the order in which they are given. Ends in [`Done::Saved`].
+    SavePosition(LogPosition),
     /// Durably forgets the copy, and gives its space back. Ends in [`Done::Freed`].
     Free(Chunk),
     /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
@@ -147,6 +152,7 @@ pub struct Recovered {
     pub map: Option<Bytes>,
     pub scrub_cursor: Option<Chunk>,
     pub standing: Standing,
+    pub position: Option<LogPosition>,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,
     /// The file system is read-only. The store serves its copies, and every change fails.

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
-    Addr, ClusterStatus, Founding, Message, Record, Retirement, SeatId, ServerId, Space, Warrant,
-    codec,
+    Addr, ClusterStatus, Founding, Message, Record, Retirement, SeatId, ServerId, Session, Space,
+    Warrant, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +82,12 @@ pub(crate) enum Council {
     Belongs(Allegiance),
     /// On each tick for as long as it is true: the sender cannot recover while these are silent.
     Awaiting(Vec<ServerId>),
+
+    /// `Raft`, from a voter that has these doubts about the log.
+    RaftInDoubt(Vec<u64>, PeerMessage),
+    /// To the leader, on each tick and when one changes: the sessions of attached servers. `None`
+    /// if the process has none, or has just gone.
+    Sessions(Vec<(ServerId, Option<Session>)>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -98,8 +104,11 @@ pub(crate) enum Allegiance {
 impl Council {
     pub fn lane(&self) -> Lane {
         match self {
-            Council::Raft(message) if !message.is_append() => Lane::Control,
+            Council::Raft(message) | Council::RaftInDoubt(_, message) if !message.is_append() => {
+                Lane::Control
+            }
             Council::Alive { .. }
+            | Council::Sessions(_)
             | Council::ShortOfSpace
             | Council::HasRoom
             | Council::Awaiting(_)

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_placement::{Atlas, Notice};
+use chunkcast_placement::{Atlas, Ledger, Notice};
 use chunkcast_wire::{
-    Chunk, Founding, KeyFingerprint, LeaderStatus, Message, NetOut, Outcome, Role, ServerId,
-    Session, StreamId, Time, timeouts,
+    Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, Message, NetOut, Outcome, Role,
+    ServerId, Session, StreamId, Time, timeouts,
 };
 
 use crate::council::Allegiance;
@@ -27,6 +27,15 @@ struct Guest {
     active: bool,
     /// Of a voter, once it has said.
     allegiance: Option<Allegiance>,
+    /// What a server has said of itself since it last became active.
+    shown: Option<Shown>,
+}
+
+struct Shown {
+    session: Option<Session>,
+    position: Option<LogPosition>,
+    /// The log's position when the server was last told of it.
+    told: Option<LogPosition>,
 }
 
 #[derive(Default)]
@@ -37,6 +46,8 @@ pub(crate) struct Guests {
     /// Gathered during one turn, to leave as one message for each server.
     outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
     replaced: BTreeMap<ServerId, Vec<Chunk>>,
+    /// These leave before the outcomes.
+    positions: BTreeMap<ServerId, Vec<LogPosition>>,
     /// The number of pings that each stream has sent during this turn.
     owed_pongs: BTreeMap<StreamId, usize>,
     status: LeaderStatus,
@@ -66,6 +77,7 @@ impl Guests {
                     founding: None,
                     active: false,
                     allegiance: None,
+                    shown: None,
                 },
             );
         } else {
@@ -73,12 +85,11 @@ impl Guests {
         }
     }
 
-    pub fn leave(&mut self, stream: StreamId) {
-        if let Some(Guest { role: Role::Server(server), .. }) = self.streams.remove(&stream)
-            && self.servers.get(&server) == Some(&stream)
-        {
-            self.servers.remove(&server);
-        }
+    /// Returns the server that was using the stream, if one was.
+    pub fn leave(&mut self, stream: StreamId) -> Option<ServerId> {
+        let Role::Server(server) = self.streams.remove(&stream)?.role else { return None };
+        let was_in_use = self.servers.get(&server) == Some(&stream);
+        was_in_use.then(|| self.servers.remove(&server)).and(Some(server))
     }
 
     pub fn expel(&mut self, stream: StreamId, net: &mut NetOut) {
@@ -123,6 +134,7 @@ impl Guests {
     pub fn set_active(&mut self, stream: StreamId, active: bool) {
         let Some(guest) = self.streams.get_mut(&stream) else { return };
         guest.active = active && guest.map_version.is_some();
+        guest.shown.take_if(|_| !active);
         let Role::Server(server) = guest.role else { return };
         if guest.active {
             self.servers.insert(server, stream);
@@ -147,6 +159,37 @@ impl Guests {
             .collect()
     }
 
+    pub fn on_progress(
+        &mut self,
+        stream: StreamId,
+        session: Option<Session>,
+        position: Option<LogPosition>,
+    ) {
+        if let Some(guest) = self.streams.get_mut(&stream) {
+            guest.shown = Some(Shown { session, position, told: None });
+        }
+    }
+
+    /// The session of the process at the other end.
+    pub fn session_on(&self, stream: StreamId) -> Option<Session> {
+        self.streams.get(&stream)?.shown.as_ref()?.session
+    }
+
+    pub fn session_of(&self, server: ServerId) -> Option<Session> {
+        self.session_on(*self.servers.get(&server)?)
+    }
+
+    /// Has the server told how far the log has come, before it is told anything else.
+    pub fn update_position(&mut self, server: ServerId, ledger: &Ledger) {
+        let guest = self.servers.get(&server).and_then(|stream| self.streams.get_mut(stream));
+        if let Some(shown) = guest.and_then(|guest| guest.shown.as_mut())
+            && shown.told != ledger.position()
+        {
+            shown.told = ledger.position();
+            self.positions.insert(server, ledger.positions_from(shown.position));
+        }
+    }
+
     /// In order.
     pub fn attached_servers(&self) -> Vec<ServerId> {
         self.servers.keys().copied().collect()
@@ -161,12 +204,13 @@ impl Guests {
     }
 
     /// Passes a decision on, if its server is attached here.
-    pub fn notify(&mut self, notice: Notice, atlas: &Atlas, net: &mut NetOut) {
+    pub fn notify(&mut self, notice: Notice, ledger: &Ledger, net: &mut NetOut) {
         match notice {
             Notice::Outcome { server, session, number, outcome } => {
                 if !self.servers.contains_key(&server) {
                     return;
                 }
+                self.update_position(server, ledger);
                 if self.outcomes.get(&server).is_some_and(|(open, _)| *open != session) {
                     self.send_outcomes(server, net);
                 }
@@ -175,8 +219,9 @@ impl Guests {
             }
             Notice::Admitted { server, nonce, admission } => {
                 if let Some(&stream) = self.servers.get(&server) {
-                    self.update_map(stream, atlas, net);
+                    self.update_map(stream, ledger.atlas(), net);
                 }
+                self.update_position(server, ledger);
                 self.tell(server, Message::Admitted { nonce, admission }, net);
             }
             Notice::SessionEnded { server, session } => {
@@ -199,6 +244,11 @@ impl Guests {
     }
 
     fn send_outcomes(&mut self, server: ServerId, net: &mut NetOut) {
+        if let Some(positions) = self.positions.remove(&server).filter(|it| !it.is_empty())
+            && let Some(&stream) = self.servers.get(&server)
+        {
+            net.send(stream, Message::Positions(positions));
+        }
         if let Some((session, outcomes)) = self.outcomes.remove(&server)
             && let Some(&stream) = self.servers.get(&server)
         {
@@ -249,7 +299,7 @@ impl Guests {
                 self.attached().into_iter().for_each(|stream| self.update_map(stream, atlas, net));
             }
         }
-        while let Some(&server) = self.outcomes.keys().next() {
+        while let Some(&server) = self.outcomes.keys().chain(self.positions.keys()).next() {
             self.send_outcomes(server, net);
         }
         for (server, chunks) in std::mem::take(&mut self.replaced) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use chunkcast_placement::Ledger;
 use chunkcast_wire::timeouts::{SERVER_CHANGES_VOTER, SERVER_UP};
-use chunkcast_wire::{ServerId, Time};
+use chunkcast_wire::{ServerId, Session, Time};
 
 pub(crate) struct Liveness {
     /// No silence counts from before this: when the leader began to listen without a break.
@@ -24,12 +24,14 @@ pub(crate) struct Liveness {
     reports: BTreeMap<ServerId, Time>,
     /// When each server last registered, which is a sign of life too.
     admissions: BTreeMap<ServerId, Time>,
+    /// The session of each server's process, and the voter that reported it.
+    sessions: BTreeMap<ServerId, (Session, ServerId)>,
 }
 
 impl Liveness {
     pub fn new(now: Time) -> Liveness {
-        let (sightings, reports, admissions) = Default::default();
-        Liveness { since: now, inherited: None, sightings, reports, admissions }
+        let (sightings, reports, admissions, sessions) = Default::default();
+        Liveness { since: now, inherited: None, sightings, reports, admissions, sessions }
     }
 
     /// Takes over the silences in the log, once. Call it only when the ledger is current.
@@ -46,6 +48,25 @@ impl Liveness {
     pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
         self.reports.insert(voter, now);
         self.sightings.extend(servers.iter().map(|&server| (server, (now, voter))));
+    }
+
+    pub fn on_sessions(&mut self, voter: ServerId, sessions: &[(ServerId, Option<Session>)]) {
+        for &(server, session) in sessions {
+            match session {
+                Some(session) => self.sessions.insert(server, (session, voter)),
+                None => self.sessions.remove(&server),
+            };
+        }
+    }
+
+    /// It cannot say any more which of its servers have gone.
+    pub fn on_voter_lost(&mut self, voter: ServerId) {
+        self.sessions.retain(|_, (_, reporter)| *reporter != voter);
+    }
+
+    /// The session of the process that is up under this name.
+    pub fn session(&self, now: Time, server: ServerId) -> Option<Session> {
+        self.route(now, server).and(self.sessions.get(&server)).map(|&(session, _)| session)
     }
 
     pub fn on_admitted(&mut self, now: Time, server: ServerId) {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RecoveryStatus, ServerId};
+use crate::{HistoryStatus, RecoveryStatus, ServerId};
 
 /// Names one placement log, from its first entry on.
 ///
@@ -63,6 +63,7 @@ pub struct CustodyStatus {
     /// For a log that `init` made: the servers of the cluster file that it has not heard from, for
     /// as long as it refuses unknown IDs because of them.
     pub unheard: Vec<ServerId>,
+    pub history: HistoryStatus,
 }
 
 #[cfg(test)]

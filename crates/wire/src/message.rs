@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, MapUpdate, Member,
-    Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement, Run,
-    RunPage, Seat, ServerId, Session, Space, Vitals,
+    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition, MapUpdate,
+    Member, Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement,
+    Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -97,6 +97,16 @@ pub enum Message {
     /// From a server that has a seat by the map, to each voter that has no leader: its folder holds
     /// no voter, so there is no use in waiting for one.
     SeatIsEmpty,
+    /// From a server, whenever its route to the log, its session or its position's epoch changes.
+    Progress(ServerProgress),
+    /// To a server, before the decisions that they cover: entries of the log, the newest last. The
+    /// server moves on to that one only if one of them covers its own position.
+    Positions(Vec<LogPosition>),
+    /// Answers the `Progress` with this number: the log has had later claims in that session, so the
+    /// server was resumed from a snapshot of its memory.
+    WentBack {
+        number: u64,
+    },
 }
 
 /// How a voter sees the log.
@@ -109,6 +119,8 @@ pub struct LeaderStatus {
     pub overloaded: bool,
     /// The voters' disks are nearly full. Servers refuse new writes for want of space.
     pub full: bool,
+    /// The log may have lost commits. Servers refuse writes as unavailable.
+    pub in_doubt: bool,
     /// Rises whenever this voter may have lost a command or skipped an outcome for any other reason
     /// than a new leader. A voter never loses either silently, so nobody repeats them on a timer.
     pub losses: u32,

@@ -1,6 +1,8 @@
 //! The part of `status` about data that the log cannot account for.
 
-use chunkcast_wire::{ClusterStatus, CustodyStatus, RecoveryStage, RecoveryStatus, ServerId};
+use chunkcast_wire::{
+    ClusterStatus, CustodyStatus, HistoryStatus, RecoveryStage, RecoveryStatus, ServerId,
+};
 use indicatif::HumanCount;
 use serde_json::json;
 
@@ -73,6 +75,27 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
 pub fn lines(cluster: &ClusterStatus) -> String {
     let (status, mut lines) = (&cluster.custody, Vec::new());
     lines.extend(awaited(cluster).map(|it| format!("Waiting  unknown IDs are refused: {it}")));
+    let HistoryStatus { went_back, ahead, awaited } = &status.history;
+    if *went_back {
+        lines.push(
+            "Log      has lost commits that servers know of, so it takes no writes and calls nothing \
+             not-found. Were voters' folders put back? Run `chunkcast recover`"
+                .into(),
+        );
+    } else if !ahead.is_empty() {
+        lines.push(format!(
+            "Log      lacks commits that {} claim to know of, so it calls nothing not-found. Run \
+             `chunkcast recover`",
+            names(ahead)
+        ));
+    }
+    if !awaited.is_empty() {
+        lines.push(format!(
+            "Log      restarted on disks that could be old, and takes no writes until all but two of \
+             {} confirm it. Start them, or name those that are gone in `chunkcast recover --lost`",
+            names(awaited)
+        ));
+    }
     if !status.foreign.is_empty() {
         lines.push(format!(
             "Foreign  {} hold chunks of another founding, so nothing is listed or called not-found. \
@@ -98,6 +121,9 @@ pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
         "recovering": unfinished_recovery(status).is_some(),
         "unheard_servers": unheard.map(ToString::to_string).collect::<Vec<_>>(),
         "missing_disks": missing_disks(status),
+        "log_went_back": status.history.went_back,
+        "servers_ahead_of_log": status.history.ahead.iter().map(ToString::to_string).collect::<Vec<_>>(),
+        "awaited_servers": status.history.awaited.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "founding": status.founding.map(|founding| founding.to_string()),
         "retirements": status.retirements,
         "foreign_servers": status.foreign.iter().map(ToString::to_string).collect::<Vec<_>>(),

@@ -102,44 +102,26 @@ fn retiring_a_large_file_with_no_run_names_the_parts_that_stay() {
     assert!(!parts.is_empty() && lab.run("status --json").ok().json()["chunks"] == 0);
 }
 
-/// The voters go back to a backup that lacks a chunk, which is more than the log can survive.
+/// A chunk's last holder is declared lost, and returns after the ID has taken other bytes.
 #[test]
 fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
-    let lab = Lab::up("--servers 5 --repair-after 1");
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    let (number, holder) = (5, "server:5".to_string());
+    let mut ids = (0..200).map(|n| format!("run/late{n}"));
+    let late = ids.find(|id| lab.put(id, b"frame").contains(&holder)).unwrap();
+    lab.kill(&holder);
+    lab.run("dev fault . wipe server:0,server:1,server:2,server:3,server:4").ok();
+    (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
+    lab.run("recover --yes --lost server:5 --servers 6").ok();
     lab.put("run/early", b"frame");
-    lab.run("dev down .").ok();
-    let voter = |n: u16, name: &str| lab.dir().join(format!("server-{n}/data/{name}"));
-    for n in 0..5 {
-        let mut copy = std::process::Command::new("cp");
-        assert!(
-            copy.arg("-a")
-                .arg(voter(n, "voter"))
-                .arg(voter(n, "backup"))
-                .status()
-                .unwrap()
-                .success()
-        );
-    }
-    lab.run("dev up .").ok();
-    let holder = lab.put("run/late", b"frame").remove(0);
-    lab.run("dev down .").ok();
-    for n in 0..5 {
-        std::fs::remove_dir_all(voter(n, "voter")).unwrap();
-        std::fs::rename(voter(n, "backup"), voter(n, "voter")).unwrap();
-    }
-    lab.run("dev up .").ok();
+    lab.put(&late, b"other bytes");
 
-    // A server that returns from a fence claims all its copies again.
-    let number: u16 = holder["server:".len()..].parse().unwrap();
-    lab.run(&format!("dev fault . pause {holder}")).ok();
-    lab.await_status("it is fenced", |it| it["servers"][usize::from(number)]["state"] == "fenced");
-    lab.run("dev down .").ok();
-    lab.run("dev up .").ok();
+    lab.run("dev start . server:5").ok();
     lab.await_status("the copy is reported", |it| {
         it["custody"]["unexplained_copies"][&holder] == 1
     });
     lab.run("dev down .").ok();
-    assert!(copies_on(&lab, number).contains("run/late"));
+    assert!(copies_on(&lab, number).contains(&late));
     lab.run("dev up .").ok();
 
     lab.run(&format!("discard {holder} --yes --key keys/writer.key")).fails(9, "denied");
@@ -147,5 +129,5 @@ fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
     lab.await_status("none is left", |it| it["custody"]["unexplained_copies"][&holder].is_null());
     lab.assert_holds("run/early", b"frame");
     lab.run("dev down .").ok();
-    assert!(!copies_on(&lab, number).contains("run/late"));
+    assert!(!copies_on(&lab, number).contains(&late));
 }

@@ -7,6 +7,7 @@ mod by_hand;
 mod faults;
 mod files;
 mod first_day;
+mod history;
 mod honest_answers;
 mod huge_pages;
 mod lab;

@@ -38,7 +38,7 @@ impl Ledger {
     /// Whether an ID with no record here may be called `not-found`. A server of another founding is
     /// evidence that the cluster has acknowledged chunks of which this log knows nothing.
     pub fn knows_every_chunk(&self) -> bool {
-        self.custody.foreign.is_empty() && self.takes_new_ids()
+        self.custody.foreign.is_empty() && self.takes_new_ids() && !self.history.is_disputed()
     }
 
     pub fn is_foreign(&self, server: ServerId) -> bool {
@@ -52,6 +52,7 @@ impl Ledger {
     pub fn custody_status(&self) -> CustodyStatus {
         CustodyStatus {
             founding: self.founding(),
+            history: self.history.status(),
             retirements: self.custody.retirements,
             recovery: self.recovery_status(),
             unheard: self.awaited_at_founding(),

@@ -37,7 +37,9 @@ impl Ledger {
     /// Whether bytes may be committed under an ID that has no record. One or two foreign servers do
     /// not prevent it, or a forgotten machine from a test installation could stop all ingest.
     pub fn takes_new_ids(&self) -> bool {
-        self.recovery_stage() == RecoveryStage::Complete && !self.may_not_be_first()
+        self.recovery_stage() == RecoveryStage::Complete
+            && !self.may_not_be_first()
+            && !self.is_in_doubt()
     }
 
     fn may_not_be_first(&self) -> bool {

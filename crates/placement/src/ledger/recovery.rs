@@ -110,7 +110,7 @@ impl Ledger {
     }
 
     pub fn allows_healing(&self) -> bool {
-        self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
+        !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
@@ -174,6 +174,7 @@ impl Ledger {
                     it.lost.contains(&server) || !self.map().members.contains_key(&server)
                 };
                 !self.is_foreign(server)
+                    && !self.history.awaits(server)
                     && opening.as_ref().map_or(!self.owes_report(server), is_lost)
             }),
             (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
@@ -269,6 +270,7 @@ impl Ledger {
     }
 
     fn declare_lost(&mut self, servers: &[ServerId]) {
+        self.history.stop_awaiting(servers);
         let members = &self.atlas.map().members;
         for server in servers {
             self.custody.foreign.remove(server);

@@ -292,3 +292,33 @@ fn a_suspect_that_answered_one_retry_can_be_replaced_by_the_next_at_once() {
     log.claim(3, 1, suspected(2));
     assert_eq!(log.holders(), (2, [3, 1, 2]));
 }
+
+#[test]
+fn a_position_is_judged_by_its_epoch_and_not_by_how_far_the_log_has_grown() {
+    let begin = |epoch| Command::Begin { epoch, doubts: Vec::new() };
+    let mut log = Log::new();
+    log.apply(Command::Found(chunkcast_wire::Founding::first(1)));
+    log.apply(begin(1));
+    let (backup, shared) = (log.ledger.clone(), log.ledger.position());
+    log.claim(0, 1, Holds);
+    let lost = log.ledger.position();
+
+    // The next leader's empty entry takes the index of the lost one.
+    log.ledger = backup;
+    log.ledger.begin_entry(log.ledger.index() + 1, 2);
+    for epoch in 2..100 {
+        log.apply(begin(epoch));
+        assert_eq!(log.ledger.positions_from(lost), []);
+        let told = log.ledger.positions_from(shared);
+        assert!(told[0].covers(shared.unwrap()) && told.last().copied() == log.ledger.position());
+    }
+    for server in (0..3).map(ServerId) {
+        assert!(!log.ledger.is_in_doubt());
+        log.apply(Command::Shown { server, position: lost });
+    }
+    assert!(log.ledger.is_in_doubt());
+
+    // A server that was away for very long is not taken for one that knows more.
+    (100..2000).for_each(|epoch| drop(log.apply(begin(epoch))));
+    assert!(!log.ledger.needs_showing(ServerId(4), shared));
+}

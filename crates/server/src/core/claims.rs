@@ -31,6 +31,7 @@ pub struct OpenClaims {
     pending: BTreeMap<u64, (Open, Time)>,
     window: ClaimWindow,
     last_number: u64,
+    last_sent: u64,
 }
 
 struct Open {
@@ -60,6 +61,11 @@ impl OpenClaims {
         self.unsent.remove(&number);
         self.unanswered.remove(&number);
         self.pending.remove(&number);
+    }
+
+    /// The highest number that the log can have seen.
+    pub fn last_sent(&self) -> u64 {
+        self.last_sent
     }
 
     /// Whether the log owes an answer.
@@ -126,6 +132,7 @@ impl OpenClaims {
             let (number, open) = next.remove_entry();
             batch.push(Claim { number, chunk: open.chunk.clone(), kind: open.kind });
             self.unanswered.insert(number, (open, now));
+            self.last_sent = number;
         }
         (!batch.is_empty()).then_some((disk, batch))
     }

@@ -33,6 +33,7 @@ impl ServerCore {
             self.standings.bind(founding);
             self.retirements.start_over();
             self.purge.start_over();
+            self.bookmark.start_over();
             self.registrar.end_session();
             self.begin_report_if_owed();
         }

@@ -43,6 +43,7 @@ pub enum Purpose {
     Standing(DiskNumber),
     Identity(DiskNumber),
     Map,
+    Position,
 }
 
 /// Each purpose bounds its own jobs.

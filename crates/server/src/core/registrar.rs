@@ -72,6 +72,11 @@ impl Registrar {
         self.papers(disk).map(Papers::mark).unwrap_or_default()
     }
 
+    /// By disk.
+    pub fn marks(&self) -> Vec<Mark> {
+        self.disks.iter().map(|it| it.as_ref().map(Papers::mark).unwrap_or_default()).collect()
+    }
+
     pub fn raise_mark(&mut self, disk: DiskNumber, mark: Mark) {
         if let Some(Some(disk)) = self.disks.get_mut(usize::from(disk)) {
             disk.mark = disk.mark.max(mark);
@@ -126,6 +131,15 @@ impl Registrar {
         self.end_session();
     }
 
+    /// The disks lack copies that the log counts, and their marks may soon hide that. With no
+    /// incarnation, each gets a new one.
+    pub fn disown_disks(&mut self) {
+        for disk in self.disks.iter_mut().flatten() {
+            disk.identity.incarnation = 0;
+        }
+        self.end_session();
+    }
+
     pub fn end_session(&mut self) {
         let (State::Asking { replaces: last, .. } | State::Admitted { session: last, .. }) =
             self.state;
@@ -148,8 +162,11 @@ impl Registrar {
         let State::Asking { replaces, ask_at } = &mut self.state else { return None };
         (now >= *ask_at).then(|| {
             *ask_at = now + REPEAT_REGISTRATION;
-            let state =
-                |it: &Papers| DiskState { incarnation: it.saved.incarnation, mark: it.mark() };
+            let state = |it: &Papers| {
+                let is_disowned = it.identity.incarnation == 0;
+                let incarnation = if is_disowned { 0 } else { it.saved.incarnation };
+                DiskState { incarnation, mark: it.mark() }
+            };
             let disks = self.disks.iter().map(|disk| disk.as_ref().map(state)).collect();
             Registration { location: self.location, nonce: self.nonce, replaces: *replaces, disks }
         })

@@ -125,6 +125,7 @@ impl Shelves {
                 | Job::List { .. }
                 | Job::Walk { .. }
                 | Job::SaveMap(_)
+                | Job::SavePosition(_)
                 | Job::SaveScrubCursor(_)
         );
         let count = if at_once { untried.len() } else { 1 };

@@ -14,9 +14,9 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex};
 
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
-use chunkcast_wire::{Chunk, ChunkId, Run, codec};
+use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
-use self::rows::{COPY, HEAD, RETIRING, SEGMENT, UNDECIDED};
+use self::rows::{COPY, HEAD, POSITION, RETIRING, SEGMENT, UNDECIDED};
 pub(crate) use self::rows::{Head, Slot};
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
@@ -59,6 +59,7 @@ type Layer = BTreeMap<Vec<u8>, Changed>;
 /// The index at one page of the journal, less what the table has.
 pub(crate) struct Checkpoint {
     pub head: Head,
+    position: Option<LogPosition>,
     layer: Layer,
     files: Vec<(u32, Option<Usage>)>,
     retiring: Vec<Run>,
@@ -68,6 +69,7 @@ pub(crate) struct Checkpoint {
 #[derive(Default)]
 struct State {
     head: Head,
+    position: Option<LogPosition>,
     recent: Layer,
     /// On its way to the table.
     frozen: Option<Arc<Checkpoint>>,
@@ -92,6 +94,7 @@ impl Index {
         if let Some(head) = table.get(&[HEAD])? {
             state.head = rows::value(&head)?;
         }
+        state.position = table.get(&[POSITION])?.map(|row| rows::value(&row)).transpose()?;
         scan_table(&*table, &prefix_range(&[SEGMENT]), |key, value| {
             state.usages.load(rows::file_of(key)?, rows::usage(value)?);
             Ok(true)
@@ -122,6 +125,10 @@ impl Index {
 
     pub fn head(&self) -> Head {
         lock(&self.state).head
+    }
+
+    pub fn position(&self) -> Option<LogPosition> {
+        lock(&self.state).position
     }
 
     /// How much a restart would replay.
@@ -343,6 +350,7 @@ impl Index {
             }
             Arc::new(Checkpoint {
                 head: state.head,
+                position: state.position,
                 layer: std::mem::take(&mut state.recent),
                 files: state.usages.take_changes(),
                 retiring: state.usages.sweeps.keys().cloned().collect(),
@@ -407,6 +415,7 @@ impl State {
         match entry {
             Entry::Copy(chunk, slot) => self.update_copy(&chunk, old, slot),
             Entry::Identity(identity) => self.head.identity = identity,
+            Entry::Position(position) => self.position = Some(position),
             Entry::Retire(run) => self.usages.retire(run),
             Entry::Recycle(next) => self.usages.begin(next),
         }
@@ -437,6 +446,7 @@ impl State {
 impl Checkpoint {
     fn changes(&self) -> Changes {
         let mut changes = vec![(vec![HEAD], Some(codec::encode(&self.head)))];
+        changes.extend(self.position.map(|it| (vec![POSITION], Some(codec::encode(&it)))));
         for (file, usage) in &self.files {
             changes.push((rows::file_key(*file), usage.as_ref().map(codec::encode)));
         }

@@ -14,6 +14,8 @@ use crate::record::Extent;
 pub(super) const COPY: u8 = b'c';
 /// The only row with a [`Head`].
 pub(super) const HEAD: u8 = b'h';
+/// The only row with a [`LogPosition`](chunkcast_wire::LogPosition).
+pub(super) const POSITION: u8 = b'p';
 /// A retired run whose rows are not cleared yet, and nothing.
 pub(super) const RETIRING: u8 = b'r';
 /// A segment file's number, and its [`Usage`].

@@ -3,7 +3,7 @@
 //! A page is a CRC-32C of the rest of the block, the length of its body (u16), and the body.
 
 use chunkcast_disk::BLOCK_BYTES;
-use chunkcast_wire::{Chunk, Run, codec};
+use chunkcast_wire::{Chunk, LogPosition, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -22,6 +22,8 @@ pub(crate) enum Entry {
     Retire(Run),
     /// The segment's file holds no copy any more, and this segment may overwrite it.
     Recycle(SegmentId),
+    /// The newest entry of the log that the server has heard of.
+    Position(LogPosition),
 }
 
 impl Entry {

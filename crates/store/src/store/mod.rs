@@ -114,7 +114,9 @@ impl From<Job> for Task {
             Job::WriteAhead { chunk, prefix, partial } => {
                 Task::Write(Write::Ahead { chunk, prefix, partial })
             }
-            Job::Note(record) => Task::Change(Change::Note(record)),
+            Job::Note(record) => Task::Change(Change::Note(record, None)),
+            Job::NoteAt(record, position) => Task::Change(Change::Note(record, Some(position))),
+            Job::SavePosition(position) => Task::Change(Change::Position(position)),
             Job::Free(chunk) => Task::Change(Change::Free(chunk)),
             Job::SaveIdentity(identity) => Task::Change(Change::Identity(identity)),
             Job::Retire(run) => Task::Change(Change::Retire(run)),

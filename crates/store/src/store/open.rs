@@ -151,6 +151,7 @@ impl Store {
             map,
             scrub_cursor,
             standing: crate::lock(&store.standing).standing,
+            position: store.index.position(),
             undecided: store.index.undecided()?,
             read_only: false,
         };

@@ -110,3 +110,21 @@ fn a_failed_sync_ends_writing_but_not_reading() {
     }
     assert_eq!((first.read(&store), second.read(&store)), (Ok(false), Err(Failure::Missing)));
 }
+
+#[test]
+fn the_logs_position_is_as_durable_as_a_note_and_costs_no_sync() {
+    let disk = SimDisk::new(0);
+    let founding = chunkcast_wire::Founding::first(1);
+    // Enough for the position to come from checkpoints as well as from the journal.
+    for index in 0..30 {
+        let (store, _) = open(&disk);
+        let position = chunkcast_wire::LogPosition { founding, epoch: 7, index };
+        let frame = Frame::new(index, 100);
+        one(&store, frame.keep()).unwrap();
+        let syncs = disk.counters().syncs;
+        one(&store, Job::NoteAt(Record::new(frame.chunk.clone(), placement(1)), position)).unwrap();
+        assert!(index > 0 || disk.counters().syncs == syncs + 1);
+        disk.drop_unsynced();
+        assert_eq!(open(&disk).1.position, Some(position));
+    }
+}

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use chunkcast_links::{Attachment, ClaimWindow, Heard};
 use chunkcast_wire::{
     Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, Mark,
-    Message, NetOut, Outbox, Outcome, Registration, ServerId, Session, StreamEvent, StreamId, Time,
+    Message, NetOut, Outbox, Outcome, Registration, ServerId, ServerProgress, Session, StreamEvent,
+    StreamId, Time,
 };
 
 /// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
@@ -93,6 +94,11 @@ impl Claimant {
             }
             return;
         };
+        if rerouted {
+            let (session, last_claim) = (Some(session), self.last_number);
+            let progress = ServerProgress { session, last_claim, ..ServerProgress::default() };
+            net.send(route, Message::Progress(progress));
+        }
         let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();
         while self.open.len() < self.window.limit(now)

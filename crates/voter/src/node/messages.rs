@@ -43,6 +43,9 @@ impl VoterCore {
             StreamEvent::Closed { .. } => {
                 if self.peers.on_closed(now, server, lane) && lane == Lane::Control {
                     self.replica.on_peer_lost(now, server);
+                    if let Some(office) = &mut self.office {
+                        office.liveness.on_voter_lost(server);
+                    }
                 }
                 self.on_stream_to_peer_lost(now, server, lane);
             }
@@ -60,7 +63,9 @@ impl VoterCore {
         match event {
             StreamEvent::Up { peer, key } => self.guests.arrive(now, stream, peer, key, net),
             StreamEvent::Closed { .. } => {
-                self.guests.leave(stream);
+                if let Some(server) = self.guests.leave(stream) {
+                    self.report_sessions(now, vec![(server, None)], net);
+                }
                 self.watchers.on_closed(stream);
             }
             StreamEvent::BytesSent(_) => {}
@@ -107,8 +112,16 @@ impl VoterCore {
                 {
                     self.guests.tell(server, Message::SessionEnded { session }, net);
                 }
+                // Another process may have registered under its name.
+                if let Role::Server(server) = role
+                    && let Some(session) = self.guests.session_on(stream)
+                    && session < self.machine.ledger.session(server).0
+                {
+                    net.send(stream, Message::SessionEnded { session });
+                }
                 // It may also have missed the word that some of its copies were replaced.
                 if let Role::Server(server) = role {
+                    self.guests.update_position(server, &self.machine.ledger);
                     let replaced = self.machine.ledger.replaced_copies(server);
                     let chunks: Vec<_> = replaced.take(REMINDERS_PER_PING).cloned().collect();
                     if !chunks.is_empty() {
@@ -123,6 +136,9 @@ impl VoterCore {
                 if request.location.server == server =>
             {
                 self.intake.push(&Command::Register(request));
+            }
+            (Message::Progress(progress), Role::Server(server)) => {
+                self.on_progress(now, (stream, server), progress, net);
             }
             (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
                 self.intake.push_claims(claims);
@@ -268,6 +284,15 @@ impl VoterCore {
             }
             // The replica checks the seat itself, and tells a removed one that it was.
             Council::Raft(message) => self.replica.on_message(now, from, message),
+            Council::RaftInDoubt(doubts, message) => {
+                self.doubts.add(doubts);
+                self.on_council(now, stream, from, Council::Raft(message), net);
+            }
+            Council::Sessions(sessions) if seated => {
+                if let Some(office) = &mut self.office {
+                    office.liveness.on_sessions(from, &sessions);
+                }
+            }
             Council::Forward(batch) if seated && self.replica.is_leader() => {
                 // Closing the stream is how the sender learns that its commands were dropped.
                 let queued = self.intake.push_batch(&batch);
@@ -332,9 +357,16 @@ impl VoterCore {
             attached.binary_search(&server).is_ok()
                 || self.office.as_ref().is_some_and(|o| o.liveness.route(now, server).is_some())
         };
+        // A process that has not registered may have other disks than those that the log counts.
+        let is_up = |server| {
+            let (newest, is_open) = ledger.session(server);
+            let here = attached.binary_search(&server).ok().and(self.guests.session_of(server));
+            let reported = self.office.as_ref().and_then(|it| it.liveness.session(now, server));
+            is_open && [here, reported].contains(&Some(newest))
+        };
         let servers = ledger.map().members.iter().map(|(&server, &member)| ServerStatus {
             member,
-            up: ledger.session(server).1 && heard(server),
+            up: is_up(server),
             space: self.spaces.get(server).filter(|_| heard(server)),
         });
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };

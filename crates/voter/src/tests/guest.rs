@@ -17,6 +17,11 @@ pub struct Guest {
     pub follows_advice: bool,
     pub saw_overload: bool,
     pub log_is_full: bool,
+    pub position: Option<LogPosition>,
+    /// Whether a voter has said that this server has gone back.
+    pub went_back: bool,
+    /// The process stays attached, but asks for no session.
+    pub holds_back: bool,
     /// The first event after `Up` on each stream but the attached one.
     pub aside: BTreeMap<StreamId, StreamEvent>,
     net: NetOut,
@@ -28,6 +33,8 @@ pub struct Guest {
     leave_at: Time,
     ping_at: Time,
     repeat_at: Time,
+    status: LeaderStatus,
+    shown: Option<(StreamId, LeaderStatus, Option<Session>, Option<u64>)>,
 }
 
 impl Guest {
@@ -43,6 +50,9 @@ impl Guest {
             follows_advice: true,
             saw_overload: false,
             log_is_full: false,
+            position: None,
+            went_back: false,
+            holds_back: false,
             aside: BTreeMap::new(),
             net: NetOut::default(),
             stream: None,
@@ -53,6 +63,8 @@ impl Guest {
             leave_at: Time::ZERO,
             ping_at: Time::ZERO,
             repeat_at: Time::ZERO,
+            status: LeaderStatus::default(),
+            shown: None,
         }
     }
 
@@ -88,6 +100,7 @@ impl Guest {
             Message::Pong { status, .. } | Message::StatusChanged(status) => {
                 self.saw_overload |= status.overloaded;
                 self.log_is_full = status.full;
+                self.status = status;
                 if status.leader_term.is_some() {
                     self.leave_at = now + Duration::from_secs(1);
                 }
@@ -111,6 +124,12 @@ impl Guest {
                         .extend(self.open_claims.remove(&number).map(|c| (c.chunk.id, outcome)));
                 }
             }
+            Message::Positions(positions)
+                if self.position.is_none_or(|own| positions.iter().any(|it| it.covers(own))) =>
+            {
+                self.position = positions.last().copied();
+            }
+            Message::WentBack { .. } => self.went_back = true,
             Message::Rebuild(records) => {
                 for Record { chunk, .. } in records {
                     self.advised.push(chunk.id.clone());
@@ -121,6 +140,11 @@ impl Guest {
             }
             _ => {}
         }
+    }
+
+    /// Its memory goes back to before its first claim, which also breaks its stream.
+    pub fn resume_from_snapshot(&mut self) {
+        (self.last_number, self.sent_through, self.leave_at) = (0, 0, Time::ZERO);
     }
 
     /// Stops repeating its claims, as a server does once they are counted.
@@ -141,10 +165,18 @@ impl Guest {
         }
         let stream = self.stream.unwrap();
         let mark = Mark { session: self.newest, writes: 0 };
+        let (session, position) = (self.session, self.position);
+        let news = (stream, self.status, session, position.map(|it| it.epoch));
+        if self.location.is_some() && self.shown.replace(news) != Some(news) {
+            let (last_claim, marks) = (self.sent_through, vec![mark]);
+            let progress = ServerProgress { number: 0, session, position, last_claim, marks };
+            self.net.send(stream, Message::Progress(progress));
+        }
         if now >= self.ping_at {
             self.ping_at = now + Duration::from_millis(250);
             self.net.send(stream, Message::Ping);
-            if let Some(location) = self.location.filter(|_| self.session.is_none()) {
+            if let Some(location) = self.location.filter(|_| session.is_none() && !self.holds_back)
+            {
                 let (replaces, incarnation) = (self.newest, self.incarnation);
                 let request = Registration {
                     location,

@@ -5,6 +5,7 @@ mod chaos;
 mod cluster;
 mod foundings;
 mod guest;
+mod history;
 mod own_disks;
 mod snapshots;
 mod upkeep;

@@ -1,0 +1,131 @@
+//! The voter's part in noticing that the log, or a server, has gone back.
+//!
+//! A voter that takes part on trust has a *doubt*. It adds that to everything that it says about the
+//! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
+//! leads or reads with the help of such a voter knows of the doubt first.
+
+use std::collections::BTreeSet;
+
+use chunkcast_consensus::PeerMessage;
+use chunkcast_placement::Command;
+use chunkcast_wire::{
+    Digest, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
+};
+
+use super::VoterCore;
+use crate::council::Council;
+use crate::machine::batch_entry;
+
+/// More than all the seats have at once. One is enough to keep the log in doubt.
+const MAX_DOUBTS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    /// Those for which the ledger has no roll call yet.
+    open: BTreeSet<u64>,
+    own_is_raised: bool,
+    /// The term in which this voter last began an epoch, and the doubts that it named.
+    begun: Option<(u64, BTreeSet<u64>)>,
+    log_was_in_doubt: bool,
+}
+
+impl Doubts {
+    pub fn any(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn add(&mut self, doubts: Vec<u64>) {
+        let room = MAX_DOUBTS.saturating_sub(self.open.len());
+        self.open.extend(doubts.into_iter().take(room));
+    }
+
+    pub fn wrap(&self, message: PeerMessage) -> Council {
+        match self.any() {
+            true => Council::RaftInDoubt(self.open.iter().copied().collect(), message),
+            false => Council::Raft(message),
+        }
+    }
+}
+
+impl VoterCore {
+    /// Call before the replica's outputs are carried out.
+    pub(super) fn review_doubts(&mut self) {
+        let (doubts, ledger) = (&mut self.doubts, &self.machine.ledger);
+        if self.replica.rests_on_trust() && !std::mem::replace(&mut doubts.own_is_raised, true) {
+            doubts.open.insert(random_name(self.config.seed, 0, 0));
+        }
+        doubts.open.retain(|&doubt| !ledger.has_doubt(doubt));
+        let in_doubt = ledger.is_in_doubt();
+        if std::mem::replace(&mut doubts.log_was_in_doubt, in_doubt) && !in_doubt {
+            // The claims that were left pending meanwhile were not counted.
+            self.intake.report_loss();
+        }
+    }
+
+    /// Whether this voter leads and may propose commands, which must all follow its `Begin`.
+    pub(super) fn has_begun_epoch(&self) -> bool {
+        let Doubts { begun, open, .. } = &self.doubts;
+        let begun = begun.as_ref().filter(|(term, _)| *term == self.replica.term());
+        self.replica.is_leader() && begun.is_some_and(|(_, named)| open.is_subset(named))
+    }
+
+    /// Returns whether it proposed anything.
+    pub(super) fn begin_epoch(&mut self) -> bool {
+        self.review_doubts();
+        if !self.replica.is_leader() || self.has_begun_epoch() {
+            return false;
+        }
+        let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
+        let epoch = random_name(self.config.seed, term, self.replica.last_index());
+        Command::Begin { epoch, doubts: doubts.open.iter().copied().collect() }
+            .append_to(&mut batch);
+        let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
+        if proposed {
+            doubts.begun = Some((term, doubts.open.clone()));
+        }
+        proposed
+    }
+
+    pub(super) fn on_progress(
+        &mut self,
+        now: Time,
+        (stream, server): (StreamId, ServerId),
+        progress: ServerProgress,
+        net: &mut NetOut,
+    ) {
+        let ServerProgress { number, session, position, .. } = progress;
+        let ledger = &self.machine.ledger;
+        // This is ahead of the server's claims in the intake, so the log judges it before them.
+        if ledger.needs_showing(server, position) {
+            self.intake.push(&Command::Shown { server, position });
+        }
+        let went_back = ledger.has_later_claims(server, &progress);
+        if went_back {
+            net.send(stream, Message::WentBack { number });
+        }
+        let session = session.filter(|_| !went_back);
+        self.guests.on_progress(stream, session, position);
+        self.guests.update_position(server, ledger);
+        self.report_sessions(now, vec![(server, session)], net);
+    }
+
+    /// Tells the leader in which sessions these servers are attached here, or that they no longer are.
+    pub(super) fn report_sessions(
+        &mut self,
+        now: Time,
+        sessions: Vec<(ServerId, Option<Session>)>,
+        net: &mut NetOut,
+    ) {
+        if let Some(office) = &mut self.office {
+            office.liveness.on_sessions(self.config.me, &sessions);
+        } else if let Some(leader) = self.other_leader() {
+            self.say(now, leader, &Council::Sessions(sessions), net);
+        }
+    }
+}
+
+/// The seed differs at every opening, so no other history has this name.
+fn random_name(seed: u64, term: u64, index: u64) -> u64 {
+    let Digest(hash) = Digest::of(&codec::encode(&(seed, term, index)));
+    u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes"))
+}

@@ -1,0 +1,204 @@
+//! A log that goes back, and servers that do.
+
+use std::collections::BTreeMap;
+
+use chunkcast_disk::sim::Snapshot;
+
+use super::*;
+
+const UNAVAILABLE: Reply = Reply::Refused(Refusal::Unavailable);
+/// No server is fenced in these tests, unless one says so.
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn back_up(cluster: &Cluster, voters: &[u16]) -> BTreeMap<u16, Snapshot> {
+    voters.iter().map(|&voter| (voter, cluster.disks[&voter].snapshot())).collect()
+}
+
+fn restore(cluster: &mut Cluster, backup: BTreeMap<u16, Snapshot>) {
+    backup.keys().for_each(|&voter| cluster.stop_voter(voter));
+    for (voter, snapshot) in backup {
+        cluster.disks[&voter].restore(&snapshot);
+        cluster.open_voter(voter);
+    }
+}
+
+fn cut_power(cluster: &mut Cluster) {
+    (0..5).for_each(|voter| cluster.stop_voter(voter));
+    (0..5).for_each(|voter| cluster.open_voter(voter));
+    cluster.run(SECOND * 3);
+}
+
+/// Chunk 0 is committed on servers 6, 7 and 8, which no other server hears of, and then lost.
+fn lose_a_commit(mut cluster: Cluster) -> Cluster {
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2, 3, 4]);
+    cluster.deaf.extend(0..6);
+    cluster.write(0..1, &[6, 7, 8]);
+    cluster.paused.extend([6, 7, 8]);
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    cluster
+}
+
+fn assert_closed(cluster: &mut Cluster) {
+    let leader = cluster.leader();
+    assert_eq!(cluster.ask(leader, Request::Locate(chunk(0).id)), UNAVAILABLE);
+    let other = Chunk::of(chunk(0).id, b"other bytes").unwrap();
+    (0..3).for_each(|server| cluster.guest(server).claim(other.clone(), ClaimKind::Holds));
+    cluster.run(SECOND * 15);
+    assert_eq!(cluster.status().chunks, 0);
+    assert!((0..3).all(|server| cluster.guests[&server].outcomes.is_empty()), "none is released");
+}
+
+#[test]
+fn a_restored_log_stays_closed_however_slow_the_servers_that_know_are() {
+    let mut cluster = lose_a_commit(Cluster::start(9, 1));
+    // They are fenced meanwhile, the log grows past their position, and the power fails again.
+    cluster.run(SECOND * 10);
+    assert_closed(&mut cluster);
+    cut_power(&mut cluster);
+    assert_closed(&mut cluster);
+    assert_eq!(cluster.status().custody.history.awaited, [6, 7, 8].map(ServerId));
+    let (leader, known) = (cluster.leader(), cluster.guests[&6].position.unwrap());
+    assert!(cluster.voters[&leader].core.ledger().index() > known.index);
+
+    cluster.paused.remove(&6);
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+    assert_closed(&mut cluster);
+    assert_eq!(cluster.guests[&6].position, Some(known), "the evidence stays");
+}
+
+#[test]
+fn three_old_disks_are_noticed_although_two_voters_stayed_up() {
+    let mut cluster = Cluster::start_with(9, 2, HOUR);
+    cluster.run(SECOND);
+    let leader = cluster.leader();
+    let [a, b, c, d] = [1, 2, 3, 4].map(|n| (leader + n) % 5);
+    let backup = back_up(&cluster, &[leader, a, b]);
+    cluster.cut.extend([c, d]);
+    cluster.write(0..1, &[6, 7, 8]);
+    restore(&mut cluster, backup);
+    cluster.drop_what_is_cut_off();
+    cluster.cut.clear();
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+    assert_closed(&mut cluster);
+}
+
+#[test]
+fn a_wrongly_trusted_disk_is_noticed() {
+    let mut cluster = Cluster::start_with(9, 3, HOUR);
+    cluster.run(SECOND);
+    let leader = cluster.leader();
+    let [a, b, c, d] = [1, 2, 3, 4].map(|n| (leader + n) % 5);
+    let backup = back_up(&cluster, &[a]);
+    cluster.cut.extend([c, d]);
+    cluster.write(0..1, &[6, 7, 8]);
+    cluster.paused.extend([6, 7, 8]);
+    [leader, b].into_iter().for_each(|voter| cluster.stop_voter(voter));
+    cluster.trusted.insert(a);
+    restore(&mut cluster, backup);
+    cluster.drop_what_is_cut_off();
+    cluster.cut.clear();
+    cluster.run(SECOND * 3);
+    assert_closed(&mut cluster);
+    cluster.paused.clear();
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+}
+
+#[test]
+fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
+    let mut cluster = Cluster::start_with(10, 4, HOUR);
+    cluster.write(0..1, &[6, 7, 8]);
+    [8, 9].into_iter().for_each(|server| drop(cluster.kill(server)));
+    cut_power(&mut cluster);
+    assert_eq!(cluster.ask(0, Request::Locate(chunk(1).id)), Reply::Located(None));
+    cluster.write(1..2, &[5, 6, 7]);
+
+    cluster.kill(7);
+    cut_power(&mut cluster);
+    assert_eq!(cluster.ask(0, Request::Locate(chunk(2).id)), UNAVAILABLE);
+    assert!(matches!(cluster.ask(0, Request::Locate(chunk(0).id)), Reply::Located(Some(_))));
+    let lost = RecoveryRequest::Step(RecoveryStep::DeclareLost(vec![ServerId(9)]));
+    assert_eq!(cluster.ask(0, Request::Recovery(lost)), Reply::Done);
+    cluster.write(2..3, &[4, 5, 6]);
+    assert_eq!(cluster.status().custody.history, HistoryStatus::default());
+}
+
+#[test]
+fn new_leaders_and_single_restarts_hold_no_roll_call() {
+    let mut cluster = Cluster::start_with(12, 5, HOUR);
+    cluster.run(SECOND);
+    cluster.paused.extend([8, 9, 10, 11]);
+    for round in 0..12 {
+        let leader = cluster.leader();
+        cluster.stop_voter(leader);
+        cluster.write(round * 100..round * 100 + 100, &[5, 6, 7]);
+        cluster.open_voter(leader);
+        cluster.run(SECOND * 2);
+    }
+    cluster.paused.clear();
+    cluster.run(SECOND * 3);
+    assert_eq!(cluster.status().custody.history, HistoryStatus::default());
+    assert_eq!(
+        cluster.guests[&11].position.unwrap().epoch,
+        cluster.guests[&5].position.unwrap().epoch
+    );
+}
+
+#[test]
+fn one_servers_false_position_stops_no_write() {
+    let mut cluster = Cluster::start(9, 6);
+    cut_power(&mut cluster);
+    let position = cluster.guests[&8].position;
+    cluster.guest(8).position = position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
+    cluster.until_status("it is shown", |status| status.custody.history.ahead == [ServerId(8)]);
+    cluster.write(0..1, &[5, 6, 7]);
+    assert!(!cluster.status().custody.history.went_back);
+    cluster.guest(8).position = None;
+    cluster.until_status("it is over", |status| status.custody.history.ahead.is_empty());
+}
+
+fn is_up(cluster: &mut Cluster, server: usize) -> bool {
+    cluster.status().servers[server].up
+}
+
+#[test]
+fn a_server_is_up_only_as_the_process_that_the_log_has_registered() {
+    let mut cluster = Cluster::start_with(9, 7, HOUR);
+    cluster.run(SECOND);
+    assert!(is_up(&mut cluster, 8));
+    cluster.kill(8);
+    cluster.run(Duration::from_millis(5));
+    assert!(!is_up(&mut cluster, 8), "its stream has closed");
+
+    cluster.add(8);
+    cluster.guest(8).holds_back = true;
+    cluster.run(SECOND * 2);
+    assert!(!is_up(&mut cluster, 8), "the log has not judged its disks");
+    cluster.guest(8).holds_back = false;
+    cluster.until("it is up", |cluster| is_up(cluster, 8));
+}
+
+#[test]
+fn an_idle_process_learns_that_another_has_taken_its_session() {
+    let mut cluster = Cluster::start_with(9, 8, HOUR);
+    cluster.guest(8).holds_back = true;
+    let (location, disks) = (cluster::location(8), vec![Some(DiskState::default())]);
+    let replaces = cluster.guests[&8].session.unwrap();
+    let twin = Message::Register(Registration { location, nonce: 1, replaces, disks });
+    cluster.guest(8).say_aside(cluster::location(0).voter_addr(), twin);
+    cluster.run(SECOND);
+    assert!(!is_up(&mut cluster, 8));
+    assert_eq!(cluster.guests[&8].session, None);
+}
+
+#[test]
+fn a_server_that_is_resumed_from_a_snapshot_is_told_so() {
+    let mut cluster = Cluster::start_with(9, 9, HOUR);
+    cluster.write(0..10, &[6, 7, 8]);
+    cut_power(&mut cluster);
+    assert!(cluster.guests.values().all(|guest| !guest.went_back));
+    cluster.guest(8).resume_from_snapshot();
+    cluster.run(SECOND);
+    assert!(cluster.guests[&8].went_back && !is_up(&mut cluster, 8));
+}
