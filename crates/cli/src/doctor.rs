@@ -2,6 +2,7 @@
 
 mod disks;
 mod network;
+mod presence;
 mod setup;
 
 use std::fmt::Display;
@@ -10,6 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+pub use self::presence::confirm_servers;
 use crate::connection::{Connection, Patience};
 use crate::examiner::Examiner;
 use crate::output;
@@ -83,6 +85,11 @@ impl Doctor {
             let remedy =
                 "Mend what is named above. Clients need TCP to each voter's port plus one.";
             findings.push(Finding::failed("map", found.into(), remedy));
+        }
+        if from_voter.is_some() && !vitals.is_empty() {
+            let client = connection.connect(self.patience.timeout)?;
+            let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
+            findings.push(presence::reads(&client, &servers).0);
         }
         findings.extend(disks::of_servers(&vitals));
         findings.extend(disks::space(&vitals));

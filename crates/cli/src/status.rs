@@ -38,7 +38,13 @@ impl Status {
         if let Some(addr) = self.listen {
             return page::serve(connection, addr);
         }
-        let status = block_on(connection.connect(self.patience.timeout)?.status());
+        let client = connection.connect(self.patience.timeout)?;
+        let mut status = block_on(client.status());
+        if let Ok(status) = &mut status
+            && health(status) == "healthy"
+        {
+            crate::doctor::confirm_servers(connection, &client, status)?;
+        }
         // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
         let is_broken = status.as_ref().map_or_else(Error::is_transient, |it| it.leader.is_none());
         if is_broken || (status.is_ok() && !json) {

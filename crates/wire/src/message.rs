@@ -303,8 +303,10 @@ pub struct ClusterStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub member: Member,
-    /// Registered, and heard from lately.
+    /// The process that the log has registered was heard from lately.
     pub up: bool,
+    /// The newest that the log has given it.
+    pub session: Session,
     /// As it last reported, if it is up.
     pub space: Option<Space>,
 }

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, ServerId, Space};
+use crate::{Refusal, ServerId, Session, Space};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub server: ServerId,
+    /// The session that this process has on all its disks.
+    pub session: Option<Session>,
     /// What a new write would be told.
     pub refusal: Option<Refusal>,
     /// It was fenced or lost a disk, and has not yet verified and claimed all its copies again.

@@ -90,7 +90,7 @@ fn leave_out(targets: &mut [Target], answers: &Answers) {
     targets.iter_mut().for_each(|target| target.members.retain(|it| !silent.contains(it)));
 }
 
-fn servers(direct: &Answers) -> Finding {
+pub fn servers(direct: &Answers) -> Finding {
     let Some(names) = some_of(silent(direct)) else {
         return Finding::ok("servers", format!("{} answer datagrams", direct.vitals.len()));
     };

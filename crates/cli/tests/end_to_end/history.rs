@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use crate::lab::{Lab, frame};
+use rustix::process::Signal;
+
+use crate::lab::{Lab, frame, signal};
 
 const VOTERS: [&str; 5] = ["server:0", "server:1", "server:2", "server:3", "server:4"];
 
@@ -41,4 +43,16 @@ fn restored_voters_are_noticed_and_recover_brings_every_chunk_back() {
     (0..6).for_each(|n| lab.assert_holds(&format!("run/{n}"), &frame(n, 1000)));
     lab.put("new/0", b"writes are back");
     lab.await_status("it is healthy at last", |status| status["health"] == "healthy");
+}
+
+#[test]
+fn status_is_not_healthy_the_moment_after_a_server_falls_silent() {
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
+    // Like a machine that loses power, it closes no stream.
+    let pid = lab.servers()[5]["pid"].as_u64().unwrap() as u32;
+    signal(pid, Signal::STOP);
+    let status = lab.run("status --json").json();
+    signal(pid, Signal::CONT);
+    assert_ne!(status["health"], "healthy");
 }

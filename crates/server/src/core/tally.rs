@@ -73,6 +73,7 @@ impl ServerCore {
         let server = self.config.location.server;
         Vitals {
             server,
+            session: self.registrar.session(),
             refusal: self.refusal(now),
             catching_up: self.registrar.lapses_to_make_good().is_some(),
             leader_term: self.attachment.status().leader_term,

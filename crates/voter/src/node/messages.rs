@@ -367,6 +367,7 @@ impl VoterCore {
         let servers = ledger.map().members.iter().map(|(&server, &member)| ServerStatus {
             member,
             up: is_up(server),
+            session: ledger.session(server).0,
             space: self.spaces.get(server).filter(|_| heard(server)),
         });
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
