@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Addr, Founding, Incarnation, Incarnations, ServerId, Warrant};
 
+const LAST_MULTICAST: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 255);
+/// Four for each [`GroupId`].
+const GROUP_ADDRESSES: u32 = 4 << u16::BITS;
+
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Location {
@@ -190,8 +194,10 @@ impl ClusterMap {
 
     pub fn group_addr(&self, group: GroupId, lane: Lane) -> Addr {
         let offset = u32::from(group.0) * 4 + lane as u32;
-        let ip = Ipv4Addr::from_bits(self.multicast.ip().to_bits().wrapping_add(offset));
-        Addr::new(ip, self.multicast.port())
+        let ip = self.multicast.ip().to_bits().wrapping_add(offset);
+        // Past the end of the multicast range they go on from below the first, and so stay distinct.
+        let ip = if ip > LAST_MULTICAST.to_bits() { ip - GROUP_ADDRESSES } else { ip };
+        Addr::new(Ipv4Addr::from_bits(ip), self.multicast.port())
     }
 
     /// The multicast addresses that `server` listens to: each of its groups, and its half of it.
