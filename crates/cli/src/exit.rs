@@ -76,9 +76,16 @@ fn of_call(error: &Error) -> u8 {
     }
 }
 
-/// A service manager restarts a server after 1, but not after 2, which only a person can put right.
+/// A service manager restarts a server after 1 or 4, but not after 2, which only a person can put right.
 fn of_server(error: &ServerError) -> u8 {
     match error {
+        // After a power cut, a machine may boot before it has its address or its device.
+        ServerError::Net(NetError::Interface(_)) => UNAVAILABLE,
+        ServerError::Net(NetError::Bind { error, .. }) | ServerError::Metrics(_, error)
+            if error.kind() == std::io::ErrorKind::AddrNotAvailable =>
+        {
+            UNAVAILABLE
+        }
         ServerError::Net(error) => of_network(error),
         ServerError::Folder { error, .. } if error.kind() == std::io::ErrorKind::ResourceBusy => {
             BAD_INPUT
@@ -94,5 +101,23 @@ fn of_network(error: &NetError) -> u8 {
         NetError::NoRoute { .. } => UNAVAILABLE,
         NetError::Io(_) => OTHER,
         _ => BAD_INPUT,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_has_no_address_yet_is_started_again() {
+        let addr = "192.0.2.1:7000".parse().unwrap();
+        let unbound = |kind: std::io::ErrorKind| NetError::Bind { addr, error: kind.into() };
+        for (error, expected) in [
+            (unbound(std::io::ErrorKind::AddrNotAvailable), UNAVAILABLE),
+            (NetError::Interface("eth0".into()), UNAVAILABLE),
+            (unbound(std::io::ErrorKind::PermissionDenied), BAD_INPUT),
+        ] {
+            assert_eq!(code(&ServerError::Net(error).into()), expected);
+        }
     }
 }
