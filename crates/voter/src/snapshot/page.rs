@@ -7,11 +7,16 @@ use chunkcast_wire::codec;
 /// A page is closed once it is this long.
 pub(super) const PAGE_BYTES: usize = 512 << 10;
 
+/// A longer page travels in parts. One row can be larger than a message, since the ledger is one.
+const MAX_PART_BYTES: usize = 2 * PAGE_BYTES;
+
 const COPIED: u8 = 0;
 const SET: u8 = 1;
 const REMOVED: u8 = 2;
 const CLEARED: u8 = 3;
 const ALL_COPIED: u8 = 4;
+const PART: u8 = 5;
+const LAST_PART: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Item<'a> {
@@ -23,6 +28,8 @@ pub(super) enum Item<'a> {
     Changed { key: &'a [u8], value: Option<&'a [u8]> },
     /// A checkpoint removed this range of keys.
     Cleared { start: &'a [u8], end: &'a [u8] },
+    /// Some bytes of a longer page. It is alone in its own.
+    Part { bytes: &'a [u8], last: bool },
 }
 
 impl<'a> Item<'a> {
@@ -33,6 +40,7 @@ impl<'a> Item<'a> {
             Item::Changed { key, value: Some(value) } => (SET, [key, value]),
             Item::Changed { key, value: None } => (REMOVED, [key, &[]]),
             Item::Cleared { start, end } => (CLEARED, [start, end]),
+            Item::Part { bytes, last } => (if last { LAST_PART } else { PART }, [&[], bytes]),
         };
         // This is what encoding the three would give, without going byte by byte.
         page.push(tag);
@@ -49,6 +57,7 @@ impl<'a> Item<'a> {
         *page = rest;
         match tag {
             ALL_COPIED => Some(Item::AllCopied),
+            PART | LAST_PART => Some(Item::Part { bytes: value, last: tag == LAST_PART }),
             _ if key.is_empty() => None,
             COPIED => Some(Item::Copied { key, value }),
             SET => Some(Item::Changed { key, value: Some(value) }),
@@ -57,6 +66,20 @@ impl<'a> Item<'a> {
             _ => None,
         }
     }
+}
+
+/// The page itself, or its parts.
+pub(super) fn in_parts(page: Vec<u8>) -> Vec<Bytes> {
+    let count = page.len().div_ceil(MAX_PART_BYTES);
+    if count <= 1 {
+        return vec![page.into()];
+    }
+    let part = |(number, bytes)| {
+        let mut part = Vec::new();
+        Item::Part { bytes, last: number == count }.append_to(&mut part);
+        part.into()
+    };
+    (1..).zip(page.chunks(MAX_PART_BYTES)).map(part).collect()
 }
 
 /// A checkpoint's edit, as pages for the snapshots that are being sent.
@@ -69,11 +92,11 @@ pub(crate) fn pages_of(edit: &TableEdit) -> Vec<Bytes> {
     let mut page = Vec::new();
     for item in cleared.chain(changed) {
         if page.len() >= PAGE_BYTES {
-            pages.push(std::mem::take(&mut page).into());
+            pages.extend(in_parts(std::mem::take(&mut page)));
         }
         item.append_to(&mut page);
     }
-    pages.push(page.into());
+    pages.extend(in_parts(page));
     pages
 }
 

@@ -20,6 +20,8 @@ use crate::work::Job;
 /// Pages go to the disk this much at a time, so that they make files of a good size. Both ends
 /// give up on a write that takes too long.
 const BYTES_PER_COMMIT: usize = 24 << 20;
+/// Well above the ledger with the most pending claims that it takes.
+const MAX_PAGE_BYTES: usize = 512 << 20;
 
 /// What the stored pages hold that is not in the spare table yet.
 #[derive(Default)]
@@ -33,11 +35,25 @@ pub(crate) struct Gathered {
     cleared: Vec<KeyRange>,
     changed: Changes,
     bytes: usize,
+    /// The parts so far of a long page.
+    parts: Vec<u8>,
 }
 
 impl Gathered {
     /// `None` if the page is malformed.
-    fn add(&mut self, mut page: &[u8]) -> Option<()> {
+    fn add(&mut self, page: &[u8]) -> Option<()> {
+        let Some(Item::Part { bytes, last }) = Item::take_from(&mut { page }) else {
+            return self.add_whole(page);
+        };
+        self.parts.extend_from_slice(bytes);
+        if last {
+            let page = std::mem::take(&mut self.parts);
+            return self.add_whole(&page);
+        }
+        (self.parts.len() <= MAX_PAGE_BYTES).then_some(())
+    }
+
+    fn add_whole(&mut self, mut page: &[u8]) -> Option<()> {
         self.bytes += page.len();
         while !page.is_empty() {
             match Item::take_from(&mut page)? {
@@ -52,6 +68,7 @@ impl Gathered {
                     self.changed.push((key.to_vec(), value.map(<[u8]>::to_vec)));
                 }
                 Item::Changed { .. } => {}
+                Item::Part { .. } => return None,
                 Item::Cleared { start, end } => {
                     let end = if self.has_copied(end) { end } else { &self.copied_until };
                     let keys = start.to_vec()..end.to_vec();

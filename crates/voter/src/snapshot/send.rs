@@ -9,7 +9,7 @@ use bytes::Bytes;
 use chunkcast_disk::Table;
 use chunkcast_wire::{ServerId, Time};
 
-use super::page::{Item, PAGE_BYTES};
+use super::page::{Item, PAGE_BYTES, in_parts};
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
 use crate::council::Council;
@@ -149,7 +149,7 @@ impl Outbound {
 
     pub fn on_page(&mut self, page: Page) {
         if let Some(transfer) = self.transfers.values_mut().find(|it| it.id == page.transfer) {
-            transfer.queue.push_back(page.rows.into());
+            transfer.queue.extend(in_parts(page.rows));
             let pages = transfer.sent + transfer.queue.len() as u64;
             transfer.scan = page.next.map_or(Scan::Finished { pages }, Scan::At);
         }

@@ -59,3 +59,20 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
     cluster.run(SECOND * 5);
     assert!(rows(&cluster, 5) == rows(&cluster, 1));
 }
+
+#[test]
+fn a_ledger_that_is_larger_than_a_message_is_copied() {
+    let mut cluster = Cluster::start(6, 2);
+    cluster.kill(0);
+    cluster.run(SECOND * 2);
+    cluster.guest(1).be_patient();
+    for number in 0..60_000 {
+        let id = format!("{number:0>MAX_ID_BYTES$}").parse().unwrap();
+        cluster.guest(1).claim(Chunk { id, ..chunk(0) }, ClaimKind::Holds);
+    }
+    cluster.until("a new voter", |cluster| {
+        let seats = &cluster.voters[&1].core.ledger().map().seats;
+        seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())
+    });
+    assert!(rows(&cluster, 5)[0].1.len() > 16 << 20, "the claims have not expired yet");
+}
