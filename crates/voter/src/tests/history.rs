@@ -95,8 +95,8 @@ fn a_wrongly_trusted_disk_is_noticed() {
     cluster.write(0..1, &[6, 7, 8]);
     cluster.paused.extend([6, 7, 8]);
     [leader, b].into_iter().for_each(|voter| cluster.stop_voter(voter));
-    cluster.trusted.insert(a);
     restore(&mut cluster, backup);
+    cluster.restart_voter(a, true);
     cluster.drop_what_is_cut_off();
     cluster.cut.clear();
     cluster.run(SECOND * 3);
