@@ -15,7 +15,7 @@ Servers kept no position of the log, and obeyed `Surplus` without looking at the
 - Servers are the witnesses; [placement.md](../docs/placement.md#a-log-that-went-back) has the rule. A term and an index cannot name an entry, since a restored log gives out the same ones
   again, so each leader begins an epoch with a random name. The position goes into the same journal batch as the note, so every holder of an acknowledged chunk has it.
 - Servers may be slow, so the log must know when to wait for them. It can have lost commits only if some voter took part on trust. That voter's doubt travels with its Raft messages, so a leader that
-  stayed up hears of it before it can be elected with that voter's help.
+  stayed up hears of it before it can be elected with that voter's help. Until the log has the doubt, no voter that knows of it may trust its own disk after a restart.
 - One server's word closes the log only as its answer to a roll call. Otherwise one stolen key could stop all writes at will.
 
 ## Cost

@@ -49,6 +49,7 @@ pub struct Replica {
     epochs: u64,
     standing: Standing,
     rests_on_trust: bool,
+    note_is_withheld: bool,
     election: Election,
     leading: Option<Leading>,
     reads: Reads,
@@ -116,6 +117,7 @@ impl Replica {
             contacts: BTreeMap::new(),
             epochs: 0,
             standing,
+            note_is_withheld: false,
             rests_on_trust: config.trust_disk && !is_intact,
             election: Election::default(),
             leading: None,
@@ -173,7 +175,7 @@ impl Replica {
         self.trim();
         let state = self.hard_state();
         if !self.stopped {
-            let whole = !self.is_recovering();
+            let whole = !self.is_recovering() && !self.note_is_withheld;
             let work = self.writes.start(self.now(), state, &self.raft.store().log, whole);
             self.outputs.extend(work.map(Output::Work));
         }

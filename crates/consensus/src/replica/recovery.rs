@@ -48,6 +48,14 @@ impl Replica {
         self.rests_on_trust
     }
 
+    /// While the note is withheld, a restart counts as one after a power cut.
+    pub fn withhold_note(&mut self, withhold: bool) {
+        let changed = std::mem::replace(&mut self.note_is_withheld, withhold) != withhold;
+        if changed && !self.is_recovering() {
+            self.writes.log_changed_after(self.last_index());
+        }
+    }
+
     pub fn last_entry(&self) -> LogId {
         self.log().last()
     }

@@ -143,7 +143,9 @@ impl Store {
         for ((Copy { chunk, noted }, extent), bytes) in records.into_iter().zip(payloads) {
             if chunk.matches(&bytes) {
                 changes.push(Change::Stored { chunk: chunk.clone(), extent, _pin: Pin::default() });
-                changes.extend(noted.map(|noted| Change::Note(Record::new(chunk.clone(), noted))));
+                changes.extend(
+                    noted.map(|noted| Change::Note(Record::new(chunk.clone(), noted), None)),
+                );
                 adopted.push(chunk);
             }
         }

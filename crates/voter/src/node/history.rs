@@ -48,13 +48,15 @@ impl Doubts {
 }
 
 impl VoterCore {
-    /// Call before the replica's outputs are carried out.
+    /// Call before the replica is polled, and again before its outputs are carried out.
     pub(super) fn review_doubts(&mut self) {
         let (doubts, ledger) = (&mut self.doubts, &self.machine.ledger);
         if self.replica.rests_on_trust() && !std::mem::replace(&mut doubts.own_is_raised, true) {
             doubts.open.insert(random_name(self.config.seed, 0, 0));
         }
         doubts.open.retain(|&doubt| !ledger.has_doubt(doubt));
+        // Doubts live in memory, so a restart must raise them anew. Recovering may end in one.
+        self.replica.withhold_note(doubts.any() || self.replica.is_recovering());
         let in_doubt = ledger.is_in_doubt();
         if std::mem::replace(&mut doubts.log_was_in_doubt, in_doubt) && !in_doubt {
             // The claims that were left pending meanwhile were not counted.

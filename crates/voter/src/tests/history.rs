@@ -69,6 +69,15 @@ fn a_restored_log_stays_closed_however_slow_the_servers_that_know_are() {
 }
 
 #[test]
+fn a_doubt_outlasts_a_restart_of_every_process_before_the_roll_call() {
+    let mut cluster = lose_a_commit(Cluster::start_with(9, 10, HOUR));
+    cluster.leader();
+    (0..5).for_each(|voter| cluster.restart_voter(voter, false));
+    cluster.run(SECOND * 3);
+    assert_closed(&mut cluster);
+}
+
+#[test]
 fn three_old_disks_are_noticed_although_two_voters_stayed_up() {
     let mut cluster = Cluster::start_with(9, 2, HOUR);
     cluster.run(SECOND);
