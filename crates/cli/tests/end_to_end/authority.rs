@@ -105,14 +105,15 @@ fn retiring_a_large_file_with_no_run_names_the_parts_that_stay() {
 /// A chunk's last holder is declared lost, and returns after the ID has taken other bytes.
 #[test]
 fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
-    let lab = Lab::up("--servers 6 --repair-after 600");
+    let lab = Lab::up("--servers 7 --repair-after 600");
     let (number, holder) = (5, "server:5".to_string());
     let mut ids = (0..200).map(|n| format!("run/late{n}"));
-    let late = ids.find(|id| lab.put(id, b"frame").contains(&holder)).unwrap();
+    let is_last = |holders: Vec<String>| holders.iter().max() == Some(&holder);
+    let late = ids.find(|id| is_last(lab.put(id, b"frame"))).unwrap();
     lab.kill(&holder);
     lab.run("dev fault . wipe server:0,server:1,server:2,server:3,server:4").ok();
     (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
-    lab.run("recover --yes --lost server:5 --servers 6").ok();
+    lab.run("recover --yes --lost server:5 --servers 7").ok();
     lab.put("run/early", b"frame");
     lab.put(&late, b"other bytes");
 
