@@ -77,6 +77,18 @@ fn a_doubt_outlasts_a_restart_of_every_process_before_the_roll_call() {
     assert_closed(&mut cluster);
 }
 
+// Known issue: with the third holder's disk put back too, this looks exactly like a power cut that
+// two servers have not survived, after which the log must open by itself.
+#[test]
+#[should_panic(expected = "Located(None)")]
+fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent() {
+    let mut cluster = lose_a_commit(Cluster::start_with(9, 11, HOUR));
+    cluster.guest(6).position = None;
+    cluster.paused.remove(&6);
+    cluster.run(SECOND * 3);
+    assert_closed(&mut cluster);
+}
+
 #[test]
 fn three_old_disks_are_noticed_although_two_voters_stayed_up() {
     let mut cluster = Cluster::start_with(9, 2, HOUR);
