@@ -31,11 +31,12 @@ No packet or file changed. With no fault, a write sends and waits for exactly wh
 
 | Workload | Goodput, MB/s | p99, ms | Longest wait, ms | Frames lost | Backlog gone after |
 |---|---|---|---|---|---|
-| `catch-up.toml` | 96.0, 96.0 | 2,987, 2,972 | 3,245, 3,251 | 16,060, 16,083 | 0.46 s, 0.44 s |
-| `six-hundred.toml` | 80.0, 80.0 | 10.8, 10.8 | 145, 247 | 0, 0 | |
-| `failure-at-peak.toml` | 300.0, 300.0 | 10.5, 10.5 | 27.5, 27.5 | 0, 0 | |
+| `catch-up.toml` | 96.0, 96.0 | 2,987, 2,980 | 3,245, 3,238 | 16,060, 16,059 | 0.46 s, 0.56 s |
+| `six-hundred.toml` | 80.0, 80.0 | 10.8, 11.5 | 145, 246 | 0, 0 | |
+| `failure-at-peak.toml` | 300.0, 300.0 | 10.5, 10.7 | 27.5, 246 | 0, 0 | |
 
-These were taken before each holder had its own pace. With three of eight servers behind links of 2 Mb/s (`sim/tests/slow_voters.rs`), 48 seeds lost 896 frames of 2,400 on average, against 756;
+The second figures include later changes, among them the writer's question to its voter. With the roll call alone, no p99 rose, and the backlog was gone after 0.44 s.
+A longest wait of 246 ms is probably a write that replaced a holder. With three of eight servers behind links of 2 Mb/s (`sim/tests/slow_voters.rs`), 48 seeds lost 896 frames of 2,400 on average, against 756;
 that includes other changes to the transport. Real processes were not measured.
 
 ## Test
