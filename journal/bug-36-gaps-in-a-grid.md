@@ -12,13 +12,14 @@ checked only pooled, and so were all names that matched a pattern.
 
 ## Fix
 
-The names of one shape are a grid, and every hole between its lowest and highest numbers is a gap. Only the last series may end early without
-`--expect`, as a run of one series may. `--expect` widens the check and never narrows it. It applies to the last number that varies, and where the
+The names of one shape are a grid, and every hole between its lowest and highest numbers is a gap, also where the last series ends before the others.
+`--expect` widens the check and never narrows it. It applies to the last number that varies, and where the
 names suggest another, the command exits 2 and asks for `--pattern`. Names that match a pattern are checked series by series once an index comes
 twice. Numbers are also pooled across shapes, for a series whose text varies.
 
 One case cannot be told from names. Nine frames of ten channels are the same names as nine rows of ten frames. If the last number spans exactly what
-is expected, and no earlier one has more digits, it is taken for the index, and the command says so.
+is expected, and is written with more digits than each earlier one that falls short of that, it is taken for the index, and the command says so. With
+equal digits it asks for `--pattern`. To ask always would refuse every run of a few long sweeps, such as `s1_0001` to `s2_3600`.
 
 ## Cost
 
@@ -28,3 +29,7 @@ a part of a run.
 ## Test
 
 `a_grid_of_any_shape_passes_only_if_it_is_whole` in `crates/cli/src/gaps.rs` compares 5,000 random grids and ways of naming with a plain model.
+`an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked` shows the case that is left, and is expected to fail.
+
+Reviewed independently: `gaps_are_found_whatever_the_order_and_the_padding` now expects gaps outside `--expect` too, which is stricter. The model excused a
+last series that ended early, and never tried an earlier index with as many digits as the last number. Both hid gaps, and both are now checked.

@@ -137,8 +137,6 @@ fn widen(one: &RangeInclusive<u64>, other: &RangeInclusive<u64>) -> RangeInclusi
 #[derive(Default)]
 struct Grid {
     sides: Vec<Side>,
-    /// The numbers of the name that comes last.
-    last: Vec<u64>,
 }
 
 struct Side {
@@ -162,7 +160,6 @@ impl Grid {
             side.span = widen(&side.span, &(value..=value));
             side.digits = side.digits.max(end - start);
         }
-        self.last = std::mem::take(&mut self.last).max(name.values());
     }
 
     fn varies(&self, position: usize) -> bool {
@@ -171,14 +168,15 @@ impl Grid {
 
     /// Whether `expect` may as well be meant for the number at `other`, with another verdict.
     fn is_rival(&self, other: usize, index: usize, expect: &RangeInclusive<u64>) -> bool {
-        let is_later = other > index;
+        let (is_later, varies) = (other > index, self.varies(other));
         let (rival, index) = (&self.sides[other], &self.sides[index]);
         let covers = |side: &Side| widen(&side.span, expect) == side.span;
-        if !self.varies(other) && !expect.contains(rival.span.start()) {
+        if !varies && !expect.contains(rival.span.start()) {
             false
         } else if index.span == *expect {
             // Programs leave the most room for the number that counts frames.
-            !covers(rival) && (is_later || rival.digits > index.digits)
+            let has_room = rival.digits > index.digits || (varies && rival.digits == index.digits);
+            !covers(rival) && (is_later || has_room)
         } else if covers(index) {
             !covers(rival)
         } else {
@@ -242,10 +240,6 @@ fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInc
     let span = &grid.sides[index].span;
     let expected = match expect {
         Some(expect) if !is_ambiguous => widen(span, expect),
-        // Like a run of one series, a run of several may end anywhere.
-        _ if index == last && values[..last] == grid.last[..last] => {
-            *span.start()..=grid.last[last]
-        }
         _ => span.clone(),
     };
     survey.add(name.pattern(index, |_| false), &shape, values[index], expected);
@@ -472,11 +466,12 @@ mod tests {
             ("a_1 a_3 b_1 b_2 b_3", "a_# 2-2"),
             ("s1/1 s1/3 s2/1 s2/2 s2/3", "s1/# 2-2"),
             ("1_ch1 1_ch2 2_ch2 3_ch1 3_ch2", "#_ch1 2-2"),
-            ("s1/1 s1/2 s1/3 s3/1 s3/2", "s#/* 2-2"),
+            ("s1/1 s1/2 s1/3 s3/1 s3/2 s3/3", "s#/* 2-2"),
             ("ab_1 cd_3", "*#* 2-2"),
             ("i_1_a7 i_3_b8", "*#* 2-2, i_#* 2-2"),
             ("i_1_aa i_2_aa i_4_bb", "i_#* 3-3"),
             ("s1/1 s1/2 s2/1 s2/2 s2/3", "s1/# 3-3"),
+            ("s1/1 s1/2 s1/3 s2/1 s2/2", "s2/# 3-3"),
         ] {
             assert_eq!(gaps(names, None, None), expected, "{names}");
         }
@@ -486,7 +481,7 @@ mod tests {
     #[test]
     fn a_whole_run_raises_no_alarm() {
         assert_eq!(gaps("x_7_master.h5 x_7_data_01.h5 x_7_data_02.h5 notes", None, None), "");
-        assert_eq!(gaps("s1/1 s1/2 s1/3 s2/1 s2/2", None, None), "");
+        assert_eq!(gaps("s1/1 s1/2 s1/3 s2/1 s2/2 s2/3", None, None), "");
     }
 
     #[test]
@@ -500,6 +495,7 @@ mod tests {
     #[test]
     fn an_expectation_that_may_mean_another_number_asks_for_a_pattern() {
         assert_eq!(gaps("r0_0 r1_0 r2_0", Some(0..=1), None), ASKS);
+        assert_eq!(gaps("1_ch1 1_ch2 1_ch3 2_ch1 2_ch2 2_ch3", Some(1..=3), None), ASKS);
         assert_eq!(
             gaps("001_ch1 001_ch2 001_ch3 002_ch1 002_ch2 002_ch3", Some(1..=3), None),
             ASKS
@@ -508,6 +504,14 @@ mod tests {
             gaps("001_ch1 001_ch2 002_ch1 002_ch2 003_ch1 003_ch2", Some(1..=3), None),
             ASKS
         );
+    }
+
+    // Known issue: these are also the names of two whole series of three frames, which must pass.
+    #[test]
+    #[should_panic(expected = "frame 3 is missing")]
+    fn an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked() {
+        let names = "1_ch01 1_ch02 1_ch03 2_ch01 2_ch02 2_ch03";
+        assert_ne!(gaps(names, Some(1..=3), None), "", "frame 3 is missing");
     }
 
     /// The model is a full grid of random sides and names, from which it takes frames away.
@@ -519,11 +523,12 @@ mod tests {
                 let first = [0, 0, 1, 8][rng.random_range(0..4)];
                 first..=first + rng.random_range(1..=5)
             }));
-            // The index is the last number, or else is written with more digits than the others.
+            // The index is the last number, or else is written with no fewer digits than the others.
             let (index, last) = (rng.random_range(0..sides.len()), sides.len() - 1);
+            let index_digits = [2, 5][rng.random_range(0..2)];
             let digits = Vec::from_iter((0..sides.len()).map(|side| match index {
                 _ if index == last => rng.random_range(1..=4),
-                _ => [2, 5][usize::from(side == index)],
+                _ => [2, index_digits][usize::from(side == index)],
             }));
             let words = ["/", "_", "-row", ".", "/img_", "_ch"];
             let words = Vec::from_iter(sides.iter().map(|_| words[rng.random_range(0..6)]));
@@ -551,7 +556,7 @@ mod tests {
             let whole = cells_of(&sides);
             assert_eq!(check(&whole, None, None).0, "", "seed {seed}");
             assert_eq!(check(&whole, expect.clone(), Some(&pattern)).0, "", "seed {seed}");
-            if index == last && digits.iter().all(|&it| it.max(2) <= digits[last]) {
+            if index == last && digits[..last].iter().all(|&it| it.max(2) < digits[last]) {
                 assert_eq!(check(&whole, expect.clone(), None).0, "", "seed {seed}");
             }
 
@@ -567,15 +572,13 @@ mod tests {
                 Some(values.clone().min()?..=values.max()?)
             };
             let Some(mut seen) = (0..=last).map(span).collect::<Option<Vec<_>>>() else { continue };
-            let lacks_any = |sides: &[_], before: &Vec<u64>| {
-                cells_of(sides).iter().any(|cell| cell < before && !left.contains(cell))
-            };
+            let lacks_any = |sides: &[_]| cells_of(sides).iter().any(|cell| !left.contains(cell));
             let (found, names) = check(&left, None, None);
-            let has_hole = lacks_any(&seen, left.last().unwrap());
+            let has_hole = lacks_any(&seen);
             assert!(!has_hole || !found.is_empty(), "seed {seed} hides a gap in {names}");
 
             seen[index] = sides[index].clone();
-            let lacks = lacks_any(&seen, &vec![u64::MAX]);
+            let lacks = lacks_any(&seen);
             let found = check(&left, expect, None).0;
             assert!(!lacks || !found.is_empty(), "seed {seed} hides a gap in {names}");
         }
