@@ -14,6 +14,10 @@ A message is spooled 50 ms after it came, by a task that does not wait for its w
 A kill now often falls in the writing of a file, so a file gets its name only when it is whole, and half a file does not stay behind as a damaged message.
 ZeroMQ has no acknowledgements, so some window must remain. Killed in streams of 20 to 2,000 images a second, with a spool in memory, it lost none older than 55 ms.
 
+The first version of this fix made a slow spool dangerous. Every message that waited 50 ms took a thread to write itself, until none was left to talk to the cluster. With the disk held up,
+1,002 messages were still not stored two minutes after the cluster came back. Now 16 are written at once, and the others go on without the spool until their turn comes.
+A disk that hangs for good can still stop a receiver: at a new series, whose note is written first, when its memory is full, or when many spooled messages are to be read or removed.
+
 ## Cost
 
 When the cluster takes over 50 ms for a write, as it does at full load, the stream is also hashed again, written to the local disk and synced.
@@ -24,4 +28,6 @@ On three cores, with a development build and everything in memory, goodput with 
 ## Test
 
 `test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner` in python/tests/test_receiver_faults.py, whose limit is 0.4 s so that it holds on a loaded machine, and
-`a_kill_in_mid_write_leaves_a_whole_message_or_none`. No test cuts the power.
+`a_kill_in_mid_write_leaves_a_whole_message_or_none`. `test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster` fails with the first version. No test cuts the power.
+
+Reviewed independently: `test_two_receivers_share_a_series_and_keep_what_is_malformed` only waits for the detector's two handshakes before it sends, and asserts all that it did.

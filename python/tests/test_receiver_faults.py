@@ -2,6 +2,7 @@
 
 import socket
 import stat
+import subprocess
 import time
 
 import pytest
@@ -76,6 +77,56 @@ def test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner(
     assert min(delays) < 0.4
     modes = {stat.S_IMODE(path.stat().st_mode) for path in spool.rglob("*")}
     assert modes == {0o700, 0o600}
+
+
+# The spool renames each message that it has written. This holds that up while a file exists.
+STUCK_DISK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+int rename(const char *from, const char *to) {
+    while (access(getenv("STUCK_WHILE"), F_OK) == 0) usleep(500000);
+    return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+def test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    library, stuck, messages = tmp_path / "stuck.so", tmp_path / "stuck", series(1, 1000)
+    line = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library, "-ldl"]
+    subprocess.run(line, input=STUCK_DISK, text=True, check=True)
+    stuck.touch()
+    usual = own_cluster.env
+    own_cluster.env = {**usual, "LD_PRELOAD": str(library), "STUCK_WHILE": str(stuck)}
+    spool, options = tmp_path / "spool", ["--host", "writer:0", "--series", "1"]
+    with receiving(own_cluster, port, "run", spool, *options) as receiver:
+        own_cluster.env = usual
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        receiver.await_metric("received_total", len(messages))
+        while not list(spool.rglob("*.draft")):
+            time.sleep(0.05)
+        # Time for every message to turn to the spool.
+        time.sleep(2)
+        own_cluster.dev("heal")
+
+        # Each message that the disk holds up may wait for it, but they are few.
+        deadline = time.monotonic() + 120
+        while receiver.metric("acknowledged_total") < len(messages) - 16:
+            assert time.monotonic() < deadline, "the cluster is back, and gets nothing"
+            time.sleep(0.05)
+        stuck.unlink()
+        while not receiver.verdict()["complete"]:
+            pass
+        assert receiver.process.wait() == 0
 
 
 def test_the_next_receiver_judges_what_a_killed_one_left(

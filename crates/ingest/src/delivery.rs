@@ -15,7 +15,7 @@ use chunkcast_files::Files;
 use chunkcast_wire::BackoffPolicy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{block_in_place, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::message::short_hash;
 use crate::metrics::Counters;
@@ -33,6 +33,9 @@ const SPOOL_AFTER: Duration = Duration::from_millis(50);
 /// A busy cluster takes longer than that too. Only a message that waits this long, or whose write
 /// fails, counts as having needed the spool.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Each holds a thread and its message until the disk has taken it. The other messages go on without
+/// the spool meanwhile, so a disk that is behind does not keep them from the cluster.
+const MAX_SPOOL_WRITES: usize = 16;
 const RETRY: BackoffPolicy = BackoffPolicy::new(Duration::from_millis(100), Duration::from_secs(2));
 /// How often a receiver that has no room at all looks whether the spool has some again.
 const FULL_POLL: Duration = Duration::from_millis(20);
@@ -45,6 +48,7 @@ pub struct Delivery {
     pub counters: Counters,
     pub tracker: Tracker,
     live_memory: Arc<Semaphore>,
+    spool_turns: Semaphore,
     /// Bounded by the spool, since each item is one of its files.
     resend: mpsc::UnboundedSender<Spooled>,
 }
@@ -71,6 +75,7 @@ impl Delivery {
             counters: Counters::default(),
             tracker,
             live_memory: Arc::new(Semaphore::new(LIVE_MEMORY_BYTES as usize)),
+            spool_turns: Semaphore::new(MAX_SPOOL_WRITES),
             resend,
         });
         for entry in left {
@@ -136,10 +141,15 @@ impl Delivery {
             });
             let mut entry = None;
             let outcome = loop {
-                if let Ok(outcome) = timeout_at(spool_at, &mut write).await {
-                    break outcome;
-                }
-                entry = self.try_spool(&id, &message);
+                let turn = async {
+                    sleep_until(spool_at).await;
+                    self.spool_turns.acquire().await
+                };
+                entry = tokio::select! {
+                    biased;
+                    outcome = &mut write => break outcome,
+                    _turn = turn => self.try_spool(&id, &message),
+                };
                 if entry.is_some() {
                     if let Ok(outcome) = timeout_at(late_at, &mut write).await {
                         break outcome;
@@ -159,7 +169,11 @@ impl Delivery {
                     return self.keep_retired(&id, entry);
                 }
                 Err(_) => {
-                    if let Some(entry) = entry.or_else(|| self.try_spool(&id, &message)) {
+                    let spool_now = || {
+                        let _turn = self.spool_turns.try_acquire().ok()?;
+                        self.try_spool(&id, &message)
+                    };
+                    if let Some(entry) = entry.or_else(spool_now) {
                         self.counters.spooled.fetch_add((!is_counted).into(), Relaxed);
                         return self.enqueue(Spooled { entry, pending: Some(pending), failures });
                     }
