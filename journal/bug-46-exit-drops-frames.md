@@ -11,8 +11,12 @@ Only `__del__` warned, and it never ran. Nothing waited for the frames.
 ## Fix
 
 An exit handler waits for every writer's frames, and prints how many it had to drop. That includes writers that were garbage-collected with frames, and children of `multiprocessing`.
-From then on, each `put` waits for its own frame. If a writer that the program still held drops frames, the exit status is 120. Python gives that status when it cannot flush
-standard error, which is how the handler sets it; `os._exit` would skip other handlers and leave files unflushed.
+From then on, each `put` waits for its own frame. If any writer drops frames, the exit status is 120. Python gives that status when it cannot flush
+standard error, which is how the handler sets it; `os._exit` would skip other handlers and leave files unflushed. A forked child ignores that failure and ends by `os._exit`, so the handler wraps that call too.
+
+The first version of this fix left the status at 0 for a writer that was garbage-collected, and in a forked child. It also missed a writer that a child of the fork server made while it imported
+the program, because `multiprocessing` then drops the finalizers that it has: all four frames were lost, with no word and status 0. The finalizer is now registered again after that.
+An exit handler that runs later and replaces `sys.stderr` still undoes the status, but not the report.
 
 ## Cost
 
@@ -20,4 +24,8 @@ An exit can take as long as the writer's timeout; Ctrl-C ends the wait. A writer
 
 ## Test
 
-python/tests/test_exit_with_frames.py.
+python/tests/test_exit_with_frames.py. Its endings `drop`, `drop_and_go_on`, and `keep_in_a_child` by `fork` and `forkserver` fail with the first version.
+`test_every_put_that_a_daemon_thread_finishes_is_stored` passed even if a late `put` did not wait, so it now has a slow link and a later exit handler.
+
+Reviewed independently: `test_an_outage_fills_the_buffer_and_loses_nothing` had been given a short timeout for its forgotten writer, so that the exit would not wait for it. It has its first
+timeout again, and now also checks that this writer's frames are acknowledged.

@@ -16,11 +16,13 @@ from ._errors import Closed
 
 # A daemon thread that has just been handed failed frames gets this long to save or report them.
 _GRACE_SECONDS = 1.0
+_DROPPED_STATUS = 120
 
 has_begun = False
 # A writer that was dropped with frames stays here, so that they are still sent.
 _writers: dict[_native.Writer, weakref.ref[Any]] = {}
 _watched_child: int | None = None
+_has_dropped = False
 
 
 def watch(owner: object, writer: _native.Writer) -> None:
@@ -38,7 +40,16 @@ def watch(owner: object, writer: _native.Writer) -> None:
 
         _watched_child = os.getpid()
         if parent_process():
-            util.Finalize(None, _finish, exitpriority=0)
+            _watch_child()
+        else:
+            # This may be a child that still imports the program, and then drops its finalizers.
+            util.register_after_fork(_finish, _watch_child)
+
+
+def _watch_child(_: object = None) -> None:
+    from multiprocessing import util
+
+    util.Finalize(None, _finish, exitpriority=0)
 
 
 def forget(writer: _native.Writer) -> None:
@@ -50,26 +61,25 @@ def _finish() -> None:
     has_begun = True
     # A frame that is handed back from now on counts as dropped, since its thread may be cut short.
     before = {}
-    for writer, owner in _writers.copy().items():
+    for writer in _writers.copy():
         failures, uncollected = writer.failures()
-        before[writer] = failures - uncollected, owner() is not None
+        before[writer] = failures - uncollected
     is_settled = False
     # Ctrl-C ends the wait.
     with contextlib.suppress(KeyboardInterrupt, SystemExit):
         for writer in before:
             writer.settle()
         is_settled = True
-    is_loss = False
-    for writer, (handed_back, is_owned) in before.items():
+    for writer, handed_back in before.items():
         if not is_settled:
             writer.abandon()
-        lost = writer.failures()[0] - handed_back
-        # A writer that was dropped has warned already, and its program chose to go on.
-        is_loss |= is_owned and lost > 0
-        _report(writer, lost)
+        _report(writer, writer.failures()[0] - handed_back)
         forget(writer)
-    if is_loss:
+    if _has_dropped and not isinstance(sys.stderr, _Unflushable):
         sys.stderr = _Unflushable(sys.stderr)
+        # A forked child of multiprocessing leaves by this, and ignores a failed flush.
+        leave = os._exit
+        os._exit = lambda status: leave(status or _DROPPED_STATUS)
         deadline = time.monotonic() + _GRACE_SECONDS
         for thread in threading.enumerate():
             # Some cannot be joined, such as this one.
@@ -79,6 +89,8 @@ def _finish() -> None:
 
 def _report(writer: _native.Writer, lost: int) -> None:
     """Not a warning, which a filter could hide."""
+    global _has_dropped
+    _has_dropped |= lost > 0
     if lost and sys.stderr:
         first = f", first {id}" if (id := writer.first_open()) else ""
         words = f"chunkcast: a writer that was not closed DROPPED {lost} unacknowledged frames"
@@ -106,6 +118,12 @@ class _Unflushable:
             raise Closed("a writer dropped frames")
 
 
+def _start_afresh() -> None:
+    """In a forked child. The frames, and any that were dropped, are the parent's business."""
+    global _has_dropped
+    _has_dropped = False
+    _writers.clear()
+
+
 atexit.register(_finish)
-# The frames are still the parent's business.
-os.register_at_fork(after_in_child=_writers.clear)
+os.register_at_fork(after_in_child=_start_afresh)

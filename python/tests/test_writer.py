@@ -70,7 +70,7 @@ def test_an_outage_fills_the_buffer_and_loses_nothing(own_cluster):
     follower = client.follow("run/")
     frames = {f"run/{index}": os.urandom(1000) for index in range(4)}
     patient, hasty = client.writer(buffer_bytes=4000), client.writer(timeout=1)
-    abandoned, forgotten = client.writer(), client.writer(timeout=5)
+    abandoned, forgotten = client.writer(), client.writer()
 
     own_cluster.dev("fault", "partition", "writer:0")
     for id, data in frames.items():
@@ -84,6 +84,7 @@ def test_an_outage_fills_the_buffer_and_loses_nothing(own_cluster):
     assert {frame.id: frame.data for frame in failure.value.frames} == frames
     assert all(isinstance(frame.error, chunkcast.Transient) for frame in failure.value.frames)
     assert {frame.id: frame.data for frame in abandoned.abandon()} == frames
+    its_books = forgotten._native
     with pytest.warns(RuntimeWarning, match="4 frames unacknowledged"):
         del forgotten, writer
     with pytest.raises(chunkcast.NoMajority):
@@ -93,5 +94,8 @@ def test_an_outage_fills_the_buffer_and_loses_nothing(own_cluster):
 
     own_cluster.dev("heal")
     patient.close()
+    # A writer that was dropped goes on sending.
+    its_books.settle()
+    assert its_books.progress() == (4, 0, 0, 0)
     assert {id: client.get(id) for id in frames} == frames
     assert {next(follower).id for _ in frames} == set(frames)
