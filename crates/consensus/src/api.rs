@@ -29,6 +29,8 @@ pub struct Config {
     pub retain_bytes: u64,
     /// The most log that is kept for a live peer which lags or is being sent a snapshot.
     pub max_retain_bytes: u64,
+    /// The most of that which is kept for a seat that is away, so that its return costs no snapshot.
+    pub absent_retain_bytes: u64,
     /// The bound on commands not yet committed, and on those not yet written.
     pub max_backlog_bytes: u64,
     pub segment_bytes: u64,
@@ -44,6 +46,7 @@ impl Config {
             heartbeat: chunkcast_wire::timeouts::RAFT_HEARTBEAT,
             retain_bytes: 64 << 20,
             max_retain_bytes: 1 << 30,
+            absent_retain_bytes: 1 << 30,
             max_backlog_bytes: 32 << 20,
             segment_bytes: 16 << 20,
         }

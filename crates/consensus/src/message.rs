@@ -49,6 +49,8 @@ pub(crate) enum Body {
         to_boot: Option<Boot>,
         /// By the receiver's clock, a time since which the leader has heard it and a majority.
         in_touch_ns: Option<u64>,
+        /// No seat needs the log up to here any more.
+        stored_by_all: u64,
     },
     HeartbeatReply {
         round: u64,

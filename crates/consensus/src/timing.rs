@@ -32,7 +32,7 @@ pub(crate) struct Timing {
     pub patience: Duration,
     /// 2 s that a leader waits for one write to its own disk, before it passes on the lead.
     pub stalled_disk: Duration,
-    /// 10 s of silence, and the log is no longer kept for a peer.
+    /// 10 s of silence, and a peer is absent: the log is kept for it only while there is room.
     pub absence: Duration,
 }
 

@@ -742,6 +742,13 @@ fn an_old_disk_is_safe_across_a_removal() {
 }
 
 #[test]
+#[ignore = "takes five minutes and gigabytes, for 17 million states"]
+fn two_old_disks_are_safe_across_a_removal() {
+    let change = Some(Change::Removal);
+    verify_rule(Rule { change, restarts_together: true, ..narrow_rule([5, 3, 2, 2]) });
+}
+
+#[test]
 fn three_voters_survive_one_old_disk_after_another() {
     verify([3, 2, 2, 2]);
 }

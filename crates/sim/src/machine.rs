@@ -213,7 +213,7 @@ impl World {
         let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());
         let mut log = chunkcast_consensus::Config::new(CLUSTER, config.seed);
         if self.hazards.short_log {
-            (log.retain_bytes, log.segment_bytes) = (512, 8 << 10);
+            (log.retain_bytes, log.absent_retain_bytes, log.segment_bytes) = (512, 0, 8 << 10);
         }
         let (core, disk) = VoterCore::open_with(folder, config, log, clock.read(self.now))
             .map_err(|why| why.to_string())?;

@@ -8,6 +8,8 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::progress::Hindrance;
+
 const VERSION: u8 = 3;
 
 /// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
@@ -88,6 +90,8 @@ pub(crate) enum Council {
     /// To the leader, on each tick and when one changes: the sessions of attached servers. `None`
     /// if the process has none, or has just gone.
     Sessions(Vec<(ServerId, Option<Session>)>),
+    /// To the leader, on each tick for as long as it is worth telling.
+    Hindered(Hindrance),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -111,6 +115,7 @@ impl Council {
             | Council::Sessions(_)
             | Council::ShortOfSpace
             | Council::HasRoom
+            | Council::Hindered(_)
             | Council::Awaiting(_)
             | Council::Beacon { .. }
             | Council::PageStored { .. } => Lane::Control,

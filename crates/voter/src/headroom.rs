@@ -39,6 +39,14 @@ pub(crate) struct DiskUsage {
 }
 
 impl DiskUsage {
+    /// Whether the log may grow for the sake of absent voters. It shrinks again well before the voter
+    /// would be short of space.
+    pub fn has_room_to_spare(&self, quota_bytes: Option<u64>) -> bool {
+        let used_bytes = self.log_bytes + self.table_bytes;
+        self.free_bytes >= BASE_RESERVE_BYTES + self.table_bytes
+            && quota_bytes.is_none_or(|quota| quota >= 2 * used_bytes + HYSTERESIS_BYTES)
+    }
+
     pub fn measure(disk: &dyn Disk, table: &dyn Table) -> io::Result<DiskUsage> {
         let mut log_bytes = 0;
         for name in disk.list()? {

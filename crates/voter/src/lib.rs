@@ -21,6 +21,7 @@ mod machine;
 mod node;
 mod office;
 mod peers;
+mod progress;
 mod queries;
 mod retirements;
 mod scrubber;

@@ -36,6 +36,9 @@ pub(crate) struct Machine {
     /// Somebody waits for the table to reach this index.
     wanted: u64,
     next_checkpoint: Time,
+    /// When the checkpoint that is out began, and how long the last one took.
+    saving_since: Option<Time>,
+    pub last_checkpoint_took: Duration,
     /// A checkpoint that found the disk full. The log still has all that is in it, so the voter
     /// carries on.
     postponed: Option<(Box<Checkpoint>, Position)>,
@@ -89,7 +92,17 @@ impl Machine {
             position.map(|bytes| codec::decode(&bytes).map_err(|_| incomplete())).transpose()?;
         let saved = position.as_ref().map_or(0, |position| position.index);
         let (next_checkpoint, postponed) = (Time::ZERO, None);
-        Ok((Machine { ledger, records, saved, wanted: 0, next_checkpoint, postponed }, position))
+        let machine = Machine {
+            ledger,
+            records,
+            saved,
+            wanted: 0,
+            next_checkpoint,
+            saving_since: None,
+            last_checkpoint_took: Duration::ZERO,
+            postponed,
+        };
+        Ok((machine, position))
     }
 
     pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
@@ -162,6 +175,7 @@ impl Machine {
             && let Some(checkpoint) = self.records.begin_checkpoint(&self.ledger)
         {
             self.next_checkpoint = now + CHECKPOINT_EVERY;
+            self.saving_since = Some(now);
             let checkpoint = Box::new(checkpoint);
             Job::Checkpoint { checkpoint, position: position(), forward }.submit(out);
         }
@@ -172,7 +186,13 @@ impl Machine {
         self.next_checkpoint = now + CHECKPOINT_EVERY;
     }
 
-    pub fn on_checkpoint(&mut self, index: u64) {
+    /// For how long the checkpoint that is out has been so.
+    pub fn checkpoint_waited(&self, now: Time) -> Duration {
+        self.saving_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn on_checkpoint(&mut self, now: Time, index: u64) {
+        (self.last_checkpoint_took, self.saving_since) = (self.checkpoint_waited(now), None);
         self.records.end_checkpoint();
         self.saved = index;
     }

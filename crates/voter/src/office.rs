@@ -1,6 +1,6 @@
 //! What a voter does only while it leads. Each leader starts afresh, from what the log says.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use chunkcast_consensus::{Replica, SeatChange};
@@ -12,6 +12,7 @@ use crate::VoterConfig;
 use crate::healer::Healer;
 use crate::liveness::Liveness;
 use crate::machine::{batch_entry, seating_entry};
+use crate::progress::Hindrances;
 use crate::seating::{Move, Seating, Servers};
 use crate::warrants::Warrants;
 
@@ -24,6 +25,7 @@ pub(crate) struct Office {
     pub liveness: Liveness,
     pub healer: Healer,
     pub seating: Seating,
+    pub hindrances: Hindrances,
     repair_after: Duration,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
@@ -41,6 +43,7 @@ impl Office {
             seating: Seating::new(replica.seat(), repair_after),
             repair_after,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
+            hindrances: Hindrances::new(now),
             last_tick: now,
             milestones: VecDeque::new(),
         }
@@ -78,6 +81,13 @@ impl Office {
         commands.for_each(|command| command.append_to(&mut batch));
         if !batch.is_empty() {
             let _ = replica.propose(batch_entry(&batch));
+        }
+        // A change is committed before it is applied. In between, a removed seat would have no peer
+        // to be judged by, and would pass for fit.
+        let applied = ledger.map().seats.iter().map(|seat| (seat.id, seat.joining.is_none()));
+        let committed = replica.seats().all().map(|(seat, _)| (seat, replica.seats().votes(seat)));
+        if BTreeSet::from_iter(applied) != BTreeSet::from_iter(committed) {
+            return;
         }
         let is_up = |server| self.liveness.route(now, server).is_some();
         let servers =

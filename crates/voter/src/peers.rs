@@ -2,6 +2,7 @@
 //! [`Lane`], and only echoes come back on them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use chunkcast_wire::{
     Addr, Backoff, ClusterMap, FailureDetector, Message, NetOut, ServerId, StreamId, Time, timeouts,
@@ -14,6 +15,9 @@ use crate::council::{Allegiance, Council, Lane};
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
 const BYTES_PER_PROBE: usize = 64 << 10;
+
+/// A bulk stream that gets stuck again within this time was not just unlucky.
+const STUCK_AGAIN_WITHIN: Duration = timeouts::PEER_STUCK.max.saturating_mul(3);
 
 struct Link {
     stream: Option<Stream>,
@@ -57,6 +61,9 @@ pub(crate) struct Peers {
     addresses: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
     able_to_vote_at: BTreeMap<ServerId, Time>,
+    /// The last two times, the newer first, at which each peer's bulk stream got stuck while its
+    /// control stream went on working.
+    stuck_at: BTreeMap<ServerId, [Option<Time>; 2]>,
     rng: SmallRng,
 }
 
@@ -68,6 +75,7 @@ impl Peers {
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
+            stuck_at: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -80,6 +88,13 @@ impl Peers {
     /// A time at or after which the peer heard this voter, was heard by it, and was able to vote.
     pub fn able_to_vote_at(&self, server: ServerId) -> Option<Time> {
         self.able_to_vote_at.get(&server).copied()
+    }
+
+    /// Whether small messages reach the peer and large ones do not. A slow link still brings echoes,
+    /// and so does a peer with a slow disk.
+    pub fn is_choked(&self, now: Time, server: ServerId) -> bool {
+        let earlier = self.stuck_at.get(&server).and_then(|times| times[1]);
+        earlier.is_some_and(|at| now - at < STUCK_AGAIN_WITHIN) && self.is_up(server, Lane::Control)
     }
 
     /// Drops the message if there is no stream and it is too soon to dial again.
@@ -209,6 +224,12 @@ impl Peers {
             }
             wanted
         });
+        for &(server, _) in given_up.iter().filter(|(_, lane)| *lane == Lane::Bulk) {
+            let times = self.stuck_at.entry(server).or_default();
+            *times = [Some(now), times[0]];
+        }
+        let stuck_at = std::mem::take(&mut self.stuck_at).into_iter();
+        self.stuck_at = stuck_at.filter(|(server, _)| self.is_up(*server, Lane::Control)).collect();
         self.able_to_vote_at.retain(|server, _| seats.contains(server));
         for &server in seats {
             self.dial(now, server, Lane::Control, map, net);
@@ -223,8 +244,6 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use chunkcast_wire::{Location, StreamOp};
 
     use super::*;

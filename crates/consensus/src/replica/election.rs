@@ -233,7 +233,7 @@ impl Replica {
         matches!(self.standing, Standing::Below { floor, .. } if last < floor)
     }
 
-    fn give_way(&mut self, span: Duration) {
+    pub(super) fn give_way(&mut self, span: Duration) {
         self.election.stand_at = self.election.stand_at.max(self.now() + span);
     }
 

@@ -122,7 +122,8 @@ impl Replica {
         }
         let now = self.now();
         if let Some(leading) = &mut self.leading {
-            leading.track(&seats, self.me, now);
+            // A learner starts from a snapshot.
+            leading.track(&seats, self.me, now, self.checkpoint);
         }
         // Save the commit index, so that a restart does not go back to the old seats.
         self.writes.log_changed_after(self.last_index());
@@ -167,6 +168,7 @@ impl Replica {
                 commit,
                 to_boot: contact.map(|contact| contact.boot),
                 in_touch_ns: self.proof_for(SeatId(sent.to)).map(|at| at.0),
+                stored_by_all: self.stored_by_all,
             },
             MessageType::MsgHeartbeatResponse => {
                 let (whole, sent_ns) = (!self.is_recovering(), self.clock.real().0);

@@ -78,7 +78,10 @@ impl Replica {
                 self.step(append, Echo { epoch, round: 0 });
                 self.on_leader_heard(from);
             }
-            Body::Heartbeat { round, commit, to_boot, in_touch_ns } => {
+            Body::Heartbeat { round, commit, to_boot, in_touch_ns, stored_by_all } => {
+                if current {
+                    self.stored_by_all = stored_by_all;
+                }
                 let mut beat = raft_message(MessageType::MsgHeartbeat, from.seat, from.term);
                 if to_boot == Some(self.boot) && commit <= self.last_index() {
                     beat.commit = commit;

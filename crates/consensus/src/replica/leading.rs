@@ -67,16 +67,20 @@ struct Follower {
     snapshot_at: Time,
     /// The least index that its snapshot can have.
     snapshot_index: u64,
+    /// The index up to which it last acknowledged the log, to this leader or to an earlier one.
+    stored: u64,
 }
 
 impl Leading {
-    pub fn track(&mut self, seats: &Seats, me: SeatId, now: Time) {
+    /// A seat that is new to this leader is taken to have the log up to `stored`.
+    pub fn track(&mut self, seats: &Seats, me: SeatId, now: Time, stored: u64) {
         self.joint.take_if(|joint| joint.incoming.version <= seats.version);
         self.followers.retain(|seat, _| seats.server(*seat).is_some());
         for (seat, _) in seats.all().filter(|(seat, _)| *seat != me) {
             self.followers.entry(seat).or_insert(Follower {
                 heard: now,
                 kept_up: (0, now),
+                stored,
                 ..Follower::default()
             });
         }
@@ -157,6 +161,14 @@ impl Replica {
         self.start_hand_over(unfit)
     }
 
+    /// Gives up the lead, and leaves the next election to the others.
+    pub fn step_aside(&mut self, now: Time) {
+        self.clock.advance(now);
+        self.resign();
+        self.settle();
+        self.give_way(self.timing.long_grace);
+    }
+
     fn start_hand_over(&mut self, unfit: &[SeatId]) -> bool {
         let voters = self.seats.voters.keys().copied();
         let fit = voters.filter(|seat| self.is_caught_up(*seat) && !unfit.contains(seat));
@@ -215,9 +227,10 @@ impl Replica {
             joint: self.incoming_seats().map(Joint::new),
         });
         tracing::info!(seat = self.me.0, term = self.raft.term, leads = term.is_some(), "new role");
+        let stored = self.stored_by_all.max(self.log().base().index);
         match &mut self.leading {
             Some(leading) => {
-                leading.track(&self.seats, self.me, now);
+                leading.track(&self.seats, self.me, now, stored);
                 self.on_elected();
             }
             None => self.restart_election_timer(),
@@ -344,7 +357,7 @@ impl Replica {
                 self.raft.adjust_max_inflight_msgs(from.seat.0, window);
                 let now = self.now();
                 if let Some(follower) = self.follower(from.seat) {
-                    follower.appended_at = now;
+                    (follower.appended_at, follower.stored) = (now, index);
                 }
             }
             Body::AppendRefused { epoch, index, hint, commit } if Some(epoch) == expected => {
@@ -433,6 +446,14 @@ impl Replica {
             .filter(|index| *index >= self.log().base().index)
             .min()
             .unwrap_or(u64::MAX)
+    }
+
+    /// The index after which some seat, live or not, may still need the log that this leader has.
+    pub(super) fn oldest_index_stored(&self) -> Option<u64> {
+        let followers = self.leading.as_ref()?.followers.values();
+        let stored = followers.map(|follower| follower.stored.max(follower.snapshot_index));
+        let within_reach = stored.filter(|index| *index >= self.log().base().index);
+        Some(within_reach.min().unwrap_or(self.commit_index()))
     }
 
     pub(super) fn proof_for(&self, seat: SeatId) -> Option<Time> {

@@ -57,6 +57,10 @@ pub struct Replica {
     /// The last entry that the caller took.
     taken: Position,
     checkpoint: u64,
+    /// Every seat has the log up to here, as a leader last said. Any voter may lead next, so each
+    /// keeps what follows.
+    stored_by_all: u64,
+    has_room: bool,
     outputs: VecDeque<Output>,
     stopped: bool,
 }
@@ -124,6 +128,8 @@ impl Replica {
             reads: Reads::default(),
             writes: Writes::new(on_disk),
             checkpoint: taken.index,
+            stored_by_all: 0,
+            has_room: true,
             taken,
             outputs: VecDeque::new(),
             stopped: false,
@@ -264,10 +270,19 @@ impl Replica {
         self.settle();
     }
 
+    /// Whether the disk has room for the log that absent seats will need when they return.
+    pub fn set_has_room(&mut self, has_room: bool) {
+        self.has_room = has_room;
+    }
+
     fn trim(&mut self) {
+        self.stored_by_all = self.oldest_index_stored().unwrap_or(self.stored_by_all);
         let log = self.log();
         let wanted = log.reach_back(self.checkpoint, self.config.retain_bytes);
         let wanted = wanted.min(self.oldest_index_needed());
+        let for_absent = if self.has_room { self.config.absent_retain_bytes } else { 0 };
+        let wanted =
+            wanted.min(self.stored_by_all.max(log.reach_back(self.checkpoint, for_absent)));
         let forced = log.reach_back(self.checkpoint, self.config.max_retain_bytes);
         let index = wanted.max(forced).min(self.raft.raft_log.persisted);
         self.raft.mut_store().log.trim(index);

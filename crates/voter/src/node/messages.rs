@@ -326,6 +326,11 @@ impl VoterCore {
                 }
             }
             Council::Awaiting(servers) if seated => self.awaited = (now, servers),
+            Council::Hindered(hindrance) if seated => {
+                if let Some(office) = &mut self.office {
+                    office.hindrances.on_report(now, from, hindrance);
+                }
+            }
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }

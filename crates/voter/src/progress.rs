@@ -1,0 +1,72 @@
+//! When a leader gives way although its heartbeats are answered.
+//!
+//! Heartbeats are small and touch no disk, so they say nothing of whether the leader can work. It
+//! gives way when it is held up in a way in which the others are not. While all are equally slow, an
+//! election would only add to their load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_consensus::Seats;
+use chunkcast_wire::timeouts::PEER_PROBE;
+use chunkcast_wire::{SeatId, ServerId, Time};
+use serde::{Deserialize, Serialize};
+
+/// Healing and snapshots wait for the leader's checkpoints, and in the end writes do too.
+const STALLED_CHECKPOINT: Duration = Duration::from_secs(5);
+/// Another voter must be this many times as fast to be worth an election.
+const HEIR_SPEED: u32 = 4;
+/// Reports are repeated on each tick.
+const REPORT_LIFE: Duration = PEER_PROBE.saturating_mul(5);
+
+/// What holds a follower up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hindrance {
+    /// How long its last checkpoint took, or the present one has if that is longer.
+    pub checkpoint: Duration,
+    /// Its heartbeats' answers reach the leader, and its commands do not.
+    pub is_choked: bool,
+}
+
+impl Hindrance {
+    /// Whether it could change the leader's mind.
+    pub fn is_worth_telling(&self) -> bool {
+        self.is_choked || self.checkpoint * HEIR_SPEED > STALLED_CHECKPOINT
+    }
+}
+
+/// What the followers have told this leader.
+pub(crate) struct Hindrances {
+    since: Time,
+    reports: BTreeMap<ServerId, (Time, Hindrance)>,
+}
+
+impl Hindrances {
+    pub fn new(now: Time) -> Hindrances {
+        Hindrances { since: now, reports: BTreeMap::new() }
+    }
+
+    pub fn on_report(&mut self, now: Time, from: ServerId, hindrance: Hindrance) {
+        self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
+        self.reports.insert(from, (now, hindrance));
+    }
+
+    fn of(&self, now: Time, server: ServerId) -> Hindrance {
+        let fresh = self.reports.get(&server).filter(|(at, _)| now - *at < REPORT_LIFE);
+        fresh.map(|(_, hindrance)| *hindrance).unwrap_or_default()
+    }
+
+    /// Whether large messages fail, one way or the other, between this leader and so many voters that
+    /// those can elect another by themselves.
+    pub fn is_choked(&self, now: Time, seats: &Seats, to: impl Fn(ServerId) -> bool) -> bool {
+        let choked = seats.voters.values().filter(|&&it| to(it) || self.of(now, it).is_choked);
+        choked.count() > seats.voters.len() / 2
+    }
+
+    /// If this leader's checkpoint has stalled, the seats that would do no better.
+    pub fn as_slow(&self, now: Time, seats: &Seats, waited: Duration) -> Option<Vec<SeatId>> {
+        let slow = seats.all().filter(|(_, it)| self.of(now, *it).checkpoint * HEIR_SPEED > waited);
+        (waited >= STALLED_CHECKPOINT && now - self.since >= REPORT_LIFE)
+            .then(|| slow.map(|(seat, _)| seat).collect())
+    }
+}

@@ -1,0 +1,23 @@
+# A voter that missed half a minute of log had to copy the whole table
+
+## How it showed
+
+Two voters were cut off while 80 MB of log was written. After their return one more failure stopped writes for as long as their snapshots took (`scripts/repro/returned-voter-stalls-the-majority`).
+
+## Cause
+
+The log kept 64 MiB, and nothing more for a peer that had been silent for 10 s, although its seat was kept for ten minutes.
+
+## Fix
+
+The log is kept for every seat, up to the existing bound of 1 GiB. Heartbeats say how far back that is, so the followers keep as much, and a change of leader loses nothing.
+A voter whose disk has no room to spare keeps only what it did before.
+
+## Cost
+
+While a voter is away, each of the others holds up to 1 GiB more in memory and on its disk. That is about eight minutes at 10,000 chunks a second; a longer absence still costs a snapshot.
+One more field in a heartbeat.
+
+## Test
+
+`a_voter_that_returns_while_it_has_its_seat_catches_up_from_the_log_whoever_leads`.
