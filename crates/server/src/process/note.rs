@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use chunkcast_voter::{BLANK_NOTE, BootNote, NoteBytes, SEAT_FILE};
 use chunkcast_wire::{ClusterId, ServerId};
-use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_NOW};
 
 /// Any user may write there, with or without a session, and systemd's sandbox leaves it open.
 pub const USUAL_FOLDER: &str = "/dev/shm";
@@ -63,7 +63,7 @@ impl NotePlace {
         // from now on. This changes its subject, and so voids it. The date itself means nothing.
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
-        rustix::fs::futimens(File::open(seat)?, &times)?;
+        rustix::fs::utimensat(CWD, seat, &times, AtFlags::empty())?;
         let bytes = [&BLANK_NOTE[..], &subject(seat)?].concat();
         let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
         let file =
