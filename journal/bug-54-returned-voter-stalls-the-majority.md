@@ -10,13 +10,13 @@ The log kept 64 MiB, and nothing more for a peer that had been silent for 10 s, 
 
 ## Fix
 
-The log is kept for every seat, up to the existing bound of 1 GiB. Heartbeats say how far back that is, so the followers keep as much, and a change of leader loses nothing.
+The log is kept for every seat, up to the existing bound of 1 GiB. While a seat is far behind, the leader asks the followers to keep as much, and a change of leader loses nothing.
 A voter whose disk has no room to spare keeps only what it did before.
 
 ## Cost
 
 While a voter is away, each of the others holds up to 1 GiB more in memory and on its disk. That is about eight minutes at 10,000 chunks a second; a longer absence still costs a snapshot.
-One more field in a heartbeat.
+One more small message with each heartbeat meanwhile.
 
 ## Test
 

@@ -49,8 +49,6 @@ pub(crate) enum Body {
         to_boot: Option<Boot>,
         /// By the receiver's clock, a time since which the leader has heard it and a majority.
         in_touch_ns: Option<u64>,
-        /// No seat needs the log up to here any more.
-        stored_by_all: u64,
     },
     HeartbeatReply {
         round: u64,
@@ -103,6 +101,11 @@ pub(crate) enum Body {
         to_boot: Boot,
         batch: u64,
         index: u64,
+    },
+
+    /// From the leader, with each heartbeat while a seat is far behind: it needs the log after this.
+    Keep {
+        after: u64,
     },
 }
 

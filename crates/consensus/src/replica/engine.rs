@@ -168,7 +168,6 @@ impl Replica {
                 commit,
                 to_boot: contact.map(|contact| contact.boot),
                 in_touch_ns: self.proof_for(SeatId(sent.to)).map(|at| at.0),
-                stored_by_all: self.stored_by_all,
             },
             MessageType::MsgHeartbeatResponse => {
                 let (whole, sent_ns) = (!self.is_recovering(), self.clock.real().0);

@@ -78,10 +78,9 @@ impl Replica {
                 self.step(append, Echo { epoch, round: 0 });
                 self.on_leader_heard(from);
             }
-            Body::Heartbeat { round, commit, to_boot, in_touch_ns, stored_by_all } => {
-                if current {
-                    self.stored_by_all = stored_by_all;
-                }
+            Body::Heartbeat { round, commit, to_boot, in_touch_ns } => {
+                let (now, patience) = (self.now(), self.timing.patience);
+                self.kept.take_if(|(_, asked_at)| now - *asked_at >= patience);
                 let mut beat = raft_message(MessageType::MsgHeartbeat, from.seat, from.term);
                 if to_boot == Some(self.boot) && commit <= self.last_index() {
                     beat.commit = commit;
@@ -97,6 +96,7 @@ impl Replica {
             Body::Resigned if current && self.leader_seat() == Some(from.seat) => {
                 self.on_leader_gone(from.seat);
             }
+            Body::Keep { after } if current => self.kept = Some((after, self.now())),
             Body::StandNow if current => self.on_stand_now(from),
             Body::AskVote { kind, last, commit } => self.on_ask_vote(from, kind, last, commit),
             Body::Vote { pre, granted, commit } => self.on_vote(from, pre, granted, commit),

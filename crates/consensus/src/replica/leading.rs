@@ -227,7 +227,7 @@ impl Replica {
             joint: self.incoming_seats().map(Joint::new),
         });
         tracing::info!(seat = self.me.0, term = self.raft.term, leads = term.is_some(), "new role");
-        let stored = self.stored_by_all.max(self.log().base().index);
+        let stored = self.kept.map_or(0, |(after, _)| after).max(self.log().base().index);
         match &mut self.leading {
             Some(leading) => {
                 leading.track(&self.seats, self.me, now, stored);
@@ -276,7 +276,8 @@ impl Replica {
         };
         // Followers vouch for this leader only once it has proof, so they are told at once.
         let proven = leading.proof.on_confirmed(confirmed(leading));
-        if proven || now >= leading.beat_at || leading.rounds.is_wanted(confirmed(leading)) {
+        let beats = now >= leading.beat_at;
+        if proven || beats || leading.rounds.is_wanted(confirmed(leading)) {
             leading.rounds.begin();
             leading.proof.on_round(self.clock.real(), leading.rounds.current());
             leading.beat_at = now + self.timing.heartbeat;
@@ -285,6 +286,9 @@ impl Replica {
         let (confirmed, wake) =
             (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
         self.settle();
+        if beats {
+            self.ask_to_keep_log();
+        }
         self.note_heartbeat(heard);
         self.answer_reads(confirmed);
         if self.is_backlogged() || self.disk_has_stalled() {
@@ -454,6 +458,16 @@ impl Replica {
         let stored = followers.map(|follower| follower.stored.max(follower.snapshot_index));
         let within_reach = stored.filter(|index| *index >= self.log().base().index);
         Some(within_reach.min().unwrap_or(self.commit_index()))
+    }
+
+    /// It asks well before the followers would trim what is needed.
+    fn ask_to_keep_log(&mut self) {
+        let is_far = |index: &u64| self.log().bytes_after(*index) > self.config.retain_bytes / 2;
+        let Some(after) = self.oldest_index_stored().filter(is_far) else { return };
+        let live = self.seats.voters.keys().copied().filter(|seat| self.hears(*seat));
+        for seat in live.collect::<Vec<_>>() {
+            self.send(seat, Body::Keep { after });
+        }
     }
 
     pub(super) fn proof_for(&self, seat: SeatId) -> Option<Time> {

@@ -57,9 +57,9 @@ pub struct Replica {
     /// The last entry that the caller took.
     taken: Position,
     checkpoint: u64,
-    /// Every seat has the log up to here, as a leader last said. Any voter may lead next, so each
-    /// keeps what follows.
-    stored_by_all: u64,
+    /// The index after which some seat needs the log, and when a leader last said so. Any voter may
+    /// lead next, so each keeps it.
+    kept: Option<(u64, Time)>,
     has_room: bool,
     outputs: VecDeque<Output>,
     stopped: bool,
@@ -128,7 +128,7 @@ impl Replica {
             reads: Reads::default(),
             writes: Writes::new(on_disk),
             checkpoint: taken.index,
-            stored_by_all: 0,
+            kept: Some((0, now)),
             has_room: true,
             taken,
             outputs: VecDeque::new(),
@@ -276,13 +276,13 @@ impl Replica {
     }
 
     fn trim(&mut self) {
-        self.stored_by_all = self.oldest_index_stored().unwrap_or(self.stored_by_all);
+        self.kept = self.oldest_index_stored().map(|index| (index, self.now())).or(self.kept);
+        let kept = self.kept.map_or(u64::MAX, |(after, _)| after);
         let log = self.log();
         let wanted = log.reach_back(self.checkpoint, self.config.retain_bytes);
         let wanted = wanted.min(self.oldest_index_needed());
         let for_absent = if self.has_room { self.config.absent_retain_bytes } else { 0 };
-        let wanted =
-            wanted.min(self.stored_by_all.max(log.reach_back(self.checkpoint, for_absent)));
+        let wanted = wanted.min(kept.max(log.reach_back(self.checkpoint, for_absent)));
         let forced = log.reach_back(self.checkpoint, self.config.max_retain_bytes);
         let index = wanted.max(forced).min(self.raft.raft_log.persisted);
         self.raft.mut_store().log.trim(index);
