@@ -51,6 +51,11 @@ fn a_leader_whose_answers_all_come_late_steps_down() {
 }
 
 #[test]
+fn a_learner_with_no_snapshot_also_says_what_the_voters_wait_for() {
+    assert_eq!(try_seed(1331).unwrap().first_violations, []);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
         let once = || run_with(&draw(seed), transport_of(seed), draw_hazards(seed)).unwrap();

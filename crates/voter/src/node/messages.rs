@@ -325,7 +325,8 @@ impl VoterCore {
                     office.seating.on_damaged(seat);
                 }
             }
-            Council::Awaiting(servers) if seated => self.awaited = (now, servers),
+            // A learner that has no snapshot yet knows no seats, and clients ask it too.
+            Council::Awaiting(servers) => self.awaited = (now, servers),
             Council::Hindered(hindrance) if seated => {
                 if let Some(office) = &mut self.office {
                     office.hindrances.on_report(now, from, hindrance);
