@@ -232,6 +232,11 @@ impl Chaos {
             }
             let living = || (0..MACHINES).filter(|node| Some(*node) != dead);
             living().for_each(|node| self.restart(node));
+            // A server says so if it has no seat, as when it alone has heard of its removal.
+            let empty = Vec::from_iter(living().filter(|it| !self.world.nodes[*it].has_seat()));
+            for (node, empty) in living().flat_map(|node| empty.iter().map(move |it| (node, *it))) {
+                self.world.call(node, |replica, _| replica.on_empty_folder(server(empty)));
+            }
             living().for_each(|node| _ = self.world.propose(node));
             self.world.run(ms(50));
             let done = |node: usize| match self.world.replica(node) {
