@@ -91,7 +91,11 @@ impl Survey {
     pub fn on_report(&mut self, now: Time, from: SeatId, nonce: u64, report: Report) {
         let older = self.reports.get(&from);
         let room = older.is_some() || self.reports.len() < MAX_REPORTS;
-        if nonce != self.nonce || !room || older.is_some_and(|older| older.term > report.term) {
+        if nonce != self.nonce || !room {
+            return;
+        }
+        self.heard.insert(from, now);
+        if older.is_some_and(|older| older.term > report.term) {
             return;
         }
         let version = report.seats.version;
@@ -100,7 +104,6 @@ impl Survey {
             self.ask_at = now;
         }
         self.reports.insert(from, report);
-        self.heard.insert(from, now);
     }
 
     pub fn on_empty_folder(&mut self, server: ServerId, own: &Report) {
