@@ -46,6 +46,8 @@ fn voters_of_two_foundings_never_form_one_group() {
     cluster.paused.clear();
     cluster.run(2 * SECOND);
     assert_eq!(cluster.voters.get(&old).map(|it| it.core.ledger()), Some(&before));
+    let Reply::Status(status) = cluster.ask(old, Request::Status) else { panic!() };
+    assert_eq!((status.leader, status.custody.founding), (None, before.founding()));
     let answer = cluster.ask(old, Request::Locate(super::chunk(0).id));
     assert!(matches!(answer, Reply::Refused(_)), "{answer:?}");
 }
