@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -352,6 +353,23 @@ fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
     lab.run("recover --servers 9").fails(2, "cluster file");
     lab.run("recover --servers 6").ok();
     lab.run("get run/never").fails(3, "not-found");
+}
+
+#[test]
+fn a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten() {
+    let lab = &Lab::up("--servers 7");
+    let is_draining = |status: &Value| status["servers"][6]["draining"] == true;
+    let mut command = lab.command("recover --force");
+    let mut recover = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(recover.stderr.take().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().contains("servers answer")));
+    lab.run("drain server:6 --wait").ok();
+    // The servers' maps follow the log's within 50 ms.
+    std::thread::sleep(Duration::from_secs(2));
+    recover.stdin.take().unwrap().write_all(b"recover\n").unwrap();
+    let notes = Vec::from_iter(notes.map(Result::unwrap));
+    assert!(recover.wait().unwrap().success(), "{notes:?}");
+    assert!(is_draining(&lab.run("status --json").ok().json()));
 }
 
 /// Three voters are only cut off, `recover` is run with `options`, and their log retires `run`.

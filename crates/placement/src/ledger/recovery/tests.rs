@@ -291,3 +291,15 @@ fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
 
     assert!(Log::first(Command::Found).ledger.knows_every_chunk(), "old logs replay as they ran");
 }
+
+// Known issue: with every copy and table of a chunk gone, nothing tells a refused rival from the last
+// copy of a chunk that was read. See journal/bug-recover-adopts-a-rival.md.
+#[test]
+#[should_panic(expected = "a rival took the ID")]
+fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {
+    let mut log = Log::successor(0..SERVERS);
+    log.records = MemoryRecords::default();
+    log.report(0..SERVERS, false);
+    let outcome = log.claim(3, "old/1", b"rival", UNMARKED);
+    assert!(!matches!(outcome, Outcome::Holder { .. }), "a rival took the ID");
+}
