@@ -18,6 +18,7 @@ without which an earlier log opened, which the map says, so that it is known eve
 
 Each server sends each of its distinct archives once, 48 retirements to a round trip, before it reads its chunks. That was not measured with a large archive.
 A retirement that only a server declared lost knew of can be void. The map has one more field.
+If the new log and all its tables are lost in the quarter of a second before any server has saved that map, the retirement is still obeyed.
 
 ## Test
 

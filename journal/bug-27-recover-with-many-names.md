@@ -14,6 +14,7 @@ An admin may send 16 MiB, as a server may. The command names lost servers to the
 
 ## Cost
 
+It was run with 5,000 names. With 65,536 only the size of the message is tested, as planning the groups of so many takes `init` too long.
 An admin's key can make a server buffer more. With many names whose addresses swallow packets, the first step takes `--timeout` for each 512 of them.
 
 ## Test

@@ -418,6 +418,8 @@ fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks(
 fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost() {
     let lab = &retire_behind_a_cut(&format!("--lost {}", names(0..3)));
     lab.put("run/new", b"frame");
+    // Servers save their maps four times a second.
+    std::thread::sleep(Duration::from_secs(2));
     lab.run(&format!("dev fault . kill {}", names(0..8))).ok();
     lab.run("dev heal .").ok();
     (0..8).for_each(|server| lose_log(lab, server));
