@@ -199,6 +199,14 @@ impl Attachment {
         self.route().is_none() && self.majority.is_fresh(now)
     }
 
+    /// The stream to a voter that says that the log waits for silent voters. The one in use may not
+    /// know, if it is newer than the seats of those that wait.
+    pub fn awaiting_voter(&self, now: Time) -> Option<StreamId> {
+        let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
+        let says_so = |it: &&Connection| it.status.is_some_and(|status| status.awaits_voters);
+        connections.find(|it| says_so(it) && now < it.suspect_at()).map(|it| it.stream)
+    }
+
     /// A client calls this before each poll while it has a write open.
     pub fn note_writing(&mut self, now: Time) {
         self.majority.note_writing(now);

@@ -51,8 +51,10 @@ fn a_leader_whose_answers_all_come_late_steps_down() {
 }
 
 #[test]
-fn a_learner_with_no_snapshot_also_says_what_the_voters_wait_for() {
-    assert_eq!(try_seed(1331).unwrap().first_violations, []);
+fn a_client_that_uses_a_new_learner_is_told_what_the_voters_wait_for() {
+    for seed in [1331, 1834] {
+        assert_eq!(try_seed(seed).unwrap().first_violations, [], "seed {seed}");
+    }
 }
 
 #[test]

@@ -322,7 +322,7 @@ impl ClientCore {
             Ending::NotBefore(_) => {}
             Ending::Now(result) => {
                 let result = result.map_err(|error| match error {
-                    Error::NoMajority if self.attachment.status().awaits_voters => {
+                    Error::NoMajority if self.attachment.awaiting_voter(now).is_some() => {
                         Error::AwaitingVoters
                     }
                     error => error,

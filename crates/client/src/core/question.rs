@@ -154,7 +154,7 @@ impl Errand {
         let stream = match means.attachment.route() {
             // A lone voter's view is just what an operator needs when there is no majority.
             None if turn.majority_lost && self.question.request == Request::Status => {
-                means.attachment.stream()
+                means.attachment.awaiting_voter(turn.now).or(means.attachment.stream())
             }
             route => route,
         };
