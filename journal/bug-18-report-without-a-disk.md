@@ -11,6 +11,7 @@ A server reported the disks that it still had, and the log took that for all.
 ## Fix
 
 A registration already shows which configured disks are missing. The log remembers them, and counts no report of that server until they are back or declared lost with `--lost server:N/disk:K`.
+`recover` goes on waiting for a server that answers it, although `status` calls that server down while it searches its disks.
 A report names its session, so one that was made without the disk cannot count after the disk is back.
 
 ## Cost
@@ -19,4 +20,4 @@ A failed disk needs the operator's word before the log opens. A disk that is not
 
 ## Test
 
-`a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost`, `a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost`.
+`a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost`, `a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost`, and `scripts/repro/recover-drops-large-disks`, which runs in CI.

@@ -115,12 +115,18 @@ impl Recover {
         let mut last_busy = Instant::now();
         let status = await_status(&client, founding, |status| {
             progress(status).inspect_err(|_| last_busy = Instant::now())?;
-            let is_patient = last_busy.elapsed() < STOPPED_SERVERS_WITHIN;
-            let stopped = stopped_servers(status);
-            match is_patient && !stopped.is_empty() {
-                true => Err(format!("Waiting for {}", output::list(stopped))),
-                false => Ok(()),
+            let awaited = awaited_but_not_up(status);
+            if awaited.is_empty() {
+                return Ok(());
             }
+            if last_busy.elapsed() >= STOPPED_SERVERS_WITHIN {
+                // A server is not up while it searches its disks, which may take minutes.
+                if !census.any_still_answers(&client, &awaited) {
+                    return Ok(());
+                }
+                last_busy = Instant::now();
+            }
+            Err(format!("Waiting for {}", output::list(awaited)))
         })?;
         report(&client, &status, &inherited, json)
     }
@@ -277,7 +283,7 @@ fn await_status(
 }
 
 /// Those of the servers that are not up for which the log would otherwise go on waiting.
-fn stopped_servers(status: &ClusterStatus) -> Vec<ServerId> {
+fn awaited_but_not_up(status: &ClusterStatus) -> Vec<ServerId> {
     match &status.custody.recovery {
         Some(recovery) if !recovery.reporting.is_empty() => recovery.reporting.clone(),
         Some(recovery) if recovery.lacks_only_voters() => {

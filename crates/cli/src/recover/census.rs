@@ -134,6 +134,15 @@ impl Census {
         Ok(Census { founding, map: ClusterMap { members, ..map }, servers })
     }
 
+    pub fn any_still_answers(&self, client: &Client, servers: &[ServerId]) -> bool {
+        let locations = servers.iter().filter_map(|&server| self.map.location(server));
+        let answers = ask_each(locations, |at| {
+            let client = client.clone();
+            async move { matches!(describe(&client, at.server, at.addr).await, Ok(Some(_))) }
+        });
+        answers.contains(&true)
+    }
+
     /// The map, with what `server` has heard since it was asked. A log that is replaced by force
     /// may have been taking drains and new servers all the while.
     pub fn map_as_of_now(&self, client: &Client, server: ServerId) -> Result<ClusterMap> {
