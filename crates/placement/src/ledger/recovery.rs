@@ -219,7 +219,13 @@ impl Ledger {
             let of_sibling = |&counter: &u32| founding.could_have_counted_to(counter);
             let incarnations = request.disks.iter().flatten().map(|disk| disk.incarnation);
             account.session = Some(request.replaces).filter(of_sibling).unwrap_or(base);
-            account.last_incarnation = incarnations.filter(of_sibling).fold(base, u32::max);
+            // A disk that is away or disowned does not name its own, and a store that is given that
+            // again takes it for the same log. Each session gave out one for each disk at most.
+            let is_nameless = |disk: &Option<DiskState>| disk.is_none_or(|it| it.incarnation == 0);
+            let most = base.saturating_add((account.session - base) * MAX_DISKS as u32);
+            let unnamed = request.disks.iter().any(is_nameless).then_some(most);
+            account.last_incarnation =
+                incarnations.chain(unnamed).filter(of_sibling).fold(base, u32::max);
         }
         account
     }

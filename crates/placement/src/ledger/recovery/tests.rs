@@ -277,6 +277,24 @@ fn a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there() {
 }
 
 #[test]
+fn a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have_given() {
+    let nameless = Some(DiskState::default());
+    for disks in [vec![nameless], vec![None, nameless]] {
+        let mut log = Log::successor(0..3);
+        let base = log.ledger.counter_base();
+        let location = location(4);
+        log.apply(Command::Register(Registration {
+            location,
+            nonce: 1,
+            replaces: base + 1,
+            disks,
+        }));
+        let given = log.ledger.map().members[&ServerId(4)].incarnations.0.into_iter().max();
+        assert!(given > Some(base + chunkcast_wire::MAX_DISKS as u32), "{given:?}");
+    }
+}
+
+#[test]
 fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
     let mut log = Log::first(Command::FoundAnew);
     (0..SERVERS - 3).for_each(|server| log.register(server));
