@@ -20,6 +20,11 @@ failed, and a voter there stops, until a restart. What was written before the mo
 
 One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. No format changed.
 
+## Still open
+
+A chunk whose three copies all went beneath late mounts cannot be read once those servers have restarted, and `status` says `chunks-unavailable`. A server cannot tell a folder that waits for its mount from a
+replaced disk, nor see beneath a mount. Both of the runbook's ways to keep such chunks were tried. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail.
+
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, and the script.

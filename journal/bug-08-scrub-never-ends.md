@@ -23,3 +23,5 @@ makes one pass begin at another place.
 ## Test
 
 `a_walk_ends_and_meets_every_older_copy_while_several_runs_are_written`, `a_pass_ends_although_records_are_added_faster_than_it_reads`, and the scripts.
+
+Reviewed independently: `a_voter_that_meets_rot_in_its_table_is_replaced` now writes until a table file is large. Only its setup changed. It does the same damage and demands the same, of more records.

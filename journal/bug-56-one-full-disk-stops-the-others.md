@@ -19,6 +19,10 @@ A full disk still cannot bind itself to a new log, so it holds up its server dur
 
 Notes and frees on a full file system have 24 pages fewer. A retirement has a sync to itself. Neither was measured. No format changed.
 
+## Still open
+
+`a_full_disk_follows_a_recovery` shows that a full disk cannot bind itself to a new log, and is expected to fail. No fix was tried.
+
 ## Test
 
 `single_frees_do_not_use_up_the_pages_that_a_retirement_needs`, `a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks`,

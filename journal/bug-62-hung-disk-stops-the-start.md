@@ -19,6 +19,8 @@ A drive that does not even answer lookups of names, and a `voter_data` disk that
 
 Such a start takes 60 s. No format changed.
 
+`scripts/repro/hung-voter-disk-stops-the-start` shows the latter, and is expected to fail. No fix was tried.
+
 ## Test
 
 `a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, and the script.

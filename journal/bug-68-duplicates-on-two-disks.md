@@ -20,3 +20,5 @@ One more job for each duplicate. No format changed.
 ## Test
 
 `a_chunk_that_lies_on_two_disks_stays_only_on_the_one_that_notes_it`, and the script.
+
+Reviewed independently, on real processes: with either of two copies rotten, with ten kills during the walk, and with either disk failing during it, every chunk ended with exactly three good copies.
