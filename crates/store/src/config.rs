@@ -22,6 +22,8 @@ pub struct StoreConfig {
     pub index_memory_bytes: u64,
     /// How many threads of [`crate::Workers`] may hash and write at once, each to its own segment.
     pub write_lanes: usize,
+    /// The descriptors that the store may use. It keeps half of them for writing, and an eighth for reading.
+    pub open_files: usize,
     pub pulse: Pulse,
 }
 
@@ -37,6 +39,7 @@ impl StoreConfig {
             checkpoint_changes: 16_384,
             index_memory_bytes: 32 << 20,
             write_lanes: 3,
+            open_files: 512,
             pulse: Pulse::default(),
         }
     }

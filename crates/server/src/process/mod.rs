@@ -20,7 +20,7 @@ use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError,
     STREAMS_MAX, keys,
 };
-use chunkcast_store::{OpenError, Recovered, Store, VoterSpace, Workers};
+use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
 
@@ -134,11 +134,11 @@ pub fn run(
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
     let folder = voter_folder(file)?;
-    let streams_max = share_descriptors(file);
+    let (open_files, streams_max) = share_descriptors(file);
     let mut parent = seat::open_parent(&folder);
     let voter_space = VoterSpace::default();
     let open_disk: Arc<OpenDisk> = Arc::new(open_disk);
-    let stores = open_stores(file, &cluster, &voter_space, &open_disk, &mut parent)?;
+    let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk, &mut parent)?;
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
@@ -192,19 +192,21 @@ pub fn run(
 }
 
 /// Raises the limit on open files, and sets aside what the folders need of it. The server's port and
-/// the voter's each get half of the rest, which is returned.
-fn share_descriptors(file: &ServerFile) -> usize {
-    let for_files = FILES_PER_FOLDER * (file.more_data.len() + 2);
+/// the voter's each get half of the rest. Returns the share of one folder, and that of one port.
+fn share_descriptors(file: &ServerFile) -> (usize, usize) {
+    let folders = file.more_data.len() + 2;
+    let for_files = FILES_PER_FOLDER * folders;
     let wanted = for_files + 2 * STREAMS_MAX;
     let limit = chunkcast_sys::allow_open_files(wanted as u64).min(wanted as u64) as usize;
-    let streams_max = (limit - for_files.min(limit * 3 / 4)) / 2;
+    let for_files = for_files.min(limit * 3 / 4);
+    let streams_max = (limit - for_files) / 2;
     if limit < wanted {
         tracing::warn!(
             "the limit of {limit} open files leaves each port {streams_max} streams; raise it to \
              {wanted}, as with LimitNOFILE"
         );
     }
-    streams_max
+    (for_files / folders, streams_max)
 }
 
 /// A log that `voter_data` has left behind would look like a lost disk, and cost the server its seat.
@@ -223,12 +225,13 @@ fn open_stores(
     file: &ServerFile,
     cluster: &ClusterFile,
     voter_space: &VoterSpace,
+    open_files: usize,
     open_disk: &Arc<OpenDisk>,
     voters_parent: &mut io::Result<OpenFolder>,
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
     let opener = |folder: &PathBuf| {
         let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
-        let mut config = file.store_config(cluster);
+        let mut config = StoreConfig { open_files, ..file.store_config(cluster) };
         if *folder == file.data {
             config.voter_space = voter_space.clone();
         }

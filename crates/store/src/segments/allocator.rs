@@ -31,7 +31,7 @@ const WRITES_PER_LATE_SYNC: u64 = 64;
 /// so that no other thread can be told of a failed sync in its place.
 pub(super) struct OpenSegment {
     pub id: SegmentId,
-    /// `None` until its first write, or after a shortage of descriptors.
+    /// `None` until its first write, or if descriptors are short.
     pub file: Option<Arc<dyn File>>,
     pub pin: Pin,
     pub end: u64,
@@ -90,6 +90,8 @@ pub(super) struct Allocator {
     files: BTreeMap<u32, FileInfo>,
     /// The open segments that nobody is writing to, the least recently used first.
     idle: Vec<OpenSegment>,
+    /// So many of the most recently used keep their files open.
+    max_idle_files: usize,
     busy: usize,
     free: Vec<SegmentId>,
     next_file: u32,
@@ -99,8 +101,9 @@ pub(super) struct Allocator {
 
 impl Allocator {
     /// New files are numbered from `unused_file` at the least.
-    pub fn new(sizes: Vec<(u32, u64)>, unused_file: u32) -> Allocator {
-        let mut allocator = Allocator { next_file: unused_file, ..Allocator::default() };
+    pub fn new(sizes: Vec<(u32, u64)>, unused_file: u32, max_idle_files: usize) -> Allocator {
+        let mut allocator =
+            Allocator { next_file: unused_file, max_idle_files, ..Allocator::default() };
         for (file, size) in sizes {
             allocator.files.insert(file, FileInfo { size, pin: Weak::new() });
             allocator.total_bytes += size;
@@ -228,6 +231,9 @@ impl Allocator {
     pub fn put_back(&mut self, segment: OpenSegment) {
         self.busy -= 1;
         self.idle.push(segment);
+        if let Some(stale) = self.idle.iter_mut().nth_back(self.max_idle_files) {
+            stale.file = None;
+        }
     }
 
     pub fn close_idle_files(&mut self) {

@@ -35,7 +35,6 @@ use crate::record::{
 };
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
-const MAX_FILES_OPEN_FOR_READING: usize = 64;
 /// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
 /// are written together instead, and give up being freed without compaction.
 const MAX_SMALL_STREAMS: usize = 8;
@@ -119,7 +118,11 @@ impl Segments {
         };
         let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
         Ok(Segments {
-            allocator: Arc::new(Mutex::new(Allocator::new(sizes, unused_file))),
+            allocator: Arc::new(Mutex::new(Allocator::new(
+                sizes,
+                unused_file,
+                config.open_files / 2,
+            ))),
             disk,
             config,
             meter,
@@ -303,7 +306,7 @@ impl Segments {
             return Err(io::ErrorKind::NotFound.into());
         }
         let file = self.disk.open_read_only(&file_name(number), Access::Direct)?;
-        readers.truncate(MAX_FILES_OPEN_FOR_READING - 1);
+        readers.truncate((self.config.open_files / 8).saturating_sub(1));
         readers.push_front((number, file.clone()));
         Ok(file)
     }

@@ -276,6 +276,23 @@ fn a_disk_that_loses_a_file_while_it_runs_fails_at_once() {
 }
 
 #[test]
+fn a_store_keeps_within_its_share_of_descriptors() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(chunkcast_disk::RealDisk::open(folder.path()).unwrap());
+    let config = StoreConfig { open_files: 16, reserve_bytes: 0, ..config() };
+    let (store, _) = Store::open(disk, config).unwrap();
+    let name = |n| format!("run{}/{n}", n % 40);
+    let frames = Vec::from_iter((0..80).map(|n| Frame::named(&name(n), 100)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep())));
+    frames.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    let segments = folder.path().canonicalize().unwrap().join("segment-");
+    let open = std::fs::read_dir("/proc/self/fd").unwrap();
+    let open = open.filter_map(|it| std::fs::read_link(it.ok()?.path()).ok());
+    let open = open.filter(|it| it.to_string_lossy().starts_with(&*segments.to_string_lossy()));
+    assert!((1..=10).contains(&open.count()));
+}
+
+#[test]
 fn a_shortage_of_descriptors_or_memory_is_neither_a_failed_disk_nor_a_damaged_copy() {
     const ENOMEM_ENFILE_EMFILE: [i32; 3] = [12, 23, 24];
     for code in ENOMEM_ENFILE_EMFILE {

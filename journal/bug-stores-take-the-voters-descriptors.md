@@ -1,0 +1,21 @@
+# With a low limit on open files, the stores took the voter's descriptors
+
+## How it showed
+
+With limits of 256 and 512 files, and chunks under 900 directories, voters stopped and streams were dropped. No write failed.
+
+## Cause
+
+Streams were bounded by the limit, but each store kept up to 320 segment files open whatever its share was.
+
+## Fix
+
+A store is told its share. It keeps half of that open for writing and an eighth for reading, and opens other files again when it needs them.
+
+## Cost
+
+More calls of `open` under a low limit; not measured. Nothing changes with 512 descriptors for each folder. The tables are not bound by the share, so a voter can still run out, and is then started again.
+
+## Test
+
+`a_store_keeps_within_its_share_of_descriptors`.
