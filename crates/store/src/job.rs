@@ -45,7 +45,7 @@ pub enum Job {
     List { after: Option<Chunk>, limit: usize },
     /// The same, but only the copies that were there when the last job that `begins` a walk ran.
     Walk { after: Option<Chunk>, limit: usize, begins: bool },
-    /// Durably replaces the identity. Ends in [`Done::Saved`] or [`Done::Salvaged`].
+    /// Durably replaces the identity. Ends in [`Done::Saved`], [`Done::Salvaged`] or [`Done::Disowned`].
     ///
     /// It is the first change that a server makes, and tells the store what the log thinks of its
     /// history. Until a first change, the store frees and overwrites nothing.
@@ -105,6 +105,9 @@ pub enum Done {
     Archive(ArchivePage),
     /// A job whose length grows with the disk is under way, and has advanced since the last `Measure`.
     Advancing,
+    /// The identity is not saved, because the disk lacks copies that the log counts under it. The
+    /// disk must register again, with no incarnation.
+    Disowned,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

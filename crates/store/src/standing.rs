@@ -15,7 +15,9 @@ use crate::label;
 
 const STANDING_FILE: &str = "standing";
 const ARCHIVE_FILE: &str = "retirements";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// It lacks the length of the journal, which comes last.
+const FIRST_VERSION: u8 = 1;
 /// The longest record fits in this.
 const PAGE_BYTES: u64 = 128 << 10;
 
@@ -40,13 +42,21 @@ pub(crate) struct SavedStanding {
     /// Of all those bytes, so that two servers' archives can be compared without reading them.
     archive_checksum: u32,
     last_certificate: Option<Digest>,
+    /// The retirements below `standing.swept` are carried out by so many pages of the journal.
+    pub journal_pages: u64,
 }
 
 impl SavedStanding {
     pub fn load(disk: &dyn Disk) -> io::Result<SavedStanding> {
         let Some(file) = label::read(disk, STANDING_FILE)? else { return Ok(Default::default()) };
-        let content = label::unseal(&file).and_then(|it| it.strip_prefix(&[VERSION]));
-        Ok(content.and_then(|it| codec::decode(it).ok()).unwrap_or_else(|| {
+        let saved = match label::unseal(&file) {
+            Some([VERSION, content @ ..]) => codec::decode(content).ok(),
+            Some([FIRST_VERSION, content @ ..]) => {
+                codec::decode(&[content, &codec::encode(&0_u64)].concat()).ok()
+            }
+            _ => None,
+        };
+        Ok(saved.unwrap_or_else(|| {
             // The server falls back on the founding in its saved map, and fetches the rest again.
             tracing::error!("the file `{STANDING_FILE}` is damaged, and will be written anew");
             SavedStanding::default()
@@ -172,6 +182,16 @@ mod tests {
         let mut at_once = SavedStanding::default();
         at_once.save(&*SimDisk::new(2).shared(), standing(0), 0, &retirements(0..5)).unwrap();
         assert_eq!(at_once.archive_checksum, saved.archive_checksum);
+    }
+
+    #[test]
+    fn a_file_of_the_first_version_is_read() {
+        let disk = SimDisk::new(1).shared();
+        let standing = Standing { founding: Some(Founding::first(1)), reported: true, swept: 3 };
+        let content = (FIRST_VERSION, standing, 3_u64, 900_u64, 7_u32, None::<Digest>);
+        label::replace(&*disk, STANDING_FILE, &codec::encode(&content)).unwrap();
+        let saved = SavedStanding::load(&*disk).unwrap();
+        assert_eq!((saved.standing, saved.archive_bytes, saved.journal_pages), (standing, 900, 0));
     }
 
     #[test]

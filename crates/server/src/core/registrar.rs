@@ -140,6 +140,14 @@ impl Registrar {
         self.end_session();
     }
 
+    /// The same for one disk, which has found that out in place of saving its identity.
+    pub fn on_disowned(&mut self, disk: DiskNumber) {
+        let Some(Some(disk)) = self.disks.get_mut(usize::from(disk)) else { return };
+        disk.saving = None;
+        disk.identity.incarnation = 0;
+        self.end_session();
+    }
+
     pub fn end_session(&mut self) {
         let (State::Asking { replaces: last, .. } | State::Admitted { session: last, .. }) =
             self.state;
@@ -201,6 +209,22 @@ mod tests {
     use chunkcast_wire::{Incarnations, ServerId};
 
     use super::*;
+
+    #[test]
+    fn a_disk_that_disowns_its_history_registers_again_with_no_incarnation() {
+        let at = Location { server: ServerId(1), rack: 0, addr: "127.0.0.1:1".parse().unwrap() };
+        let identity = Identity { incarnation: 5, session: 1, lapses_made_good: 0 };
+        let mut registrar =
+            Registrar::new(at, &[Some(Recovered { identity, ..Recovered::default() })], 9);
+        let nonce = registrar.take_registration(Time::ZERO).unwrap().nonce;
+        let incarnations = Incarnations::one(5);
+        registrar.on_admitted(nonce, Admission::Welcome { session: 2, incarnations, lapses: 0 });
+        registrar.save_if_changed(Time::ZERO, &mut Jobs::default());
+        registrar.on_disowned(0);
+        assert_eq!(registrar.session(), None);
+        let again = registrar.take_registration(Time::ZERO).unwrap();
+        assert_eq!((again.replaces, again.disks[0].unwrap().incarnation), (2, 0));
+    }
 
     #[test]
     fn a_session_counts_only_once_it_is_on_every_disk() {

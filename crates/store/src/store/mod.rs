@@ -47,6 +47,8 @@ pub struct Store {
     failure: OnceLock<Failure>,
     /// Whether the server has made a change, which it does only once the log has judged this disk.
     history_confirmed: AtomicBool,
+    /// Salvage has not got back all that the log counts, and the server has not been told yet.
+    has_lost_copies: AtomicBool,
     maintenance_requested: AtomicBool,
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
@@ -217,7 +219,9 @@ impl Store {
             }
             Errand::SaveStanding { standing, first, retirements } => {
                 self.check_writable()?;
-                crate::lock(&self.standing)
+                let mut saved = crate::lock(&self.standing);
+                saved.journal_pages = self.mark().writes;
+                saved
                     .save(&*self.disk, standing, first, &retirements)
                     .map_err(|e| self.fail_unless_full(e))?;
                 Ok(Done::Saved)

@@ -59,6 +59,7 @@ impl Store {
         let table = disk.table(index::TABLE, config.index_memory_bytes)?;
         let Loaded { store, tail, checkpointed } = Store::load(disk, config, table)?;
         crate::lock(&store.journal).make_durable(&tail)?;
+        store.forget_lost_retirements(&tail)?;
         if !tail.lost.is_empty() {
             store.disown_history(&tail.lost, &checkpointed)?;
         }
@@ -110,6 +111,7 @@ impl Store {
             segments,
             failure: OnceLock::new(),
             history_confirmed: AtomicBool::new(false),
+            has_lost_copies: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
             next_file_to_check: 0.into(),
@@ -156,6 +158,21 @@ impl Store {
             read_only: false,
         };
         Ok((store, recovered))
+    }
+
+    /// Lost pages may have carried out retirements, so the server must go through them all again.
+    fn forget_lost_retirements(&self, tail: &Tail) -> io::Result<()> {
+        let saved = &mut *crate::lock(&self.standing);
+        let first_lost = tail.lost.first().copied().unwrap_or(tail.next_page);
+        if first_lost >= saved.journal_pages || saved.standing.swept == 0 {
+            return Ok(());
+        }
+        saved.standing.swept = 0;
+        match saved.save(&*self.disk, saved.standing, 0, &[]) {
+            // The server saves it with the first page of retirements.
+            Err(error) if super::is_full(&error) => Ok(()),
+            result => result,
+        }
     }
 
     /// The log may count on copies that only the lost pages named. With no identity this disk

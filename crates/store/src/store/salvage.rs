@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use chunkcast_wire::{Chunk, Record};
 
@@ -16,17 +17,19 @@ use super::{Change, Store};
 use crate::index::Occupancy;
 use crate::record::{Extent, SegmentId};
 use crate::segments::{Pin, Scanned, file_name};
-use crate::{BLOCK, Copy, Failure, lock};
+use crate::{BLOCK, Copy, Failure, Identity, lock};
 
 /// So much of a file is read and journaled at a time.
 const STEP_BYTES: u64 = 16 << 20;
+/// So much is searched for a header with one read.
+const LOOK_BYTES: u64 = 14 * BLOCK;
 
 impl Store {
     /// `trusted` is the segments' state as far as the journal can be believed. Nothing else may
     /// write or free meanwhile. Adds the chunks that it finds to `salvaged`.
     ///
     /// If the journal `covers_claims`, only moved copies are looked for, and a bad sector is left
-    /// to the scrub.
+    /// to the scrub. If one of them is not found, the disk loses its incarnation.
     pub(super) fn salvage(
         &self,
         trusted: &BTreeMap<u32, Occupancy>,
@@ -38,16 +41,23 @@ impl Store {
         };
         let job = self.long_job();
         let (mut starts, mut overwritten) = (Vec::new(), BTreeSet::new());
-        for (file, (size, _)) in self.segments.survey() {
-            job.advance();
-            match self.first_unknown_record(file, size, trusted.get(&file)) {
-                Ok(Some(first)) => {
-                    let current = self.index.occupancy(file).map(|it| it.segment);
-                    overwritten.extend(current.filter(|&current| current < first.segment));
-                    starts.push((first, size));
+        // An overwritten segment shows that pages are lost, whatever the log says.
+        for has_lost_pages in [!covers_claims, true] {
+            starts.clear();
+            for (file, (size, _)) in self.segments.survey() {
+                job.advance();
+                match self.first_unknown_record(file, size, trusted.get(&file), has_lost_pages) {
+                    Ok(Some(first)) => {
+                        let current = self.index.occupancy(file).map(|it| it.segment);
+                        overwritten.extend(current.filter(|&current| current < first.segment));
+                        starts.push((first, size));
+                    }
+                    Ok(None) => {}
+                    Err(error) => unreadable(file, error)?,
                 }
-                Ok(None) => {}
-                Err(error) => unreadable(file, error)?,
+            }
+            if has_lost_pages || overwritten.is_empty() {
+                break;
             }
         }
         // All are chosen before any is adopted, since that hides the rows of an overwritten segment.
@@ -70,10 +80,30 @@ impl Store {
                 at = next;
             }
         }
-        let mut found = lock(&self.salvaged);
+        let live = |it: &SegmentId| self.index.occupancy(it.file).filter(|it| !it.is_dead);
+        let at_stake: u64 = overwritten.iter().filter_map(live).map(|it| it.copies).sum();
+        let mut displaced = BTreeSet::new();
+        if covers_claims && at_stake > 0 {
+            for (Copy { chunk, .. }, _) in batches.iter().flatten() {
+                let segment = self.slot(chunk)?.map(|slot| slot.extent.segment);
+                if segment.is_some_and(|it| overwritten.contains(&it) && live(&it).is_some()) {
+                    displaced.insert(chunk.clone());
+                }
+            }
+            // No scrub meets a hidden row, so the log must not count on this disk until all are back.
+            let disowned = Identity { incarnation: 0, ..self.index.head().identity };
+            self.commit_all(vec![Change::Identity(disowned)])?;
+            self.has_lost_copies.store(true, Relaxed);
+        }
+        let (mut found, mut rescued) = (lock(&self.salvaged), 0);
         for batch in batches {
             job.advance();
-            found.extend(self.adopt(batch)?);
+            let adopted = self.adopt(batch)?;
+            rescued += adopted.iter().filter(|&chunk| displaced.remove(chunk)).count() as u64;
+            found.extend(adopted);
+        }
+        if covers_claims && rescued == at_stake {
+            self.has_lost_copies.store(false, Relaxed);
         }
         if !found.is_empty() {
             tracing::warn!(copies = found.len(), "found copies that the journal did not name");
@@ -83,22 +113,31 @@ impl Store {
 
     /// Segments are written from front to back, so one look tells whether a file has more in it.
     /// A file that the journal has never named is about to be deleted, and is searched whole.
+    ///
+    /// If the header in that place has rotted, the next one tells. The search for it may be long, so
+    /// it is made only at the front of a file, which always has one, or if the journal `has_lost_pages`.
     fn first_unknown_record(
         &self,
         file: u32,
         size: u64,
         trusted: Option<&Occupancy>,
+        has_lost_pages: bool,
     ) -> io::Result<Option<Extent>> {
-        let first_in = |range| {
-            let records = self.segments.scan(file, range)?.records;
-            io::Result::Ok(records.first().map(|(_, extent)| *extent))
+        let first_from = |mut at: u64, goes_on: bool| loop {
+            let step = if goes_on { LOOK_BYTES } else { 2 * BLOCK };
+            let Scanned { records, next } = self.segments.scan(file, at..at + step)?;
+            at = next;
+            if !records.is_empty() || !goes_on || at >= size {
+                break io::Result::Ok(records.first().map(|(_, extent)| *extent));
+            }
         };
-        let first_at = |at: u64| first_in(at..at + 2 * BLOCK);
         let first = match trusted {
-            None => first_in(0..size)?,
-            Some(known) => match first_at(0)? {
+            None => first_from(0, true)?,
+            // The first format punched holes, and never reused a file.
+            Some(known) => match first_from(0, !known.segment.is_of_first_format())? {
                 Some(first) if first.segment > known.segment => Some(first),
-                _ => first_at(known.end)?.filter(|next| next.segment == known.segment),
+                _ => first_from(known.end, has_lost_pages)?
+                    .filter(|next| next.segment == known.segment),
             },
         };
         // A later page of the journal may have ended the segment.

@@ -2,6 +2,7 @@ mod crashes;
 mod damage;
 mod hooked;
 mod jobs;
+mod salvage;
 mod space;
 mod threads;
 mod upgrade;
