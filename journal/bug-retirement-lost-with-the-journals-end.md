@@ -2,7 +2,7 @@
 
 ## How it showed
 
-By reading, and then in a test: the run's copies were back, and the disk still said that it had carried out that retirement. Their space was never freed.
+With the last pages zeroed after some retirements, their copies were back, and the disk still said that it had carried out that retirement. Their space was never freed.
 
 ## Cause
 
