@@ -18,6 +18,8 @@ const WARY: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_millis(25);
 /// A burst goes at least this often, as what is unconfirmed may be lost and not queued.
 const LONGEST_TRICKLE_GAP: Duration = Duration::from_millis(250);
+/// The usual rate is averaged over about the first of these, and the best one fades over the second.
+const RATE_MEMORY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
 const GRAIN: Duration = Duration::from_micros(250);
 const MAX_ENTRIES: usize = 4096;
 
@@ -31,6 +33,8 @@ pub struct Egress {
     /// The bytes confirmed in the period before this one, and so far in this one.
     confirmed: (usize, usize),
     period_ends: Time,
+    /// The usual and the best rate of confirmations as of `moved_at`, in bytes a second.
+    rates: (f64, f64),
     held_since: Option<Time>,
     wary_until: Time,
     asked_at: Time,
@@ -54,8 +58,26 @@ impl Egress {
                 (self.confirmed, self.period_ends) = ((last, 0), now + PERIOD);
             }
             self.confirmed.1 += bytes;
+            let (usual, best) = self.rates_at(now);
+            self.rates = (
+                usual + bytes as f64 / RATE_MEMORY.0.as_secs_f64(),
+                best.max(self.confirmed.1 as f64 / PERIOD.as_secs_f64()),
+            );
             (self.bytes, self.moved_at) = (self.bytes - bytes, now);
         }
+    }
+
+    /// Whether the link has lately carried twice what it usually does. A writer with no bound has no
+    /// other evidence of room on it.
+    pub fn has_shown_room(&self, now: Time) -> bool {
+        let (usual, best) = self.rates_at(now);
+        2.0 * usual < best
+    }
+
+    fn rates_at(&self, now: Time) -> (f64, f64) {
+        let faded =
+            |rate: f64, memory| rate * (-(now - self.moved_at).div_duration_f64(memory)).exp();
+        (faded(self.rates.0, RATE_MEMORY.0), faded(self.rates.1, RATE_MEMORY.1))
     }
 
     fn age(&self, now: Time) -> Duration {
