@@ -40,11 +40,12 @@ fn chunks_of_every_size_are_written_located_listed_and_read() {
     let lab = Lab::up("--servers 6");
     for (id, size) in [("a/empty", 0), ("a/byte", 1), ("b/largest", MAX_CHUNK_BYTES as u32)] {
         let bytes = frame(7, size);
-        let holders = lab.put(id, &bytes);
+        let put = lab.put_described(id, &bytes);
+        assert!(put["generation"].as_u64() >= Some(1), "{put}");
         let digest = Digest::of(&bytes).to_string();
         let expected = json!({
             "id": id, "size": size, "digest": digest,
-            "generation": 1, "holders": holders, "confirmed": true,
+            "generation": put["generation"], "holders": put["holders"], "confirmed": true,
         });
         assert_eq!(lab.run(&format!("locate {id} --json")).ok().json(), expected);
         lab.run(&format!("get {id} -o copy --timeout 60")).ok();

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::lab::{Lab, eventually, frame, has_namespaces};
 
 fn minority_serves_but_decides_nothing(lab: &Lab) {
@@ -55,11 +57,13 @@ fn a_power_cut_of_the_whole_cluster_loses_nothing() {
     frames.iter().for_each(|(id, bytes)| lab.assert_holds(id, bytes));
 }
 
-/// Proves that the chunk is whole again: whichever holder is left alone, it serves the bytes.
-fn assert_heals(lab: &Lab, id: &str, bytes: &[u8]) {
+/// Proves that the chunk is whole again since its acknowledgement `put`: whichever holder is left
+/// alone, it serves the bytes.
+fn assert_heals(lab: &Lab, put: &Value, bytes: &[u8]) {
+    let id = put["id"].as_str().unwrap();
     eventually("the chunk was placed anew", || {
         let located = lab.run(&format!("locate {id} --json"));
-        located.code == 0 && located.json()["generation"] != 1
+        located.code == 0 && located.json()["generation"].as_u64() > put["generation"].as_u64()
     });
     lab.await_status("nothing is short", |status| status["health"] == "healthy");
     for holder in lab.holders(id) {
@@ -72,11 +76,12 @@ fn assert_heals(lab: &Lab, id: &str, bytes: &[u8]) {
 #[test]
 fn a_folder_that_was_removed_by_hand_is_rebuilt() {
     let (lab, bytes) = (Lab::up("--servers 6 --repair-after 600"), frame(1, 100_000));
-    let holder = lab.put("run/1", &bytes).remove(0);
-    lab.kill(&holder);
-    fs::remove_dir_all(lab.data(&holder)).unwrap();
+    let put = lab.put_described("run/1", &bytes);
+    let holder = put["holders"][0].as_str().unwrap();
+    lab.kill(holder);
+    fs::remove_dir_all(lab.data(holder)).unwrap();
     lab.run(&format!("dev start . {holder}")).ok();
-    assert_heals(&lab, "run/1", &bytes);
+    assert_heals(&lab, &put, &bytes);
 }
 
 #[test]
@@ -86,14 +91,14 @@ fn an_old_copy_of_a_folder_is_noticed_and_made_good() {
     lab.kill("server:1");
     assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
     lab.run("dev start . server:1").ok();
-    lab.put("run/1", &bytes);
+    let put = lab.put_described("run/1", &bytes);
 
     lab.kill("server:1");
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&copy, &data).unwrap();
     lab.run("dev start . server:1").ok();
 
-    assert_heals(&lab, "run/1", &bytes);
+    assert_heals(&lab, &put, &bytes);
 }
 
 #[test]

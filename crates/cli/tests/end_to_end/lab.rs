@@ -173,11 +173,17 @@ impl Lab {
     /// Repeats a put for as long as its exit code says to, and returns its holders.
     #[track_caller]
     pub fn put(&self, id: &str, bytes: &[u8]) -> Vec<String> {
+        names(&self.put_described(id, bytes)["holders"])
+    }
+
+    /// The acknowledgement. Its generation is above 1 if a holder stalled, and so was replaced.
+    #[track_caller]
+    pub fn put_described(&self, id: &str, bytes: &[u8]) -> Value {
         let mut last = None;
         eventually("a write was settled", || {
             !(4..=6).contains(&last.insert(self.feed(&format!("put {id} - --json"), bytes)).code)
         });
-        names(&last.unwrap().ok().json()["holders"])
+        last.unwrap().ok().json()
     }
 
     #[track_caller]
