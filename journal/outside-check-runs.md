@@ -1,0 +1,41 @@
+# Runs of the outside check
+
+Every run of `scripts/outside-check/run` since the fixes began, failed ones included. The ids are those of the [list of promises](../docs/promise-list.md).
+The machine was shared with builds and tests on its other cores. Clusters lived in `/dev/shm`, unless it says otherwise.
+
+| Run | Commit | Seed | Cores | Scenarios |
+|---|---|---|---|---|
+| 1 | 9965eb5 | 101 | 5 | the 23 that the check had at fcecef5, with the judge of that time. Bugs 3 and 6 were not yet fixed |
+| 2 | ac574a9 | 101 | 8 | the 12 new ones, from `doomed-holders` to `multicast` |
+| 3 | c6a41f9 | 102 | 8 for each half, partly shared | the 23, `restored-voters` and `recover-on-both-sides` |
+| 4 | c6a41f9 | 101 | 8, partly shared | `power-cuts` on a real file system: no breach |
+
+Every scenario was staged. No run had wrong bytes, a second content, not-found for a known chunk, or a lost chunk.
+
+| Promise | Run 1 | Run 2 | Run 3 | Where, and why |
+|---|---|---|---|---|
+| B5 | **780** | held | **815** | `starved`: reads are `unavailable` (bug 77) |
+| B7 | held | **4** | **2** | `recover-on-both-sides`: a successor that is still shut, and may later yield, acknowledges retries of known IDs. The bytes and holders are right. New |
+| B8 | **940** | held | **2,397** | `slow-voters`: 673 and 2,394 `no-majority` (bug 76). `overload`: 267 and 3 `unavailable`, just after the leader's restart (what is left of bug 70) |
+| B9, D6 | held | **763, 141** | **594, 88** | `recover` behind a cut: writes there end `unavailable`, some only at their timeout, and not `no-majority`. That answer is intended, but the list does not allow it |
+| B10 | **1** | held | **1** | `one-way-cuts`, `partitions`: a chunk that was committed at the moment of the cut, and never acknowledged, is `unavailable` beside its holder. Known |
+| B11 | **3,527** | held | **3,397** | `starved`: `no-majority`, and 4 `unavailable` (bug 77). `overload`: 7 `unavailable` in run 1 |
+| D3 | **1** | held | held | `slow`: one claim was still pending 30 s after the load. New; the cause is not known, and run 3 does not show that it is gone |
+| D5 | **17** | held | **81** | `slow-voters`: reads are `unavailable` (bug 76) |
+| B1 to B4, B6, B14 to B16, B19, D2, D4, D7, D9, D10, D12 to D15, D18, D19 | held | held | held | B15: 484,200, 147,717 and 556,861 chunks were read back |
+| B12, B13, B17, B18, D8, D11, D16, D20, D22 to D25 | held | not checked | held | B18 and D23 to D25 only in part, as the list says |
+| D17, D26 | not checked | held | not checked | D17 only for a second `init` |
+| D1 | no breach | no breach | no breach | its rule counts a case only for an ID that nobody could read or write |
+| D21 | not checked | not checked | not checked | |
+
+## Trials while the new scenarios were written
+
+All had seed 1, on 5 cores that two runs often shared, so their breaches of limits on time say little.
+
+- **fcecef5** fails `doomed-holders` (B1), `hasty-wipes` (D19), `old-voters-after-a-power-cut`, `restored-voters` and `second-init` (B3, B4, B16), `recover-without-a-server` (B16)
+  and `recover-on-both-sides` (D18). `several-disks` showed only two `busy` answers there, so it is not known to catch bugs 4 and 12. Two earlier forms of `hasty-wipes` caught nothing. The other four were not tried on it.
+- **c3c6a6f:** a shut successor in a minority confirmed placements (D4), which 60ad6f8 mended, and said `busy` (B9, D6). Six calls ended late (D15), and five writes were refused without cause (B8, B11).
+  `multicast` (B7, B9, D4) and `exports` (B5) failed by faults of their own: `dev exec` gives all clients one place, so none can be cut off, and followers saw a run that the record had no puts for.
+- **ccc0354:** `multicast`, `exports` and `several-disks` held, and the judge caught all 49 lies of `--spoil`.
+
+No scenario yet has `--trust-disk`, `recover --lost`, or a client in a minority under real multicast.
