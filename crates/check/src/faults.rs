@@ -124,10 +124,11 @@ impl<'a> Faults<'a> {
         partitions.filter(move |cut| host != Host::Conductor && cut.surely_has_no_majority(host))
     }
 
-    /// The fault that may have left `host` without a majority, or without three healthy servers, at
+    /// The fault that may have left `host` without a majority, an open log or three healthy servers, at
     /// some moment in `span`.
     pub fn obstacle_to_writing(&self, outages: &Outages, host: Host, span: Span) -> Option<Cause> {
-        outages.of_majority(host, span, Severity::DownOrSlow).or_else(|| {
+        let no_majority = outages.of_majority(host, span, Severity::DownOrSlow);
+        no_majority.or_else(|| outages.of_roll_call(span)).or_else(|| {
             let outage =
                 |server| outages.of_host(Host::Server(server), host, span, Severity::DownOrSlow);
             let mut healthy = (0..self.servers).filter(|&server| outage(server).is_none());

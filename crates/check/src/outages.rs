@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use crate::excuse::Cause;
-use crate::faults::Blow;
+use crate::faults::{Blow, REPLICAS};
 use crate::story::Span;
 use crate::{Fault, FaultKind, Host, Nanos, SECOND};
 
@@ -64,11 +64,15 @@ pub(crate) struct Outages<'a> {
     recovering: Vec<Outage<'a>>,
     /// Voters that may have lost their logs, until they had been replaced.
     lost: Vec<Outage<'a>>,
+    /// Faults after which the log had to ask the servers whether it had gone back, until all but two
+    /// had surely answered.
+    roll_calls: Vec<Outage<'a>>,
 }
 
 impl<'a> Outages<'a> {
-    pub fn new(blows: &'a [Blow<'a>], repair_after: Nanos) -> Outages<'a> {
-        let mut outages = Outages { faults: Vec::new(), recovering: Vec::new(), lost: Vec::new() };
+    pub fn new(blows: &'a [Blow<'a>], servers: u16, repair_after: Nanos) -> Outages<'a> {
+        let (faults, recovering, lost, roll_calls) = Default::default();
+        let mut outages = Outages { faults, recovering, lost, roll_calls };
         for blow in blows {
             let kind = blow.fault.kind;
             // A voter stops when its disk is full, and is started again.
@@ -86,7 +90,64 @@ impl<'a> Outages<'a> {
             }
         }
         outages.end_absences(repair_after);
+        let calls = blows.iter().filter_map(|blow| outages.roll_call(blow, servers, repair_after));
+        outages.roll_calls = calls.collect();
         outages
+    }
+
+    /// If `blow` left a majority of the voters on disks that may be old or empty, a commit may be known
+    /// only to its three holders. The log is then shut while three unfenced servers are unheard.
+    fn roll_call(
+        &self,
+        blow: &'a Blow<'a>,
+        servers: u16,
+        repair_after: Nanos,
+    ) -> Option<Outage<'a>> {
+        let from = blow.active.from;
+        let start = Span { from, to: from };
+        let absences = self.recovering.iter().chain(&self.lost);
+        let absences = Vec::from_iter(absences.filter(|it| it.span.overlaps(start)));
+        let in_doubt = BTreeSet::from_iter(absences.iter().filter_map(|it| it.only));
+        if !absences.iter().any(|it| it.blow.number == blow.number)
+            || in_doubt.len() * 2 <= self.voters_during(start).1
+        {
+            return None;
+        }
+        let all = self.faults.iter().chain(&self.recovering).chain(&self.lost);
+        let ends = all.map(|it| it.span.to.saturating_add(RECONNECT_WITHIN + 1));
+        let moments = BTreeSet::from_iter(ends.filter(|&at| at > from));
+        let heard_by = |server: Host| {
+            let is_in_touch = |&at: &Nanos| {
+                self.of_majority(server, Span { from: at, to: at }, Severity::DownOrSlow).is_none()
+            };
+            moments.iter().copied().find(is_in_touch).unwrap_or(Nanos::MAX)
+        };
+        let asked = (0..servers).map(Host::Server);
+        let asked = asked.filter(|&server| !self.was_fenced(server, from, repair_after));
+        let mut answers = Vec::from_iter(asked.map(heard_by));
+        answers.sort_unstable();
+        let to = match answers.into_iter().nth_back(REPLICAS - 1)? {
+            Nanos::MAX => Nanos::MAX,
+            heard => heard - RECONNECT_WITHIN - 1,
+        };
+        Some(Outage { blow, only: None, span: Span { from, to } })
+    }
+
+    /// Whether `server` had been stopped until `at` for so long that a majority had surely fenced it.
+    fn was_fenced(&self, server: Host, at: Nanos, repair_after: Nanos) -> bool {
+        let from = at.checked_sub(repair_after.saturating_add(RECONNECT_WITHIN));
+        let Some(before) = from.map(|from| Span { from, to: at - 1 }) else { return false };
+        let stops = |it: &Outage| {
+            it.blow.fault.kind.stops() && it.blow.aims_at(server) && it.blow.held().contains(before)
+        };
+        self.faults.iter().any(stops)
+            && self.of_majority(Host::Conductor, before, Severity::DownOrSlow).is_none()
+    }
+
+    /// The fault that may explain why the log took no new ID, and denied none, at some moment in `span`.
+    pub fn of_roll_call(&self, span: Span) -> Option<Cause> {
+        let during = self.roll_calls.iter().filter(|it| it.span.overlaps(with_reconnection(span)));
+        during.max_by_key(|it| it.span.to).map(Outage::cause)
     }
 
     /// Finds when each voter that lost power, or its replacement, was surely able to vote again.

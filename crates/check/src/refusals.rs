@@ -38,7 +38,8 @@ impl Refusals<'_> {
                 Outcome::Unavailable => {
                     let timed_out = op.return_ns.saturating_sub(op.invoke_ns) >= SHORTEST_TIMEOUT;
                     let severity = if timed_out { Severity::DownOrSlow } else { Severity::Down };
-                    (Rule::UnavailableHasCause, self.obstacle(op, story, end, severity))
+                    let obstacle = self.obstacle(op, story, end, severity);
+                    (Rule::UnavailableHasCause, obstacle.or_else(|| self.shut_log(op, story, end)))
                 }
                 Outcome::Busy if is_read => {
                     let fault = self.obstacle(op, story, end, Severity::DownOrSlow);
@@ -78,6 +79,15 @@ impl Refusals<'_> {
     fn obstacle(&self, op: &Timed, story: &Story, end: Span, severity: Severity) -> Option<Cause> {
         let no_copy = || (op.call == Call::Get).then(|| self.no_copy(op, story, end, severity))?;
         self.outages.of_majority(op.host, end, severity).or_else(no_copy)
+    }
+
+    /// A log that waits for the servers still tells of every chunk that it knows.
+    fn shut_log(&self, op: &Timed, story: &Story, end: Span) -> Option<Cause> {
+        let showed_a_commit = |other: &Timed| {
+            (other.placement().is_some() || matches!(other.outcome, Outcome::Read(_)))
+                && other.outer().to <= op.outer().from
+        };
+        self.outages.of_roll_call(end).filter(|_| !story.ops.iter().any(showed_a_commit))
     }
 
     fn no_copy(&self, op: &Timed, story: &Story, end: Span, severity: Severity) -> Option<Cause> {

@@ -497,6 +497,31 @@ fn two_voters_that_lost_power_wait_for_a_silent_one_but_not_for_an_empty_one() {
 }
 
 #[test]
+fn after_a_power_cut_the_log_is_shut_only_while_three_unfenced_servers_are_unheard() {
+    use FaultKind::*;
+    let allows = |ops: &[Op], faults: &[Fault]| rules(&history(ops, faults)).is_empty();
+    let refused = |ms: u64| [put(A, (ms - 400, ms), Unavailable)];
+    let cut = |voters: &[u16]| during((20, 21), PowerLoss, voters);
+    let shut = [during((19, 40), Kill, &[9, 10, 11]), cut(&[0, 1, 2])];
+    assert!(allows(&refused(42_900), &shut) && !allows(&refused(43_100), &shut));
+    assert!(!allows(&refused(19_900), &shut));
+
+    assert!(allows(&[get((30_000, 30_400), Unavailable)], &shut));
+    assert!(!allows(&[acked(), get((30_000, 30_400), Unavailable)], &shut));
+    assert!(!may_say_no_majority(&shut, 30_000));
+
+    for (open, why) in [
+        ([during((19, 40), Kill, &[10, 11]), cut(&[0, 1, 2])], "only two are unheard"),
+        ([during((25, 40), Kill, &[9, 10, 11]), cut(&[0, 1, 2])], "they had answered"),
+        ([during((7, 40), Kill, &[9, 10, 11]), cut(&[0, 1, 2])], "they were fenced"),
+        ([shut[0].clone(), cut(&[0, 1])], "a majority stayed up"),
+        ([shut[0].clone(), during((20, 21), Kill, &[0, 1, 2])], "no disk is in doubt"),
+    ] {
+        assert!(!allows(&refused(30_000), &open), "{why}");
+    }
+}
+
+#[test]
 fn a_read_that_is_busy_or_unanswered_needs_a_cause() {
     let judge = |ops: &[Op], faults: &[Fault]| {
         let mut history = history(&[&[acked()], ops].concat(), faults);

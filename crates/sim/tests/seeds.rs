@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use chunkcast_check::{Call, Outcome, Rule};
+use chunkcast_check::{Call, Outcome, Rule, SECOND};
 use chunkcast_lab::Workload;
 use chunkcast_sim::{
     Hazards, Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
@@ -343,6 +343,31 @@ fn a_voters_disk_that_is_lost_in_a_power_cut_needs_no_operator() {
     let workload = Workload::parse(A_WIPE_IN_A_POWER_CUT, &[]).unwrap();
     let (report, _) = run(&workload, Transport::Multicast).unwrap();
     assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
+}
+
+/// The three that stay off may be all that know of a commit, if the voters' disks are old.
+const A_POWER_CUT_WITH_THREE_SERVERS_OFF: &str = r#"
+duration_s = 26
+cluster = { servers = 9, repair_after_s = 4 }
+writers = { count = 1, chunks_per_s = 10, sizes = [[1000, 1]] }
+readers = { count = 1, reads_per_s = 20, pick = "uniform", absent_share = 0.2 }
+fault = [
+    { at_s = 1, for_s = 0.5, kind = "power_loss", target = "all" },
+    { at_s = 1, for_s = 23, kind = "kill", target = "server:6" },
+    { at_s = 1, kind = "kill", target = "server:7,server:8" },
+]"#;
+
+#[test]
+fn after_a_power_cut_the_log_takes_and_denies_no_id_until_all_but_two_servers_are_back() {
+    let workload = Workload::parse(A_POWER_CUT_WITH_THREE_SERVERS_OFF, &[]).unwrap();
+    let (report, history) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
+    let shut = history.faults[0].end_ns.unwrap() + 3 * SECOND..history.faults[1].end_ns.unwrap();
+    let ended = || history.ops.iter().filter(|op| shut.contains(&op.return_ns));
+    assert_eq!(ended().find(|op| shut.contains(&op.due_ns) && op.outcome.settles()), None);
+    assert!(ended().any(|op| op.outcome == Outcome::Unavailable));
+    assert_eq!(ended().find(|op| op.outcome == Outcome::NotFound), None);
+    assert!(ended().any(|op| matches!(op.outcome, Outcome::Read(_))));
 }
 
 #[test]
