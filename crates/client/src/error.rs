@@ -19,9 +19,9 @@ pub enum Error {
     NoMajority,
     /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
     #[error(
-        "no-majority: most voters run, but after a power cut or a restore they must hear from every \
-         voter, as their disks may be old copies. Start those that `status` names. If they are gone \
-         and no voter's folder was restored, restart each running voter once with \
+        "no-majority: most voters run, but after `init`, a power cut or a restore they must hear \
+         from every voter, as their disks may be old copies. Start those that `status` names. If \
+         they are gone and no voter's folder was restored, restart each running voter once with \
          `chunkcast server FILE --trust-disk`"
     )]
     AwaitingVoters,
