@@ -30,3 +30,7 @@ the others wait for it too. Reports, `LeaderStatus` and `ClusterStatus` have new
 `five_voters_survive_two_old_disks_unless_those_vouch_for_each_other`, which also refutes the old rule. With the old rule planted, the simulator's checker reports lost chunks:
 `two_old_disks_that_vouch_for_each_other_are_caught`. For the waiting: `after_a_power_cut_three_voters_say_what_they_wait_for_and_an_operator_ends_it` and
 `a_voters_disk_that_is_lost_in_a_power_cut_needs_no_operator`.
+
+Reviewed independently: the tests that expected writes with four voters back now demand the refusal, the silent voter's name, the operator's command and then progress, and are otherwise as strict.
+The checker's wider excuse (one voter silent, two in doubt) is exactly the case in which `Survey::covers` must wait. On real processes, two voters' logs, tables, or both were put back in place beside
+an untouched `seat`, with the third witness paused or its disk unmounted: no wrong answer. A first start is as easy as before only if all five voters start; the messages now name that case.

@@ -21,3 +21,5 @@ It takes 4 to 8 s to notice. One more message between voters, sent only while a 
 ## Test
 
 `a_leader_whose_port_drops_large_messages_gives_way`.
+
+Reviewed independently: with 30, 60 and 85% of the leader's large packets lost, or all in one direction, every one-byte write beside a load succeeded, and 20% lost on every port caused no election.

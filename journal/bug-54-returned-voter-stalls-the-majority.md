@@ -21,3 +21,5 @@ One more small message with each heartbeat meanwhile.
 ## Test
 
 `a_voter_that_returns_while_it_has_its_seat_catches_up_from_the_log_whoever_leads`.
+
+Reviewed independently: the simulator's `short_log` keeps nothing for absent seats, so it forces snapshots as it did before.

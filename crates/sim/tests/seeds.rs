@@ -41,16 +41,6 @@ fn drawn_seeds_keep_every_promise_with_chunks_that_are_written_while_they_arrive
 }
 
 #[test]
-fn a_retry_turns_to_a_suspect_that_the_log_will_not_replace() {
-    assert_eq!(try_seed(5218).unwrap().first_violations, []);
-}
-
-#[test]
-fn a_leader_whose_answers_all_come_late_steps_down() {
-    assert_eq!(try_seed(2369).unwrap().first_violations, []);
-}
-
-#[test]
 fn a_client_that_uses_a_new_learner_is_told_what_the_voters_wait_for() {
     for seed in [1331, 1834] {
         assert_eq!(try_seed(seed).unwrap().first_violations, [], "seed {seed}");

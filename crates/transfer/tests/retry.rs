@@ -40,9 +40,10 @@ fn sender(servers: u16, seed: u64) -> Sender {
     sender
 }
 
-/// The suspect has claimed its copy again under the first suspicion, and has then died. Returns how
-/// long the retry takes to replace it, if that is under the 10 s for which the log remembers the claim.
-fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
+/// The suspect has claimed its copy again under the first suspicion, and the writer has missed the verdict.
+/// Returns how long the retry takes and how many servers it sends the chunk to, if it ends within the
+/// 10 s for which the log remembers the claim.
+fn retry(servers: u16, seed: u64, suspect_lives: bool) -> Option<(Duration, usize)> {
     let mut sender = sender(servers, seed);
     let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
     let suspects = Suspects([None, None, Some(SUSPECT)], FIRST_SUSPICION);
@@ -57,7 +58,7 @@ fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
         for transmit in std::mem::take(&mut net.transmits) {
             let server = ServerId((transmit.to.port() - 7000) / 2);
             let echo = match transmit.body {
-                _ if server == SUSPECT => continue,
+                _ if server == SUSPECT && !suspect_lives => continue,
                 Body::Control(Control::Poll(poll)) => poll.stamp,
                 Body::Control(Control::Offer(offer)) => {
                     let is_new_suspicion = offer.suspects.is_some_and(|it| it.1 != FIRST_SUSPICION);
@@ -94,8 +95,8 @@ fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
         }
         while let Some(event) = sender.next_event() {
             if let SenderEvent::Decided { verdict: Verdict::Found(placement), .. } = event {
-                assert!(!placement.names(SUSPECT));
-                return Some(elapsed);
+                assert_eq!(placement.names(SUSPECT), suspect_lives);
+                return Some((elapsed, decided.len()));
             }
         }
     }
@@ -106,10 +107,21 @@ fn time_to_replace_a_dead_suspect(servers: u16, seed: u64) -> Option<Duration> {
 fn a_retry_replaces_a_suspect_that_died_between_its_claim_and_its_verdict() {
     for servers in [4, 6, 30] {
         for seed in 1..=20 {
-            let took = time_to_replace_a_dead_suspect(servers, seed);
+            let took = retry(servers, seed, false).map(|(took, _)| took);
             let is_prompt = took.is_some_and(|took| took < Duration::from_millis(200));
             assert!(is_prompt, "{took:?} with {servers} servers and seed {seed}");
         }
+    }
+}
+
+#[test]
+fn a_retry_turns_to_a_suspect_that_the_log_will_not_replace() {
+    for seed in 1..=20 {
+        let (took, sent) = retry(60, seed, true).expect("it ends");
+        assert!(
+            took < Duration::from_millis(200) && sent <= 7,
+            "{took:?}, {sent} with seed {seed}"
+        );
     }
 }
 
