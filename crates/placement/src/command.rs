@@ -81,6 +81,9 @@ pub enum Command {
         server: ServerId,
         position: Option<LogPosition>,
     },
+    /// `Foreign`, for a server that has followed a successor of this log. In a roll call that is its
+    /// answer: the voters' folders are from before a recovery.
+    Succeeded(ServerId),
 }
 
 impl Command {

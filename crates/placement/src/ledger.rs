@@ -229,6 +229,7 @@ impl Ledger {
         match command {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
             Command::Shown { server, position } => self.on_shown(server, position),
+            Command::Succeeded(server) => self.on_succeeded(server),
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
             Command::Register(_)
@@ -334,6 +335,7 @@ impl Ledger {
             account =
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
             incarnations = account.admit(incarnations, &request.disks);
+            self.include_in_roll_call(server);
             self.accounts.insert(server, account);
             self.silences.remove(&server);
             self.custody.foreign.remove(&server);

@@ -1,6 +1,6 @@
 //! The streams that others opened to this voter, and what each is owed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_placement::{Atlas, Ledger, Notice};
@@ -53,8 +53,8 @@ pub(crate) struct Guests {
     status: LeaderStatus,
     pushed_version: u64,
     next_push: Time,
-    /// Servers that have just shown a disk of another founding.
-    pub foreign: BTreeSet<ServerId>,
+    /// Servers that have just shown a disk of another founding, and whether it succeeds this one.
+    pub foreign: BTreeMap<ServerId, bool>,
 }
 
 impl Guests {
@@ -266,7 +266,7 @@ impl Guests {
         if let Role::Server(server) = *role
             && !ours.continues(*founding)
         {
-            self.foreign.insert(server);
+            self.foreign.insert(server, founding.is_some_and(|it| it.succeeds(ours)));
         }
         // A guest of another founding hangs up when it sees this map.
         let since = if founding.replace(ours) == Some(ours) { *version } else { 0 };

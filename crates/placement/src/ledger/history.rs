@@ -32,7 +32,7 @@ pub(crate) struct History {
     forgotten_through: u64,
     /// The doubts that roll calls were held for.
     doubts: VecDeque<u64>,
-    /// The entry that began the last roll call.
+    /// The entry that began the last roll call, or 0.
     called_at: u64,
     /// The servers that have yet to answer it, and whether each counts towards the three.
     unheard: BTreeMap<ServerId, bool>,
@@ -100,6 +100,11 @@ impl Ledger {
         self.history.went_back || self.history.is_calling()
     }
 
+    /// Whether it is in doubt, or some server knows of a commit that it lacks.
+    pub fn may_lack_commits(&self) -> bool {
+        self.is_in_doubt() || self.history.is_disputed()
+    }
+
     /// Whether a roll call has begun for this doubt of a voter.
     pub fn has_doubt(&self, doubt: u64) -> bool {
         self.history.doubts.contains(&doubt)
@@ -138,6 +143,11 @@ impl Ledger {
         }
     }
 
+    /// Whether [`Command::Succeeded`](crate::Command::Succeeded) may tell the log something.
+    pub fn needs_word_of_successor(&self, server: ServerId) -> bool {
+        !self.is_foreign(server) || self.history.unheard.contains_key(&server)
+    }
+
     /// Whether the log has had claims in this session that the server has yet to make.
     pub fn has_later_claims(&self, server: ServerId, progress: &ServerProgress) -> bool {
         let account = self.accounts.get(&server).filter(|it| Some(it.session) == progress.session);
@@ -165,6 +175,10 @@ impl Ledger {
             return;
         }
         history.doubts.drain(..history.doubts.len().saturating_sub(MAX_DOUBTS));
+        // A log that has only just been founded has nobody to call.
+        if self.accounts.is_empty() {
+            return;
+        }
         history.called_at = self.index;
         let was_calling = history.is_calling();
         for (&server, member) in &self.atlas.map().members {
@@ -177,7 +191,16 @@ impl Ledger {
         }
     }
 
+    /// A server that the log has never registered may have joined in the part that was lost. It is
+    /// not waited for, but has its say in the last roll call.
+    pub(super) fn include_in_roll_call(&mut self, server: ServerId) {
+        if self.history.called_at > 0 && !self.accounts.contains_key(&server) {
+            self.history.unheard.insert(server, false);
+        }
+    }
+
     pub(super) fn on_shown(&mut self, server: ServerId, position: Option<LogPosition>) {
+        self.include_in_roll_call(server);
         if self.has_position(position) {
             self.history.ahead.remove(&server);
             if self.answers_roll_call(position) {
@@ -189,6 +212,12 @@ impl Ledger {
             history.went_back |=
                 history.unheard.remove(&server).is_some() || history.ahead.len() >= REPLICAS;
         }
+    }
+
+    pub(super) fn on_succeeded(&mut self, server: ServerId) {
+        self.custody.foreign.insert(server);
+        self.include_in_roll_call(server);
+        self.history.went_back |= self.history.unheard.remove(&server).is_some();
     }
 
     /// An earlier position may have been shown before the commits were made that are now lost.

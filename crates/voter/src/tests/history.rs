@@ -90,6 +90,64 @@ fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent()
 }
 
 #[test]
+fn a_restored_log_neither_ends_a_followers_feed_nor_calls_its_cursor_mistyped() {
+    let mut cluster = lose_a_commit(Cluster::start_with(9, 12, HOUR));
+    for went_back in [false, true] {
+        cluster.run(SECOND * 3);
+        assert_eq!(cluster.status().custody.history.went_back, went_back);
+        for from in [Cursor::Oldest, Cursor::At(1), Cursor::Newest] {
+            let request = Request::Follow { prefix: String::new(), from };
+            assert_eq!(cluster.ask(0, request), UNAVAILABLE, "from {from:?}");
+        }
+        cluster.paused.clear();
+    }
+}
+
+#[test]
+fn one_server_that_was_added_after_the_backup_closes_the_log() {
+    let mut cluster = Cluster::start_with(5, 14, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2, 3, 4]);
+    // As if their whole folders were put back.
+    cluster.deaf.extend(0..5);
+    cluster.add(5);
+    cluster.run(SECOND);
+    cluster.paused.insert(5);
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    cluster.run(SECOND * 3);
+    cluster.paused.clear();
+    cluster.run(SECOND * 3);
+    assert!(cluster.status().custody.history.went_back);
+    assert_closed(&mut cluster);
+}
+
+#[test]
+fn one_server_that_has_followed_a_successor_closes_the_log_from_before_the_recovery() {
+    let mut cluster = Cluster::start_with(7, 16, HOUR);
+    cluster.run(SECOND);
+    let mut map = cluster.kill(6).map;
+    map.founding = map.founding.unwrap().successor(1);
+    cluster.guests.insert(6, super::guest::Guest::new(Some(cluster::location(6)), map));
+    cluster.run(SECOND);
+    assert!(!cluster.status().custody.history.needs_recovery(), "it may be a stolen key");
+    cut_power(&mut cluster);
+    assert!(cluster.status().custody.history.went_back);
+    assert_closed(&mut cluster);
+}
+
+#[test]
+fn a_new_servers_false_position_stops_no_write_in_a_log_that_was_never_in_doubt() {
+    let mut cluster = Cluster::start_with(8, 15, HOUR);
+    cluster.run(SECOND);
+    cluster.add(8);
+    let position = cluster.guests[&7].position;
+    cluster.guest(8).position = position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
+    cluster.until_status("it is shown", |status| status.custody.history.ahead == [ServerId(8)]);
+    cluster.write(0..1, &[5, 6, 7]);
+}
+
+#[test]
 fn three_old_disks_are_noticed_although_two_voters_stayed_up() {
     let mut cluster = Cluster::start_with(9, 2, HOUR);
     cluster.run(SECOND);
