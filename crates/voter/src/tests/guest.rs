@@ -166,7 +166,10 @@ impl Guest {
         let stream = self.stream.unwrap();
         let mark = Mark { session: self.newest, writes: 0 };
         let (session, position) = (self.session, self.position);
-        let news = (stream, self.status, session, position.map(|it| it.epoch));
+        // As for a real server, only these two make a new route.
+        let LeaderStatus { leader_term, losses, .. } = self.status;
+        let route = LeaderStatus { leader_term, losses, ..LeaderStatus::default() };
+        let news = (stream, route, session, position.map(|it| it.epoch));
         if self.location.is_some() && self.shown.replace(news) != Some(news) {
             let (last_claim, marks) = (self.sent_through, vec![mark]);
             let progress = ServerProgress { number: 0, session, position, last_claim, marks };
