@@ -1,4 +1,4 @@
-# A server's key can take a holder's place with no copy (open)
+# A server's key could take a holder's place with no copy
 
 ## How it showed
 
@@ -11,13 +11,16 @@ A writer that does not hear a holder must be able to have it replaced at once. I
 
 ## Fix
 
-None yet, and none was built. No rule can make a server keep the bytes that it claims, so a lying server always leaves the chunks that it holds with two real copies. But it need not be able to choose them.
-The writer could state its suspicion to a voter, on a stream where a server cannot pose as a writer, and the log could honour only such suspicions. That puts a round of the log before each replacement.
+The writer names its suspects to a voter, on a stream where a server cannot pose as a writer, and sends the chunk again once the log has them. A claim replaces a healthy holder only if the log
+has such a word for that chunk and that holder. The log forgets it as it does pending claims, so the writer repeats it every 2 s while it sends. Entries from before logs had epochs replay as they did.
+
+No rule can make a server keep the bytes that it claims. So a liar still leaves two real copies of the chunks that it holds, and it can still win the race for a place that really is to be filled.
 
 ## Cost
 
-None.
+One request and one command are new, and the ledger's format 5 has a further field. Replacing a silent holder takes one more round of the log. A writer's key can now add entries to the log, within its share of
+a voter's time. If the log has 65,536 suspects it forgets them all, which delays the replacements under way by up to 2 s. Speed was not measured.
 
 ## Test
 
-`a_servers_key_cannot_have_another_servers_copy_deleted` in `crates/voter`, which is expected to fail.
+`a_servers_key_cannot_have_another_servers_copy_deleted` and `a_writers_suspicion_counts_for_one_chunk_and_not_for_long` in `crates/voter`.

@@ -22,7 +22,7 @@ No format changed. An acknowledgement takes a round trip to the voter more, in p
 A writer that loses its voter now waits for the next before it acknowledges. In the simulator, the large backlog of `crates/sim/tests/overload.rs` cleared after 5.1 to 8.7 s on four seeds, against 4.6 to 7.0 s without the lookup.
 Speed on real processes was not measured.
 
-The thief can still make a write fail, and can confirm for a holder that the log names and that has just died.
+The thief can still make a write fail, though [not with a wrong answer](bug-forged-conflict.md), and can confirm for a holder that the log names and that has just died.
 
 ## Test
 

@@ -84,6 +84,8 @@ pub enum Command {
     /// `Foreign`, for a server that has followed a successor of this log. In a roll call that is its
     /// answer: the voters' folders are from before a recovery.
     Succeeded(ServerId),
+    /// A writer has told a voter that this holder does not confirm its copy of this chunk.
+    Suspect(ChunkId, ServerId),
 }
 
 impl Command {

@@ -5,6 +5,7 @@ mod history;
 mod opening;
 mod recovery;
 mod retiring;
+mod suspected;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::custody::Custody;
 use self::history::History;
 use self::opening::Opening;
+use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{
@@ -67,6 +69,7 @@ pub struct Ledger {
     cleared: BTreeMap<(ChunkId, ServerId, Suspicion), u64>,
     opening: Option<Opening>,
     history: History,
+    suspected: Suspected,
 }
 
 impl Ledger {
@@ -88,6 +91,7 @@ impl Ledger {
             cleared: BTreeMap::new(),
             opening: None,
             history: History::default(),
+            suspected: Suspected::default(),
         }
     }
 
@@ -109,6 +113,7 @@ impl Ledger {
             cleared: BTreeMap::new(),
             opening: None,
             history: History::default(),
+            suspected: Suspected::default(),
         }
     }
 
@@ -129,6 +134,7 @@ impl Ledger {
             cleared: old.cleared,
             opening: None,
             history: History::default(),
+            suspected: Suspected::default(),
         }
     }
 
@@ -171,7 +177,8 @@ impl Ledger {
     pub fn has_pending_through(&self, index: u64) -> bool {
         !self.is_in_doubt()
             && (self.pending.claims().any(|claim| claim.index <= index)
-                || self.cleared.values().any(|&cleared_at| cleared_at <= index))
+                || self.cleared.values().any(|&cleared_at| cleared_at <= index)
+                || self.suspected.has_through(index))
     }
 
     /// A server's newest session, and whether it is still open.
@@ -182,6 +189,12 @@ impl Ledger {
     /// The copies of `server` that retries have replaced, and that it has yet to report as freed.
     pub fn replaced_copies(&self, server: ServerId) -> impl Iterator<Item = &Chunk> {
         self.replaced.get(&server).into_iter().flatten()
+    }
+
+    /// Whether a fresh copy may take this holder's place, because a writer has lately suspected it.
+    /// Entries from before logs had epochs were applied on the claimant's word alone.
+    pub fn is_suspected(&self, id: &ChunkId, server: ServerId) -> bool {
+        self.suspected.has(id, server) || !self.history.has_begun()
     }
 
     /// The silences that leaders have recorded with [`Command::Silent`].
@@ -230,6 +243,7 @@ impl Ledger {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
             Command::Shown { server, position } => self.on_shown(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
+            Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
             Command::Register(_)
@@ -260,6 +274,7 @@ impl Ledger {
             Command::Expire { .. } if self.is_in_doubt() => {}
             Command::Expire { through } => {
                 self.cleared.retain(|_, cleared_at| *cleared_at > through);
+                self.suspected.expire(through);
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
@@ -554,7 +569,7 @@ impl Ledger {
     /// A retry sends its chunk to several servers at once, and its suspects may be among them. One
     /// that stores the chunk again has confirmed its copy, and the writer may be acknowledged with it.
     /// The retry's other claims, which are still on their way, must then not displace it. A later
-    /// suspicion may, as the server may have died since.
+    /// suspicion may, as the server may have died since. Those whom no writer has named go too.
     fn without_cleared_suspects(
         &mut self,
         id: &ChunkId,
@@ -566,7 +581,9 @@ impl Ledger {
             self.cleared.insert((id.clone(), claimant, suspects.1), self.index);
         }
         for server in suspects.0.into_iter().flatten() {
-            if self.cleared.contains_key(&(id.clone(), server, suspects.1)) {
+            if !self.is_suspected(id, server)
+                || self.cleared.contains_key(&(id.clone(), server, suspects.1))
+            {
                 suspects.remove(server);
             }
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition, MapUpdate,
     Member, Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement,
-    Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Vitals,
+    Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -186,6 +186,9 @@ pub enum Request {
     /// To a server that has answered `Read` with `Undecided`, from a reader that has the chunk's
     /// committed record. The digest in that record shows which bytes are the committed ones.
     ReadCommitted(Chunk),
+    /// To a voter, from a writer: these holders have not confirmed their copies, and fresh ones may
+    /// take their places. The answer is `Done` once the log has that.
+    Suspect(ChunkId, Suspects),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

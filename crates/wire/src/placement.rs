@@ -80,7 +80,8 @@ impl Placement {
 
 /// The holders in a committed record that did not confirm their copies to a writer that retried the
 /// chunk. The writer names them in its offers, and the servers that store the chunk name them in
-/// their claims, so that the log lets the fresh copies take their places.
+/// their claims, so that the log lets the fresh copies take their places. Any server could make that
+/// up, so the writer names them to a voter first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Suspects(pub [Option<ServerId>; REPLICAS], pub Suspicion);
 

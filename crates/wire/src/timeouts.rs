@@ -18,6 +18,7 @@ const _: () = {
     assert!(HEARTBEAT.as_millis() + PEER_PROBE.as_millis() + LATE_PROOF.as_millis() <= 1700);
     assert!(HEARTBEAT.as_millis() < LIVENESS_REPORT_COVERS.as_millis());
     assert!(CLAIM_EXPIRY.as_millis() < PENDING_CLAIM.as_millis());
+    assert!(2 * SUSPICION_RENEWAL.as_millis() < CLAIM_EXPIRY.as_millis());
     assert!(REBUILD_ADVICE_LIFE.as_millis() <= REBUILDER_SILENT.as_millis());
     assert!(ASK_FOR_PROOF.as_millis() < LATE_PROOF.as_millis());
     assert!(LEADERLESS_VOTER.as_millis() > 8 * RAFT_HEARTBEAT.as_millis());
@@ -291,6 +292,8 @@ pub const TRANSFER_EXPIRY: Duration = ms(3000);
 
 /// The least time between two rounds of a retry, each of which sends the chunk again.
 pub const RETRY_ROUND_GAP: Duration = ms(200);
+/// The log forgets a writer's suspects as it does pending claims, so the writer names them this often.
+pub const SUSPICION_RENEWAL: Duration = ms(2000);
 /// Spares of a chunk that three keepers have stored give their memory back after this long.
 pub const SPARE_LIFE: Duration = ms(100);
 /// No switch holds data for longer than this, so a crowded port's credit may be this much later.

@@ -11,8 +11,8 @@ fn forged() -> Placement {
 }
 
 /// Gives an effect when it has answered an offer.
-#[derive(Default)]
 struct Forger {
+    verdict: Verdict,
     /// The last few chunks, for which it keeps confirming copies.
     offered: Vec<(Source, Chunk)>,
     has_news: bool,
@@ -40,7 +40,7 @@ impl Core for Forger {
         };
         let mut first = ChunkSet::default();
         first.insert(0);
-        let verdicts = vec![(Verdict::Placed(forged()), first)];
+        let verdicts = vec![(self.verdict, first)];
         let transfers =
             vec![TransferStatus { transfer, serial, progress: Progress::Decided, verdicts }];
         net.control(from.addr, from.key, Control::Status(Status { report, transfers }));
@@ -61,8 +61,24 @@ impl Core for Forger {
     }
 }
 
+type Ending = Result<Placement, chunkcast_client::Error>;
+
 #[test]
 fn a_servers_key_cannot_forge_an_acknowledgement() {
+    forge(Verdict::Placed(forged()), |ending| ending == Ok(forged()));
+}
+
+#[test]
+fn a_servers_key_cannot_make_a_free_id_seem_taken() {
+    forge(Verdict::Conflict, |ending| ending == Err(chunkcast_client::Error::Conflict));
+}
+
+#[test]
+fn a_servers_key_cannot_make_a_run_seem_retired() {
+    forge(Verdict::Retired, |ending| ending == Err(chunkcast_client::Error::Retired));
+}
+
+fn forge(verdict: Verdict, is_fooled: fn(Ending) -> bool) {
     let mut cluster = Cluster::found(6);
     cluster.stop(THIEF.0.into());
     let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
@@ -70,7 +86,8 @@ fn a_servers_key_cannot_forge_an_acknowledgement() {
     let config = EndpointConfig { listen, datagrams: true, ..Default::default() };
     let driver = Driver::new(Endpoint::bind(&cluster.file, &key, config).unwrap());
     let (handle, (tell, forgeries)) = (driver.handle(), mpsc::channel());
-    thread::spawn(move || driver.run(Forger::default(), |()| _ = tell.send(())).map(drop));
+    let forger = Forger { verdict, offered: Vec::new(), has_news: false };
+    thread::spawn(move || driver.run(forger, |()| _ = tell.send(())).map(drop));
 
     let key = Some(cluster.file.keys.join("writer.key"));
     let transport = chunkcast_client::Transport::Fanout;
@@ -79,8 +96,7 @@ fn a_servers_key_cannot_forge_an_acknowledgement() {
     let has_seen_enough = || {
         let client = chunkcast_client::Client::connect(&cluster.file, options.clone()).unwrap();
         let put = client.put(format!("run/{written}").parse().unwrap(), vec![1; 100]);
-        let acknowledged = chunkcast_testbed::block_on(put).ok();
-        assert!(acknowledged != Some(forged()), "the writer believed the forgery");
+        assert!(!is_fooled(chunkcast_testbed::block_on(put)), "the writer believed the forgery");
         written += 1;
         forged_at += usize::from(forgeries.try_iter().count() > 0);
         forged_at == 3

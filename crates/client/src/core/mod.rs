@@ -17,7 +17,7 @@ use chunkcast_links::{Attachment, Fetcher, Heard};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, Verdict, timeouts,
+    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -203,7 +203,11 @@ impl ClientCore {
         match self.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
             Some(Task::Errand(errand)) => errand.on_reply(reply),
-            Some(Task::Put(put)) => put.on_located(now, reply),
+            Some(Task::Put(put)) => {
+                let retired = (reply == Reply::Retired).then(|| put.chunk.id.clone());
+                put.on_reply(now, reply);
+                retired.inspect(|id| self.end_writes_to_run_of(id));
+            }
             None => {}
         }
     }
@@ -265,11 +269,6 @@ impl ClientCore {
             | SenderEvent::Shed { token }) = event;
             let Some(Task::Put(put)) = self.stir(token) else { continue };
             match event {
-                SenderEvent::Decided { verdict: Verdict::Retired, .. } => {
-                    put.on_retired();
-                    let id = put.chunk.id.clone();
-                    self.end_writes_to_run_of(&id);
-                }
                 SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
                 SenderEvent::Shed { .. } => put.on_shed(),

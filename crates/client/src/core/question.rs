@@ -38,6 +38,10 @@ impl Question {
         self.state = State::Failed;
     }
 
+    pub fn repeat_at(&mut self, at: Time) {
+        self.state = State::Due(at);
+    }
+
     /// Sends the request on `stream` if it is due. Returns when it next will be.
     pub fn advance(&mut self, turn: &Turn, stream: Option<StreamId>, means: &mut Means) -> Time {
         if let State::Failed = self.state {

@@ -58,6 +58,10 @@ impl History {
         self.awaited().nth(REPLICAS - 1).is_some()
     }
 
+    pub(super) fn has_begun(&self) -> bool {
+        !self.epochs.is_empty()
+    }
+
     pub(super) fn on_command(&mut self, index: u64) {
         if let Some(epoch) = self.epochs.back_mut() {
             epoch.last = index;

@@ -199,6 +199,7 @@ impl VoterCore {
             {
                 Refusal::Denied
             }
+            Request::Suspect(..) if !matches!(role, Role::Writer | Role::Admin) => Refusal::Denied,
             Request::Retirements { from } if matches!(role, Role::Server(_)) => {
                 return self.watchers.watch(asker, from);
             }
@@ -226,6 +227,7 @@ impl VoterCore {
             Request::Status | Request::Lookup(_) => {
                 return self.queries.skip_majority(asker, request);
             }
+            Request::Suspect(..) => return self.queries.skip_majority(asker, request),
             Request::Map if self.can_serve() => return self.queries.skip_majority(asker, request),
             Request::Map
             | Request::Read(_)

@@ -98,18 +98,38 @@ fn a_voter_hears_those_that_were_all_seated_after_its_time() {
     assert!(matches!(cluster.say(leader, 0, Council::Probe.message()), StreamEvent::Message(_)));
 }
 
-// Known issue: the log cannot tell whether a writer really suspects the holder that a claim names.
-#[test]
-#[should_panic(expected = "an honest holder was told to free its copy")]
-fn a_servers_key_cannot_have_another_servers_copy_deleted() {
+const SUSPECTS: Suspects = Suspects([Some(ServerId(5)), None, None], Suspicion(1));
+
+/// Server 8 claims the place of server 5, which then claims its copy again.
+fn frees_its_copy_after(before: impl Fn(&mut Cluster)) -> bool {
     let mut cluster = Cluster::start(9, 5);
-    cluster.write(0..1, &[5, 6, 7]);
-    let suspects = Suspects([Some(ServerId(5)), None, None], Suspicion(1));
-    for (server, kind) in [(8, ClaimKind::Replaces(suspects)), (5, ClaimKind::Holds)] {
+    cluster.write(0..2, &[5, 6, 7]);
+    before(&mut cluster);
+    for (server, kind) in [(8, ClaimKind::Replaces(SUSPECTS)), (5, ClaimKind::Holds)] {
         cluster.guest(server).claim(chunk(0), kind);
         cluster.run(SECOND);
     }
-    let is_freed =
-        cluster.guests[&5].outcomes.iter().any(|it| matches!(it.1, Outcome::Surplus { .. }));
-    assert!(!is_freed, "an honest holder was told to free its copy");
+    cluster.guests[&5].outcomes.iter().any(|it| matches!(it.1, Outcome::Surplus { .. }))
+}
+
+#[test]
+fn a_servers_key_cannot_have_another_servers_copy_deleted() {
+    assert!(!frees_its_copy_after(|_| {}), "an honest holder was told to free its copy");
+    assert!(!frees_its_copy_after(|cluster| {
+        let reply = cluster.ask_as(8, 0, Request::Suspect(chunk(0).id, SUSPECTS));
+        assert_eq!(reply, Reply::Refused(Refusal::Denied));
+    }));
+}
+
+#[test]
+fn a_writers_suspicion_counts_for_one_chunk_and_not_for_long() {
+    let suspect = |cluster: &mut Cluster, number| {
+        assert_eq!(cluster.ask(0, Request::Suspect(chunk(number).id, SUSPECTS)), Reply::Done);
+    };
+    assert!(frees_its_copy_after(|cluster| suspect(cluster, 0)));
+    assert!(!frees_its_copy_after(|cluster| suspect(cluster, 1)));
+    assert!(!frees_its_copy_after(|cluster| {
+        suspect(cluster, 0);
+        cluster.run(2 * timeouts::CLAIM_EXPIRY);
+    }));
 }
