@@ -25,3 +25,6 @@ change does not follow that unsigned successor, and needs `recover --force`. The
 ## Test
 
 `hostile::false_successor` in `crates/cli`, `only_an_admins_signature_replaces_the_log` in `crates/server`, and `not_even_a_voter_can_replace_the_log` in `crates/links`.
+
+Reviewed independently: `false_successor`, `tests_of_authority` and the client's successor test keep their assertions, and only gain the warrant that their staging now needs.
+On real processes, writes went on after a `recover` with all five voters' machines gone, and after new keys. [Other lies to `recover`](bug-lies-to-a-successor.md) were found.

@@ -25,3 +25,6 @@ since it takes the map from a voter and not from the server that it asked. After
 ## Test
 
 `hostile::seatless_voter` in `crates/cli`, `tests::authority` in `crates/voter`, `attachment::tests::authority` in `crates/links`, and `an_ordinary_servers_map_neither_redirects_a_server_nor_uses_up_the_versions` in `crates/server`.
+
+Reviewed independently: `seatless_voter` is stricter than before, since it also proves that its message is understood. On real processes, all five founders were replaced, and then a new client, a new
+server, a restart and new keys worked. After an upgrade of such a cluster, a client whose file names only the founders gets `no-majority` until `voters` is set.

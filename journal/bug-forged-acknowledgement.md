@@ -27,3 +27,5 @@ The thief can still make a write fail, though [not with a wrong answer](bug-forg
 ## Test
 
 `hostile::forged_acknowledgement` in `crates/cli`, and `no_verdicts_acknowledge_a_write_that_the_log_does_not_have` in `crates/client`.
+
+Reviewed independently: the `advance` helper of the tests in `put.rs` only adds a voter that agrees, so they ask as much of the holders as before.

@@ -131,7 +131,9 @@ impl Census {
         }
         let mut map = seed;
         map.apply(newest.clone());
-        Ok(Census { founding, map: ClusterMap { members, ..map }, servers })
+        // The new log plans its own groups. A liar's could leave it no name for one.
+        let map = ClusterMap { members, groups: BTreeMap::new(), ..map };
+        Ok(Census { founding, map, servers })
     }
 
     pub fn any_still_answers(&self, client: &Client, servers: &[ServerId]) -> bool {

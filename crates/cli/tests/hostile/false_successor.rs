@@ -128,37 +128,66 @@ impl Core for Liar {
     }
 }
 
+/// Returns what `recover` complains of, while the thief describes a map that is distorted so.
+fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, String) {
+    let (cluster, thief, forged) = announce(recoveries);
+    drop(thief);
+    let at = cluster.file.location(THIEF).unwrap();
+    let mut map = MapUpdate { version: u64::MAX, ..forged };
+    map.members.iter_mut().for_each(|member| member.location.addr = at.addr);
+    distort(&mut map);
+    let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
+    let lies = [
+        (at.addr, RecoveryReply::Server { map: map.clone(), disks: vec![0] }),
+        (at.voter_addr(), RecoveryReply::Voter { map, applied: u64::MAX }),
+    ];
+    let liars = lies.map(|(addr, lie)| {
+        let config = || EndpointConfig { listen: Some(addr), ..Default::default() };
+        let mut endpoint = None;
+        assert!(within(30, || {
+            endpoint = Endpoint::bind(&cluster.file, &key, config()).ok();
+            endpoint.is_some()
+        }));
+        let driver = Driver::new(endpoint.unwrap());
+        let handle = driver.handle();
+        thread::spawn(move || driver.run(Liar(lie), |()| {}).map(drop));
+        handle
+    });
+    let recovered = outcome(cluster.run("recover --force --yes"));
+    liars.iter().for_each(Handle::stop);
+    (cluster, recovered.unwrap_err())
+}
+
+fn finish_recovery((cluster, complaint): (Cluster, String)) {
+    // The new log is there, and waits only for the liar's copies.
+    assert!(complaint.contains("last copy: server:5."), "{complaint}");
+    assert!(within(30, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
+    assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
+}
+
 #[test]
 fn a_server_that_lies_to_recover_neither_uses_up_the_recoveries_nor_founds_the_log() {
     for recoveries in [u16::MAX, 0] {
-        let (cluster, thief, forged) = announce(recoveries);
-        drop(thief);
-        let at = cluster.file.location(THIEF).unwrap();
-        let mut map = MapUpdate { version: u64::MAX, ..forged };
-        map.members.iter_mut().for_each(|member| member.location.addr = at.addr);
-        let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
-        let lies = [
-            (at.addr, RecoveryReply::Server { map: map.clone(), disks: vec![0] }),
-            (at.voter_addr(), RecoveryReply::Voter { map, applied: u64::MAX }),
-        ];
-        let liars = lies.map(|(addr, lie)| {
-            let config = || EndpointConfig { listen: Some(addr), ..Default::default() };
-            let mut endpoint = None;
-            assert!(within(30, || {
-                endpoint = Endpoint::bind(&cluster.file, &key, config()).ok();
-                endpoint.is_some()
-            }));
-            let driver = Driver::new(endpoint.unwrap());
-            let handle = driver.handle();
-            thread::spawn(move || driver.run(Liar(lie), |()| {}).map(drop));
-            handle
-        });
-        let recovered = outcome(cluster.run("recover --force --yes"));
-        liars.iter().for_each(Handle::stop);
-        // The new log is there, and waits only for the liar's copies.
-        let complaint = recovered.unwrap_err();
-        assert!(complaint.contains("last copy: server:5."), "{complaint}");
-        assert!(within(30, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
-        assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
+        finish_recovery(lie_to_recover(recoveries, |_| {}));
     }
+}
+
+#[test]
+fn a_server_that_lies_to_recover_does_not_use_up_the_names_of_groups() {
+    finish_recovery(lie_to_recover(0, |map| {
+        let group = |id| (GroupId(id), Group { members: vec![THIEF] });
+        map.groups = (0..=u16::MAX).map(group).collect();
+    }));
+}
+
+// Known issue: a server that only one other remembers may be real, and have a chunk's last copy.
+#[test]
+#[should_panic(expected = "the new log waits for a server that does not exist")]
+fn a_server_that_lies_to_recover_adds_no_servers() {
+    let (_cluster, complaint) = lie_to_recover(0, |map| {
+        let location = Location { server: ServerId(999), ..map.members[0].location };
+        map.members.push(Member::unregistered(location));
+    });
+    let is_awaited = complaint.contains("server:999");
+    assert!(!is_awaited, "the new log waits for a server that does not exist");
 }

@@ -96,7 +96,10 @@ fn forge(verdict: Verdict, is_fooled: fn(Ending) -> bool) {
     let has_seen_enough = || {
         let client = chunkcast_client::Client::connect(&cluster.file, options.clone()).unwrap();
         let put = client.put(format!("run/{written}").parse().unwrap(), vec![1; 100]);
-        assert!(!is_fooled(chunkcast_testbed::block_on(put)), "the writer believed the forgery");
+        assert!(
+            !is_fooled(chunkcast_testbed::block_on(put).map_err(|it| it.error)),
+            "the writer believed the forgery"
+        );
         written += 1;
         forged_at += usize::from(forgeries.try_iter().count() > 0);
         forged_at == 3

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_wire::{
     Backoff, ChunkId, ClusterMap, FailureDetector, MAX_LOOKUP_IDS, Message, NetOut, Record, Reply,
-    Request, ServerId, StreamEvent, StreamId, Time, timeouts,
+    Request, Role, ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -39,6 +39,8 @@ pub struct FallbackLookup {
 
 struct Server {
     stream: Option<StreamId>,
+    /// Who has answered at its address. A map that is hearsay may give one server many names.
+    peer: ServerId,
     /// It has answered for the searches below this, or has refused the connection since they began.
     answered_below: SearchId,
     /// The end of the searches that the open request covers.
@@ -95,7 +97,10 @@ impl FallbackLookup {
         let Some(&id) = self.by_stream.get(&stream) else { return Looked::Other(event) };
         let server = self.servers.get_mut(&id).expect("it has a stream");
         match event {
-            StreamEvent::Up { .. } => server.detector.on_sign_of_life(now),
+            StreamEvent::Up { peer: Role::Server(peer), .. } => {
+                server.peer = peer;
+                server.detector.on_sign_of_life(now);
+            }
             StreamEvent::Message(Message::Reply { reply, .. }) => {
                 server.detector.on_answer(now);
                 server.redial.reset();
@@ -103,7 +108,7 @@ impl FallbackLookup {
                 if let (Some(end), Reply::Unconfirmed(records)) = (server.asked_below.take(), reply)
                 {
                     server.answered_below = end;
-                    return Looked::Found(id, records);
+                    return Looked::Found(server.peer, records);
                 }
             }
             StreamEvent::Closed { .. } => {
@@ -153,6 +158,7 @@ impl FallbackLookup {
                 self.turns.push_back(id);
                 Server {
                     stream: None,
+                    peer: id,
                     answered_below: SearchId(0),
                     asked_below: None,
                     ask_at: Time::ZERO,

@@ -220,7 +220,7 @@ impl ClientCore {
             let about_id = self.by_id.range((id.clone(), 0)..=(id.clone(), u64::MAX));
             for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
                 if let Some(Task::Read(read)) = self.stir(token) {
-                    read.on_unconfirmed(record.clone());
+                    read.on_found(server, record.clone());
                 }
             }
         }

@@ -4,13 +4,17 @@
 //! single nodes know: first the table of the voter that it is attached to, and then the other voters
 //! and the servers themselves.
 //!
-//! Each of those can say that a chunk is committed, but none that there is no such chunk.
+//! Each of those can say that a chunk is committed, but none that there is no such chunk. One server
+//! may have a stolen key and make up both a record and its bytes, so while a majority is in reach its
+//! word needs a second.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chunkcast_links::Fetched;
-use chunkcast_wire::{ChunkId, Message, Record, Refusal, Reply, Request, StreamId, Time, timeouts};
+use chunkcast_wire::{
+    Chunk, ChunkId, Message, Record, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
+};
 
 use super::fallback::SearchId;
 use super::question::Question;
@@ -28,6 +32,10 @@ pub struct Read {
     /// The records that single nodes have told of, by generation, and how often each has been fetched.
     /// An old one counts too: a holder that was cut off has been replaced, but still has its copy.
     unconfirmed: BTreeMap<u32, (Record, u32)>,
+    /// What each server has said, until it is believed.
+    found: BTreeMap<ServerId, Record>,
+    /// The chunk that a majority has located.
+    located: Option<Chunk>,
     fallback: Fallback,
     /// The streams on which voters were asked what their own tables say.
     tables_asked: Vec<StreamId>,
@@ -68,6 +76,8 @@ impl Read {
             wants_bytes,
             started_at: now,
             unconfirmed: BTreeMap::new(),
+            found: BTreeMap::new(),
+            located: None,
             fallback: Fallback::NotNeeded,
             tables_asked: Vec::new(),
             refusal: None,
@@ -106,12 +116,34 @@ impl Read {
     }
 
     fn on_located(&mut self, record: Option<Record>) {
+        self.located = record.as_ref().map(|it| it.chunk.clone());
         self.state = State::Confirmed(record);
         // It is sent again only if the fetch goes wrong.
         self.question.repeat();
     }
 
-    pub fn on_unconfirmed(&mut self, record: Record) {
+    pub fn on_found(&mut self, server: ServerId, record: Record) {
+        self.found.insert(server, record);
+    }
+
+    fn review_found(&mut self, has_majority: bool) {
+        let is_seconded = |server: &ServerId, record: &Record| {
+            let others = self.found.iter().filter(|(other, _)| *other != server).map(|it| it.1);
+            let believed = self.unconfirmed.values().map(|(record, _)| record);
+            others
+                .chain(believed)
+                .map(|it| &it.chunk)
+                .chain(&self.located)
+                .any(|it| *it == record.chunk)
+        };
+        let believed = self.found.iter().filter(|(by, it)| !has_majority || is_seconded(by, it));
+        for server in Vec::from_iter(believed.map(|(server, _)| *server)) {
+            let record = self.found.remove(&server).expect("it was just seen");
+            self.on_unconfirmed(record);
+        }
+    }
+
+    fn on_unconfirmed(&mut self, record: Record) {
         let generation = record.placement.generation;
         if record.chunk.id != self.id || self.unconfirmed.contains_key(&generation) {
             return;
@@ -134,6 +166,9 @@ impl Read {
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+        let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
+        let has_majority = has_leader || means.attachment.awaits_election(turn.now);
+        self.review_found(has_majority && !means.attachment.majority_lost(turn.now));
         if means.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, means);
         }
@@ -148,9 +183,7 @@ impl Read {
                 Ending::Now(Ok(Answer::Located(Located { record, confirmed })))
             }
             state if turn.now >= turn.deadline => {
-                let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
-                let log_is_slow = matches!(state, State::Locating)
-                    && (has_leader || means.attachment.awaits_election(turn.now));
+                let log_is_slow = matches!(state, State::Locating) && has_majority;
                 let busy = match self.refusal {
                     None | Some(Refusal::NoMajority) => log_is_slow,
                     Some(refusal) => refusal == Refusal::Busy,
@@ -405,6 +438,46 @@ mod tests {
             _ => None,
         });
         assert!(matches!(result, Some(Err(Error::Busy))), "{result:?}");
+    }
+
+    /// The voters are slow to locate the chunk, and server 1 makes up a record and its bytes.
+    #[test]
+    fn one_server_cannot_give_a_reader_other_bytes_while_a_majority_is_in_reach() {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"false").unwrap();
+        let forged = Record { chunk, ..record(9, [1, 2, 3]) };
+        let read = |honest: &[u16]| {
+            let result = get(4000, Some(1), |request, server| match (request, server) {
+                (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(vec![forged.clone()])),
+                (Request::Read(_), 1) => Some(Reply::Bytes("false".into())),
+                (Request::Lookup(_), _) if honest.contains(&server) => {
+                    Some(Reply::Unconfirmed(vec![record(1, [2, 3, 4])]))
+                }
+                (Request::Read(chunk), _) if chunk == forged.chunk => {
+                    Some(Reply::Refused(Refusal::Unavailable))
+                }
+                (Request::Read(_), _) => Some(Reply::Bytes("frame".into())),
+                _ => None,
+            });
+            let Some(Ok(Answer::Fetched(fetched))) = result else { return None };
+            Some(fetched.bytes)
+        };
+        assert_eq!(read(&[]), None);
+        assert_eq!(read(&[2, 3]), Some("frame".into()));
+        assert_eq!(read(&[VOTER, OTHER_VOTER]), Some("frame".into()));
+    }
+
+    // Known issue: in a minority one holder must do, and nothing tells it from a liar.
+    #[test]
+    #[should_panic(expected = "the reader took made-up bytes")]
+    fn one_server_cannot_give_a_reader_in_a_minority_other_bytes() {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"false").unwrap();
+        let forged = Record { chunk, ..record(9, [1, 2, 3]) };
+        let result = get(4000, None, |request, server| match (request, server) {
+            (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(vec![forged.clone()])),
+            (Request::Read(_), 1) => Some(Reply::Bytes("false".into())),
+            _ => None,
+        });
+        assert!(!matches!(result, Some(Ok(_))), "the reader took made-up bytes");
     }
 
     #[test]

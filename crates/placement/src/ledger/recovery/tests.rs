@@ -321,3 +321,13 @@ fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {
     let outcome = log.claim(3, "old/1", b"rival", UNMARKED);
     assert!(!matches!(outcome, Outcome::Holder { .. }), "a rival took the ID");
 }
+
+// Known issue: a successor takes one server's word for a chunk, since that may be its last copy.
+#[test]
+#[should_panic(expected = "the true copies are turned away")]
+fn one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers() {
+    let mut log = Log::successor(0..SERVERS);
+    log.claim(7, "run/1", b"made up", MARKED);
+    let outcomes = [0, 1, 2].map(|server| log.claim(server, "run/1", b"frame", MARKED));
+    assert!(outcomes != [Outcome::Conflict; 3], "the true copies are turned away");
+}
