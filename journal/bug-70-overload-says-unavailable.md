@@ -19,3 +19,11 @@ None. A server that dies in the last moments of a write may now be reported as `
 ## Test
 
 `a_write_is_busy_while_three_keepers_answer_and_unavailable_when_one_is_missing`.
+
+## A second cause
+
+The outside check's `overload` still had 274 such puts. A pipelined write may spend nearly all of its time waiting for its turn in the client. If it was then among the last of its flood,
+nothing was queued behind it and no keeper had had time to answer. Now a write is also `busy` if three servers that take writes have answered the client within 2 s, and none of those three has been silent throughout the call.
+`a_write_that_gets_its_turn_too_late_to_hear_from_any_keeper_is_busy_if_three_servers_answer` fails without that.
+
+The opposite mistake is left: once a client knows that only two servers answer, a write that it never offers is dropped from the queue as `busy`. Either error tells the caller to try again.

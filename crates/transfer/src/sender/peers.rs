@@ -116,6 +116,11 @@ impl Peer {
         self.takes_writes && self.health == Health::Good && now >= self.rests_until
     }
 
+    /// Whether it takes writes, or would if it were not busy.
+    pub fn is_willing(&self) -> bool {
+        self.takes_writes && self.refusal().is_none_or(|refusal| refusal == Refusal::Busy)
+    }
+
     pub fn is_silent(&self) -> bool {
         self.health == Health::Silent
     }
