@@ -11,7 +11,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use self::file::{FaultyFile, Node};
 use crate::{Access, Changes, Disk, File, KeyRange, Table, View, Visitor};
@@ -19,6 +19,8 @@ use crate::{Access, Changes, Disk, File, KeyRange, Table, View, Visitor};
 /// Starts the real name of a file whose own name is not durable yet.
 const UNNAMED: &str = ".unnamed-";
 const MIN_SPEED: f64 = 0.001;
+/// A call that a busy host has held up may be drawn out for minutes, and must not outlast the fault.
+const LOOK_FOR_END_EVERY: Duration = Duration::from_millis(50);
 
 /// Switches, shared by any number of disks and threads.
 #[derive(Debug, Default)]
@@ -55,9 +57,13 @@ impl Knobs {
     fn slowly<T>(&self, call: impl FnOnce() -> T) -> T {
         let start = Instant::now();
         let result = call();
-        let drag = f64::from_bits(self.drag.load(Relaxed));
-        if drag > 0.0 {
-            std::thread::sleep(start.elapsed().mul_f64(drag));
+        let drag = || f64::from_bits(self.drag.load(Relaxed));
+        let took = start.elapsed();
+        let end = start + took + took.mul_f64(drag());
+        while drag() > 0.0
+            && let Some(left) = end.checked_duration_since(Instant::now())
+        {
+            std::thread::sleep(left.min(LOOK_FOR_END_EVERY));
         }
         result
     }
@@ -268,5 +274,22 @@ mod tests {
         file.write_at(0, &[b"fits"]).unwrap();
         assert_eq!(file.write_at(4, &[b"!"]).unwrap_err().kind(), io::ErrorKind::StorageFull);
         assert!(file.allocate(5).is_err());
+    }
+
+    #[test]
+    fn a_slowed_call_ends_with_the_fault() {
+        let (knobs, began) = (Knobs::default(), Instant::now());
+        knobs.set_slow(MIN_SPEED);
+        std::thread::scope(|scope| {
+            // This would be drawn out to a minute.
+            knobs.slowly(|| {
+                std::thread::sleep(Duration::from_millis(60));
+                scope.spawn(|| {
+                    std::thread::sleep(Duration::from_millis(300));
+                    knobs.set_slow(1.0);
+                });
+            });
+        });
+        assert!(began.elapsed() < Duration::from_secs(50));
     }
 }
