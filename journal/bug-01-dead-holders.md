@@ -47,3 +47,10 @@ that includes other changes to the transport. Real processes were not measured.
 
 The checker had no rule for first attempts, and counted no killed server as down. *holders-live* now demands that no holder was down for the whole call, or for its last 2 s.
 `a_write_that_is_acknowledged_with_a_long_dead_holder_is_caught` shows it in the simulator. `scripts/promise_judge.py` has the same rule.
+
+Reviewed independently: *holders-live* and the rule in `promise_judge.py` ask for all that the old ones did, and more. Of the two tests in put.rs that were replaced, one asserted the bug, and every other case of both is kept.
+`is_caught_in` rightly tries several seeds: the seed that catches the flaw must itself be clean without it, as must seed 1.
+
+Three end-to-end tests assumed that a first attempt ends in generation 1. It need not, since a holder that stalls for about 150 ms is replaced, which costs only time. They now compare with the acknowledgement's own generation.
+
+With only three servers, one of which needs 2 s for each fsync, a lone write takes 14 s in the simulator, against 6 s. At 3 s it never ends, and did not before.

@@ -23,3 +23,5 @@ That of bug 1, and one look at the index for each `Verify`.
 
 *holder-serves* was waived if the holder, the writer or any voter had been disturbed within 3 s before the acknowledgement, and `scripts/promise_judge.py` waived
 any holder that had been away since the write began. Both excuses are gone. *synced-when-acked* now demands the note as well as the bytes.
+
+Reviewed independently: the checker's excuse is only removed, and `may_have_freed` in the judge is narrower than the excuse that it replaced.
