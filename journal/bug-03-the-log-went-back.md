@@ -36,3 +36,7 @@ Servers kept no position of the log, and obeyed `Surplus` without looking at the
 `a_copy_is_not_freed_on_older_evidence_than_its_own_note`; in the voter's `tests/history.rs`, `a_restored_log_stays_closed_however_slow_the_servers_that_know_are`,
 `three_old_disks_are_noticed_although_two_voters_stayed_up` and `a_wrongly_trusted_disk_is_noticed`, and against false alarms `new_leaders_and_single_restarts_hold_no_roll_call` and
 `one_servers_false_position_stops_no_write`; on real processes, `restored_voters_are_noticed_and_recover_brings_every_chunk_back`.
+
+Reviewed independently: the end-to-end test fails if the log takes every position for its own. Two tests in `copies/tests.rs` gained only the step that reads the note, and the label test only a number.
+`a_copy_that_the_log_has_lost…` now stages a conflict instead of a missing record, and demands the same; `a_committed_copy_outlives_a_log_that_has_no_record_of_it…` has the other. The rig's servers showed their
+position more often than real ones, and no longer do. The review also found [three more cases](bug-late-witnesses.md).

@@ -19,3 +19,5 @@ A server with a mistyped address now also tries for ever, and logs why each time
 ## Test
 
 `a_server_that_has_no_address_yet_is_started_again`.
+
+Reviewed independently: the test fails without the fix.

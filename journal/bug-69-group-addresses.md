@@ -19,3 +19,5 @@ None. Routers of such a cluster must pass all of 239.252.0.0/14.
 ## Test
 
 `a_file_that_passes_gives_every_group_a_multicast_address`.
+
+Reviewed independently: the test fails without the fix.
