@@ -23,4 +23,5 @@ a voter's time. If the log has 65,536 suspects it forgets them all, which delays
 
 ## Test
 
-`a_servers_key_cannot_have_another_servers_copy_deleted` and `a_writers_suspicion_counts_for_one_chunk_and_not_for_long` in `crates/voter`.
+`a_servers_key_cannot_have_another_servers_copy_deleted` and `a_writers_suspicion_counts_for_one_chunk_and_not_for_long` in `crates/voter`, and
+`a_write_names_its_suspects_before_it_sends_again_and_for_as_long_as_it_does` in `crates/client`.
