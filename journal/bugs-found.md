@@ -1,6 +1,6 @@
 # Bugs found
 
-Each with how it showed, its cause and its fix.
+Each with how it showed, its cause and its fix, up to commit fcecef5. Later bugs have [a file each](README.md#one-file-for-each-bug), and the [README](../README.md#known-issues) lists those that are open.
 
 ## A dead disk under a live server was never healed
 
@@ -11,7 +11,7 @@ Each with how it showed, its cause and its fix.
 
 ## A slow log stopped all acknowledgements
 
-- **Showed:** in review; `a_log_that_is_slower_than_the_repeats_is_still_heard`, with a log that takes 2 s.
+- **Showed:** in review; a test with a log that takes 2 s, which went when claims ceased to be repeated.
   Simulated (24 servers, 400 chunks of 20 kB, `slow_disk` at 0.0005 on all voters, so a 1 s fsync), the longest stall
   was the fault's whole 39 s, and the median wait 19.4 s. After the fix they were 3.3 s and 1.9 s.
 - **Cause:** a claim was repeated after a fixed 700 ms, and only the newest number's outcome is heard. So every
@@ -80,8 +80,8 @@ Each with how it showed, its cause and its fix.
 - **Showed:** in 2 of 10,000 simulated seeds, as a `no-majority` 2.3 and 2.5 s after the cut.
 - **Cause:** a leader that wakes from a freeze, or a follower that gets a held-up heartbeat, vouches for a lost
   leader for up to 400 ms. It decides nothing, but a client on its side began its wait again.
-- **Fix:** after 600 ms with no leader, one that returns ends the wait only if it stays for 500 ms;
-  `a_leader_that_returns_only_for_a_moment_does_not_restart_the_wait`. By arithmetic, a false leader within those
+- **Fix:** after 600 ms with no leader, one that returns ends the wait only if it stays for 500 ms.
+  Its test has since been removed. By arithmetic, a false leader within those
   600 ms could still put the refusal at 2.5 s.
 - **Second fix:** there are no false leaders. A voter vouches for 700 ms from when the heartbeat left that a majority
   last answered, by real clocks; followers get that date by an echo of their own clock. A longer probation could not
@@ -171,7 +171,7 @@ Each with how it showed, its cause and its fix.
   emptied a disk, waited for `healthy` as an operator would, and emptied the next. The majority was lost for good. No answer was wrong.
 - **Cause:** health looked at servers and copies. The emptied server was up and its few copies were rebuilt, but its seat was dead.
 - **Fix:** `status` names the seats that are silent or behind, and says `degraded` until they are back or replaced.
-- **Open:** in the second run the seat was still not replaced after 4.7 s. The disk was emptied within 130 ms of an election, so
+- **Mended later:** in the second run the seat was still not replaced after 4.7 s. The disk was emptied within 130 ms of an election, so
   by our reading the new leader never saw its old incarnation, and waited for `repair_after`.
 
 ## From running the congestion figures
@@ -814,7 +814,9 @@ The last two are at commit ac35ae5, and the others at 23c7720. In each, the logs
 - **Fix:** the reserve takes at most a quarter of `disk_gb`, plus as much as the voter's folder. That is safe now that the voter is held to `disk_gb`. On the file system it keeps its whole reserve.
   `a_small_store_beside_a_voter_still_holds_chunks_in_half_of_its_capacity` is the test, and the scenario is unchanged.
 
-## Open: while many servers are full, narrowing can leave one that has room unused
+## While many servers are full, narrowing can leave one that has room unused
+
+Mended later, as [bug 81](bug-81-room-left-unused.md).
 
 - **Showed:** in the same run, server 11 held 48 MB when the other six held 129 to 156 MB and were full. With only one server left that had room, no write could be placed.
 - **Cause, from the placements and by reading:** the ports were busy, and a writer narrows only to a half whose three members are all usable. With five of twelve servers full, nearly all narrowed

@@ -39,3 +39,13 @@ fn servers_whose_partners_are_full_are_filled_too() {
     let part = part_of_fanout(FULL, &[], |report| report.acked as f64);
     assert!(part >= 0.9, "{part:.2} of the chunks that fanout stores");
 }
+
+// Known issue: behind full uplinks of 200 Mb/s, three unicasts carry more.
+#[test]
+#[should_panic(expected = "of fanout's goodput")]
+fn narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
+    let text = include_str!("../../../workloads/full-uplink.toml");
+    let settings = ["fabric.uplink_mbit=200", "duration_s=12"];
+    let part = part_of_fanout(text, &settings, |report| report.goodput_mb_s);
+    assert!(part >= 0.9, "{part:.2} of fanout's goodput");
+}
