@@ -94,10 +94,11 @@ impl Endpoint {
             Fabric::Relay { addresses } => Some(addresses.clone()),
             _ => None,
         };
+        let first_hop = relays.as_ref().map_or(cluster.servers[0].addr, |all| all[0]);
         let ip = match (config.listen, listed) {
             (Some(listen), _) if !listen.ip().is_unspecified() => *listen.ip(),
             (Some(_), Some(listed)) => *listed.addr.ip(),
-            _ => address_toward(relays.as_ref().map_or(cluster.servers[0].addr, |all| all[0]))?,
+            _ => address_toward(first_hop)?,
         };
 
         let poll = Poll::new()?;
@@ -113,7 +114,8 @@ impl Endpoint {
             local.set_port(port);
         }
         let keys = &credential.datagrams;
-        let bind = || Datagrams::bind(cluster, keys, (local, ip), place, poll.registry());
+        let follows = config.listen.is_none().then_some(first_hop);
+        let bind = || Datagrams::bind(cluster, keys, (local, ip), follows, place, poll.registry());
         let endpoint = Endpoint {
             waker: Some(Waker::new(poll.registry(), WAKER)?),
             datagrams: config.datagrams.then(bind).transpose()?,
@@ -155,7 +157,7 @@ impl Endpoint {
 }
 
 /// This machine's address on the way to `addr`. Connecting a UDP socket sends nothing.
-fn address_toward(addr: Addr) -> Result<Ipv4Addr, NetError> {
+pub(crate) fn address_toward(addr: Addr) -> Result<Ipv4Addr, NetError> {
     let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
     probe.connect(addr).map_err(|error| NetError::NoRoute { addr, error })?;
     match probe.local_addr()?.ip() {

@@ -90,6 +90,11 @@ impl Gate {
         Gate { keys, addr, joins, peers, entries: 0, horizon: now, swept: now, queries: (0, 0) }
     }
 
+    /// The windows stay, so nothing that was let in before is let in again.
+    pub fn set_addr(&mut self, addr: Addr) {
+        self.addr = addr;
+    }
+
     pub fn set_joins(&mut self, joins: &[Addr]) {
         self.joins = joins.into();
         self.joins.sort_unstable();

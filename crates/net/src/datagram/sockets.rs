@@ -42,6 +42,15 @@ impl Sockets {
         &self.ports[0].socket
     }
 
+    /// Puts a socket at `addr` in the place of the node's own. Returns a copy of it, and its address.
+    pub fn rebind(&mut self, addr: Addr, registry: &Registry) -> io::Result<(UdpSocket, Addr)> {
+        let port = Port::open(addr, false, registry, 0)?;
+        let bound = Addr::new(*addr.ip(), port.socket.local_addr()?.port());
+        let copy = port.socket.try_clone()?;
+        std::mem::replace(&mut self.ports[0], port).close(registry);
+        Ok((copy, bound))
+    }
+
     /// How many bytes of datagrams a socket holds before it drops them.
     pub fn receive_bytes(&self) -> io::Result<usize> {
         // The kernel reports double, and uses about half for its own records.
@@ -64,6 +73,22 @@ impl Sockets {
         socket.set_multicast_loop_v4(true)?;
         self.multicast = Some((device, port));
         Ok(())
+    }
+
+    /// Forgets all memberships if they are not on the present device, and returns whether it did.
+    /// The kernel ties a membership to a device's index, and says nothing when that device goes.
+    pub fn drop_stale_joins(&mut self, registry: &Registry) -> bool {
+        let held = self.ports.iter().find_map(|port| Some((port, port.groups.first()?)));
+        let (Some((device, _)), Some((port, group))) = (&self.multicast, held) else {
+            return false;
+        };
+        // To join a group twice on one device is refused.
+        let again = SockRef::from(&port.socket).join_multicast_v4_n(group, device);
+        let is_stale = !again.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse);
+        if is_stale {
+            self.ports.drain(1..).for_each(|port| port.close(registry));
+        }
+        is_stale
     }
 
     /// Leaves and joins groups until they are `joins`. Can be called again after an error.
@@ -125,5 +150,10 @@ impl Port {
         socket.bind(&addr.into())?;
         registry.register(&mut SourceFd(&socket.as_raw_fd()), Token(token), Interest::READABLE)?;
         Ok(Port { socket: socket.into(), readable: false, drops: 0, groups: Vec::new() })
+    }
+
+    /// A copy of the descriptor, as in a forked child, would otherwise keep its events coming.
+    fn close(self, registry: &Registry) {
+        let _ = registry.deregister(&mut SourceFd(&self.socket.as_raw_fd()));
     }
 }

@@ -1,6 +1,7 @@
 //! Real multicast, in a network namespace from which no packet can escape.
 
 use std::process::Command;
+use std::time::Duration;
 
 use chunkcast_net::Fabric;
 use chunkcast_wire::{Addr, Role};
@@ -63,4 +64,72 @@ fn servers_on_one_machine_hear_just_their_own_groups() {
         eventually(|| server.handle.counters().datagrams_received == bursts * pieces);
         assert_eq!(server.handle.counters().misdirected, 0);
     }
+}
+
+fn ip(line: &str) {
+    assert!(std::env::var_os(INSIDE).is_some());
+    assert!(Command::new("ip").args(line.split(' ')).status().unwrap().success(), "ip {line}");
+}
+
+/// A device whose cable leads nowhere. Multicast from it comes back to its own members.
+fn make_device(address: &str) {
+    ip("link add near type veth peer name far");
+    ip("link set far up");
+    ip("link set near up");
+    ip(&format!("address add {address}/24 dev near"));
+}
+
+/// Sends from `from` to `to` until `node` hears it, and returns the address that it came from.
+fn send_until_heard(from: &Node, to: Addr, node: &Node, id: &'static str) -> Addr {
+    let deadline = chunkcast_net::now() + PATIENCE;
+    let key = node.key.max(from.key);
+    loop {
+        assert!(chunkcast_net::now() < deadline, "{id} was never heard");
+        from.handle.send(Box::new(move |net| net.control(to, key, ask(id))));
+        match node.hear_within(Duration::from_millis(20)) {
+            Some(Heard::Control(source, control)) if control == ask(id) => return source.addr,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn multicast_goes_on_through_a_device_that_is_made_anew() {
+    if !is_inside_namespace("multicast::multicast_goes_on_through_a_device_that_is_made_anew") {
+        return;
+    }
+    for interface in [None, Some("near".to_string())] {
+        make_device("198.18.0.1");
+        let mut cluster = Cluster::new(Fabric::Multicast { interface, ttl: 1 });
+        cluster.file.servers[0].addr.set_ip([198, 18, 0, 1].into());
+        let group = |n: u8| Addr::new([239, 192, 0, n].into(), 7399);
+        let (server, writer) = (cluster.server_at(0, "198.18.0.1:0"), cluster.client(Role::Writer));
+        // More than one socket holds these.
+        server.order(move |net| net.joins = Some((0..50).map(group).collect()));
+        send_until_heard(&writer, group(0), &server, "before");
+
+        ip("link delete near");
+        make_device("198.18.0.1");
+        send_until_heard(&writer, group(0), &server, "first");
+        send_until_heard(&writer, group(49), &server, "last");
+        ip("link delete near");
+    }
+}
+
+#[test]
+fn a_client_follows_its_machine_to_another_address() {
+    if !is_inside_namespace("multicast::a_client_follows_its_machine_to_another_address") {
+        return;
+    }
+    make_device("198.18.0.1");
+    let mut cluster = Cluster::new(Fabric::Unicast {});
+    cluster.file.servers[0].addr.set_ip([198, 18, 0, 9].into());
+    let (server, writer) = (cluster.server(0), cluster.client(Role::Writer));
+    assert_eq!(send_until_heard(&writer, server.addr, &server, "before"), writer.addr);
+
+    ip("address flush dev near");
+    ip("address add 198.18.0.2/24 dev near");
+    let moved = send_until_heard(&writer, server.addr, &server, "after");
+    assert_eq!(moved.ip().octets(), [198, 18, 0, 2]);
+    send_until_heard(&server, moved, &writer, "answer");
 }

@@ -71,12 +71,20 @@ impl Cluster {
         Node::start(self.server_endpoint(n))
     }
 
-    /// Listens on the same free port for streams and for datagrams.
+    pub fn server_at(&self, n: u16, listen: &str) -> Node {
+        Node::start(self.endpoint_at(n, listen))
+    }
+
     pub fn server_endpoint(&self, n: u16) -> Endpoint {
+        self.endpoint_at(n, "127.0.0.1:0")
+    }
+
+    /// Listens on the same free port for streams and for datagrams.
+    fn endpoint_at(&self, n: u16, listen: &str) -> Endpoint {
         let role = Role::Server(ServerId(n));
         self.authority.issue(role).unwrap();
         loop {
-            match self.bind(role, Some("127.0.0.1:0".parse().unwrap())) {
+            match self.bind(role, Some(listen.parse().unwrap())) {
                 Err(NetError::InUse(_)) => {}
                 endpoint => return endpoint.unwrap(),
             }
@@ -129,6 +137,10 @@ impl Node {
 
     pub fn hear(&self) -> Heard {
         self.heard.recv_timeout(PATIENCE).unwrap()
+    }
+
+    pub fn hear_within(&self, span: Duration) -> Option<Heard> {
+        self.heard.recv_timeout(span).ok()
     }
 
     pub fn hear_stream(&self) -> (StreamId, StreamEvent) {

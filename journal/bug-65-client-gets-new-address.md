@@ -1,0 +1,24 @@
+# A client whose machine got another address never wrote again
+
+## How it showed
+
+`scripts/repro/writer-gets-new-address`: 370 of 400 chunks failed or were late, which was all after the change. A new client on that machine worked.
+
+## Cause
+
+The client chose its address and bound its datagram socket once.
+
+## Fix
+
+At most once a second, before it sends, a client asks the kernel for the source of its route to the first server or relay. If that has changed, it binds a new socket there. Its keys, counts and
+windows against replay stay. Transfers under way start again, as the servers know a transfer by its writer's address. With no route, the client stays where it is.
+
+A server does not move, since its address is in the map. It is down to the others until that address is back.
+
+## Cost
+
+Five system calls a second in a client that is awake. Not measured.
+
+## Test
+
+`a_client_follows_its_machine_to_another_address` in `crates/net/tests/driver/multicast.rs`. It needs root, and is skipped without.
