@@ -33,3 +33,6 @@ a part of a run.
 
 Reviewed independently: `gaps_are_found_whatever_the_order_and_the_padding` now expects gaps outside `--expect` too, which is stricter. The model excused a
 last series that ended early, and never tried an earlier index with as many digits as the last number. Both hid gaps, and both are now checked.
+
+The test changes of aef9977 were reviewed by someone who did not write them. They are stricter about hidden gaps, and the short last series has rightly moved from the whole runs to the gaps. One was weaker:
+the model no longer checked `--expect` on a whole grid whose numbers have equal digits. It now demands that such a grid passes or asks for a pattern, and never reports a gap.

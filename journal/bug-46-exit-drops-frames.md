@@ -29,3 +29,6 @@ python/tests/test_exit_with_frames.py. Its endings `drop`, `drop_and_go_on`, and
 
 Reviewed independently: `test_an_outage_fills_the_buffer_and_loses_nothing` had been given a short timeout for its forgotten writer, so that the exit would not wait for it. It has its first
 timeout again, and now also checks that this writer's frames are acknowledged.
+
+The test changes of 485e0f3 were reviewed by someone who did not write them, by reading. Each is at least as strict. Every ending must now exit with 120, where two were allowed 0, and a child's own status is
+checked. The endless writer still buffers ten frames. The outage test lost no assertion.

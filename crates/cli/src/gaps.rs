@@ -558,6 +558,9 @@ mod tests {
             assert_eq!(check(&whole, expect.clone(), Some(&pattern)).0, "", "seed {seed}");
             if index == last && digits[..last].iter().all(|&it| it.max(2) < digits[last]) {
                 assert_eq!(check(&whole, expect.clone(), None).0, "", "seed {seed}");
+            } else if index == last && digits.iter().all(|&it| it.max(2) <= digits[last]) {
+                let found = check(&whole, expect.clone(), None).0;
+                assert!(found.is_empty() || found == ASKS, "seed {seed}: {found}");
             }
 
             // A few frames go, or a line or a slice of the grid.
