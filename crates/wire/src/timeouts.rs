@@ -304,6 +304,14 @@ pub const REPORT_LIFE: Duration = ms(2000);
 pub const FULL_SERVER_PROBE: Duration = ms(8000);
 /// A keeper that had to be replaced for being late is a last choice for this long.
 pub const LATE_KEEPER_AVOIDED: Duration = ms(1000);
+/// A member that answers, but gets none of the data that is sent over this span, is deaf to data.
+pub const MEMBER_DEAF: Duration = ms(250);
+/// How long such a server is left out of groups, and is the last choice for unicast.
+pub const DEAF_SERVER_AVOIDED: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
+/// While multicast does not work, one write tries a group this often.
+pub const MULTICAST_TRIAL: Duration = ms(1000);
+/// The same if only data is lost. That takes longer to show, and members lower their shares for it.
+pub const MULTICAST_DATA_TRIAL: Duration = ms(8000);
 /// How long a server holds data that has come before its offer.
 pub const EARLY_DATA_LIFE: Duration = ms(200);
 /// A transfer whose prefix has not grown for this long gives its segment back.

@@ -80,6 +80,12 @@ impl Egress {
         (faded(self.rates.0, RATE_MEMORY.0), faded(self.rates.1, RATE_MEMORY.1))
     }
 
+    /// What is unconfirmed is known to be lost, and not queued, so nothing need wait for it.
+    pub fn on_lost(&mut self) {
+        self.unconfirmed.clear();
+        (self.bytes, self.wary_until) = (0, Time::ZERO);
+    }
+
     fn age(&self, now: Time) -> Duration {
         self.unconfirmed.front().map_or(Duration::ZERO, |(at, _)| now - *at)
     }

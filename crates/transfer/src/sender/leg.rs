@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, TRANSFER_KEEPALIVE};
+use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, MEMBER_DEAF, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, ServerId,
     Stamp, Time, TransferId,
@@ -51,6 +51,8 @@ pub struct Leg {
     serial: u32,
     offered_at: Time,
     data_stamp: Stamp,
+    first_stamp: Stamp,
+    last_burst_at: Time,
     /// Polls since data last left.
     polls: u32,
     /// Whether it has ever been overdue.
@@ -103,6 +105,8 @@ impl Leg {
             serial: 0,
             offered_at: now,
             data_stamp: Stamp::of(now),
+            first_stamp: Stamp::of(now),
+            last_burst_at: now,
             polls: 0,
             was_overdue: false,
             spares_dismissed: false,
@@ -230,7 +234,8 @@ impl Leg {
         net: &mut NetOut,
     ) -> bool {
         let (most, stamp) = (self.burst_pieces(shared), shared.outlet.stamp(now));
-        self.data_stamp = stamp;
+        (self.data_stamp, self.last_burst_at) = (stamp, now);
+        self.first_stamp = if self.sent == 0 { stamp } else { self.first_stamp };
         let repair = !self.repairs.is_empty();
         let run = self.repairs.next_run(most, stamp);
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
@@ -268,6 +273,44 @@ impl Leg {
             let echo = Control::Repairing { transfer: self.id, pieces };
             shared.outlet.control(now, self.to, echo, net);
         }
+    }
+
+    /// Drops the members that go on answering, but get no data however often it is sent. Their NACKs
+    /// would otherwise be served for ever. Returns whether there were any.
+    pub fn dismiss_deaf(&mut self, now: Time, shared: &mut Shared) -> bool {
+        // The last piece may be short enough to pass where the others do not.
+        let short_tail = u32::from(self.pieces > 1 && self.sent == self.pieces);
+        let before = self.members.len();
+        self.members.retain_mut(|member| {
+            let is_empty = member.step == Step::Receiving && member.have <= short_tail;
+            if !is_empty || member.heard_at.is_none() || member.silent || self.sent == 0 {
+                (member.empty_since, member.tested_by) = (None, None);
+                return true;
+            }
+            let since = *member.empty_since.get_or_insert(now);
+            let peer = &mut shared.peers[member.server];
+            if self.last_burst_at < since + MEMBER_DEAF
+                || peer.is_catching_up(self.first_stamp, since)
+                || shared.egress.is_queued(now, self.first_stamp)
+            {
+                return true;
+            }
+            // What it last said may be older than the last burst.
+            let test = *member.tested_by.get_or_insert_with(|| {
+                self.owed = Some(Occasion::Poll);
+                self.serial + 1
+            });
+            if member.serial >= test {
+                peer.on_deaf(now);
+            }
+            member.serial < test
+        });
+        let found = self.members.len() < before;
+        if found {
+            shared.egress.on_lost();
+            self.owed = Some(Occasion::Poll);
+        }
+        found
     }
 
     /// Finds the members to do without. Returns whether one has fallen silent.
@@ -375,6 +418,7 @@ impl Leg {
             let asked = self.members.iter().map(|member| {
                 let unfinished = self.sent < self.pieces;
                 member.question.is_some()
+                    || member.tested_by.is_some_and(|test| member.serial < test)
                     || (poll && (member.is_awaited() || (unfinished && blocks(member))))
             });
             let offer = self.next_offer(now, asked.collect(), payload, shared);
@@ -387,7 +431,10 @@ impl Leg {
         }
         let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
         let gives_up = gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER);
-        self.offer_due_at(payload, shared).min(gives_up)
+        // A member that gets no data has no reason to speak, so nothing else would bring a review.
+        let empty_since = self.members.iter().filter_map(|member| member.empty_since).min();
+        let doubts = empty_since.map(|since| (since + MEMBER_DEAF).max(now + MEMBER_DEAF / 8));
+        self.offer_due_at(payload, shared).min(gives_up).min(doubts.unwrap_or(Time::NEVER))
     }
 
     /// Whether no member is known to need anything more of us. The transfer then sends no packets of

@@ -60,6 +60,10 @@ pub struct Member {
     pub have: u32,
     /// When `have` last rose.
     pub gained_at: Time,
+    /// When it first said that it had none of the data that was sent.
+    pub empty_since: Option<Time>,
+    /// The first offer after it seemed deaf to data. Its answer to that decides.
+    pub tested_by: Option<u32>,
     pub limit: u32,
     /// Its verdict, if the transfer carries a single chunk.
     pub verdict: Option<Verdict>,
@@ -67,7 +71,8 @@ pub struct Member {
     pub heard_at: Option<Time>,
     /// It has said that it does not know the transfer, so only an offer can bring it further.
     pub needs_offer: bool,
-    serial: u32,
+    /// The newest offer that it has answered.
+    pub serial: u32,
 }
 
 impl Member {
@@ -87,6 +92,8 @@ impl Member {
             took: Default::default(),
             have: 0,
             gained_at: now,
+            empty_since: None,
+            tested_by: None,
             limit: prefix,
             verdict: None,
             heard_at: None,

@@ -5,8 +5,8 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use chunkcast_wire::timeouts::{
-    BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, FULL_SERVER_PROBE, LATE_KEEPER_AVOIDED, REPORT_LIFE,
-    SERVER_PROBE,
+    BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, DEAF_SERVER_AVOIDED, FULL_SERVER_PROBE,
+    LATE_KEEPER_AVOIDED, REPORT_LIFE, SERVER_PROBE,
 };
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
@@ -67,6 +67,12 @@ pub struct Peer {
     jitter: SmallRng,
     refused_at: Option<Time>,
     late_at: Option<Time>,
+    /// It got offers but no data, and is avoided until then. Its answers to probes do not end that.
+    deaf_until: Time,
+    /// How often in a row it has been found so.
+    times_deaf: u32,
+    /// The stamp of the newest data that it has had from us, and when it first said so.
+    arrived: Option<(Stamp, Time)>,
     /// How many copies we have lately asked it to keep.
     copies: f64,
     heard_at: Option<Time>,
@@ -98,6 +104,9 @@ impl Peer {
             jitter: SmallRng::seed_from_u64(seed),
             refused_at: None,
             late_at: None,
+            deaf_until: Time::ZERO,
+            times_deaf: 0,
+            arrived: None,
             copies: 0.0,
             heard_at: None,
             back_at: None,
@@ -163,6 +172,25 @@ impl Peer {
 
     pub fn on_late(&mut self, now: Time) {
         self.late_at = Some(now);
+    }
+
+    pub fn is_deaf(&self, now: Time) -> bool {
+        now < self.deaf_until
+    }
+
+    pub fn on_deaf(&mut self, now: Time) {
+        if !self.is_deaf(now) {
+            let is_again = now - self.deaf_until < DEAF_SERVER_AVOIDED.longest;
+            let earlier = if is_again { self.times_deaf } else { 0 };
+            self.deaf_until = now + DEAF_SERVER_AVOIDED.pause(earlier, &mut self.jitter);
+            self.times_deaf = earlier.saturating_add(1);
+        }
+    }
+
+    /// Whether it has been getting data that is older than `stamp` since `since`. What was sent
+    /// with that stamp may then be in a queue, and not lost.
+    pub fn is_catching_up(&self, stamp: Stamp, since: Time) -> bool {
+        self.arrived.is_some_and(|(newest, at)| at > since && stamp.since(newest) > 0)
     }
 
     pub fn is_only_busy(&self) -> bool {
@@ -360,6 +388,11 @@ impl Peers {
         (peer.heard_at, peer.probed_at) = (Some(now), None);
         (peer.share, peer.capacity) =
             (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
+        if let Some(stamp) = report.arrived
+            && peer.arrived.is_none_or(|(newest, _)| newest != stamp)
+        {
+            peer.arrived = Some((stamp, now));
+        }
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
 
         let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());

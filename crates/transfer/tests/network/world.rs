@@ -36,6 +36,8 @@ pub struct Server {
     /// Its claims reach the log no sooner than this.
     pub log_from: Time,
     pub kept: u64,
+    /// Pieces of over this many bytes are lost on the way to it: by multicast, and by unicast.
+    pub largest_piece: (usize, usize),
     life: u32,
     disk_free_at: Time,
 }
@@ -180,6 +182,7 @@ impl World {
             dead: false,
             log_from,
             kept: 0,
+            largest_piece: (usize::MAX, usize::MAX),
             life: 0,
             disk_free_at,
         });
@@ -413,7 +416,11 @@ impl World {
                     }
                     Body::Burst(burst) => {
                         let pieces = burst.pieces().skip(delivery.packets.start as usize);
-                        for data in pieces.take(delivery.packets.len()) {
+                        let (by_group, direct) = server.largest_piece;
+                        let is_multicast = delivery.run().to.ip().is_multicast();
+                        let largest = if is_multicast { by_group } else { direct };
+                        let pieces = pieces.take(delivery.packets.len());
+                        for data in pieces.filter(|data| data.payload.len() <= largest) {
                             server.receiver.on_data(now, from, data);
                         }
                     }

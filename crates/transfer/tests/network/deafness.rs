@@ -1,0 +1,98 @@
+//! Multicast that does not arrive, and servers that hear offers but no data.
+
+use chunkcast_transfer::Transport::{Fanout, Multicast};
+use chunkcast_transfer::{SenderCounters, Transport};
+use chunkcast_wire::ServerId;
+
+use crate::seeds::for_each_seed;
+use crate::setup::{Setup, ms};
+use crate::world::{World, addr};
+
+/// What fits a packet of 1,500 bytes.
+const SMALL_PIECE: usize = 1400;
+
+/// Small chunks, and a few large ones among them.
+fn mixed(servers: usize) -> Setup {
+    let sizes = [vec![500; 499], vec![2_000_000]].concat();
+    Setup { sizes, chunks_per_s: 1500.0, ..Setup::idle(servers) }
+}
+
+fn set_joins(world: &mut World, joined: bool) {
+    for server in 0..world.setup.servers {
+        let joins = if joined { world.map.joins(ServerId(server as u16)) } else { Vec::new() };
+        world.fabric.plug(addr(server), world.place(server), &joins);
+    }
+}
+
+/// Runs for `span_ms`, and returns the part of the writes that went to a group.
+fn multicast_share(world: &mut World, span_ms: u64) -> f64 {
+    let before = world.senders[0].counters();
+    world.run(ms(span_ms));
+    let SenderCounters { transfers, unicast, .. } = world.senders[0].counters();
+    1.0 - (unicast - before.unicast) as f64 / (transfers - before.transfers) as f64
+}
+
+#[test]
+fn a_writer_stays_with_unicast_while_multicast_is_lost_and_then_goes_back() {
+    for_each_seed(|| {
+        for servers in [8, 60] {
+            let mut world = World::new(mixed(servers));
+            world.run(ms(500));
+            set_joins(&mut world, false);
+            world.run(ms(1000));
+            let share = multicast_share(&mut world, 4000);
+            assert!(share < 0.01, "{share:.2} of the writes tried a group");
+            set_joins(&mut world, true);
+            world.run(ms(2000));
+            assert!(multicast_share(&mut world, 500) > 0.99);
+            assert!(world.finish().wait(1.0) < ms(1000));
+        }
+    });
+}
+
+#[test]
+fn a_writer_turns_to_unicast_while_multicast_loses_large_packets() {
+    for_each_seed(|| {
+        for servers in [8, 60] {
+            let mut world = World::new(mixed(servers));
+            world.servers.iter_mut().for_each(|server| server.largest_piece.0 = SMALL_PIECE);
+            world.run(ms(8000));
+            assert!(world.longest_open() < ms(2000), "a write is stuck");
+            world.servers.iter_mut().for_each(|server| server.largest_piece.0 = usize::MAX);
+            world.run(ms(10_000));
+            assert!(multicast_share(&mut world, 2000) > 0.99);
+            assert!(world.finish().wait(1.0) < ms(2000));
+        }
+    });
+}
+
+/// Three servers of eight have too small an MTU for 20 s, at 40% or 48% of the writer's bound.
+fn route_around_deaf_servers(transport: Transport) {
+    let setup = Setup { chunks_per_s: 5.0, ..Setup::idle(8) }.by(transport);
+    let rate_limit_mbit = if transport == Fanout { 1000 } else { 400 };
+    let mut world = World::new(Setup { rate_limit_mbit, ..setup });
+    for server in &mut world.servers[5..] {
+        server.largest_piece = (SMALL_PIECE, SMALL_PIECE);
+    }
+    world.run(ms(20_000));
+    for server in &mut world.servers[5..] {
+        server.largest_piece = (usize::MAX, usize::MAX);
+    }
+    world.run(ms(15_000));
+    let kept_when_mended: u64 = world.servers[5..].iter().map(|server| server.kept).sum();
+    let longest = world.finish().wait(1.0);
+    assert!(longest < ms(2000), "a write took {longest:?}");
+    assert!(kept_when_mended > 20);
+}
+
+#[test]
+fn servers_that_hear_offers_but_no_data_are_routed_around_until_they_are_mended() {
+    for_each_seed(|| route_around_deaf_servers(Multicast));
+}
+
+// Known issue: a writer with the fanout transport does not look for members that are deaf to data.
+#[test]
+#[should_panic(expected = "a write took")]
+fn fanout_routes_around_servers_that_hear_offers_but_no_data() {
+    route_around_deaf_servers(Fanout);
+}
