@@ -79,6 +79,8 @@ impl Recover {
             Some(_) => Some(false),
             None => (live.is_none() && self.may_lack_servers(&census)).then_some(true),
         };
+        let seats = census.map.seats.iter().filter(|seat| live.is_none() && seat.joining.is_none());
+        let former_voters = Vec::from_iter(seats.map(|seat| seat.server));
         let (founding, heard) = match live {
             None => self.found_successor(&client, &census)?,
             Some(status) if status.custody.recovery.is_some() || !self.lost.is_empty() => {
@@ -100,6 +102,7 @@ impl Recover {
         let status = await_status(&client, founding, |_| Ok(()))?;
         let take = |step| block_on(client.recovery(None, RecoveryRequest::Step(step))).map(drop);
         doubt.filter(|&doubt| doubt).map(RecoveryStep::DoubtCount).map_or(Ok(()), take)?;
+        in_steps(&former_voters, RecoveryStep::FormerVoters).try_for_each(take)?;
         let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
         let inherited = archives::inherit(&client, &census, outlived)?;
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));

@@ -129,6 +129,8 @@ pub struct LeaderStatus {
     /// The log is new, and waits to hear from servers that may be following another. It takes no
     /// unknown ID, and its placements are not the last word.
     pub shut: bool,
+    /// The log is a shut successor, and most of the voters that it replaces are out of its reach.
+    pub in_minority: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

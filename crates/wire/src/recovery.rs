@@ -110,6 +110,8 @@ pub enum RecoveryStep {
     DoubtCount(bool),
     /// Wait for these servers too, which some map or cluster file names.
     Introduce(Vec<Location>),
+    /// These were the voters of the log that is replaced.
+    FormerVoters(Vec<ServerId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

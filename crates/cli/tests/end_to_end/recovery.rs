@@ -179,7 +179,7 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
     lab.run("get run/99 --timeout 2").exits(4);
-    lab.feed("put run/98 - --timeout 2", b"frame").exits(4);
+    lab.feed("put run/98 - --timeout 60", b"frame").fails(5, "no-majority");
     // The old log still confirms its own placements.
     assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
 
@@ -233,6 +233,27 @@ fn one_server_that_is_switched_off_is_waited_for() {
     start_together(lab, 7..8);
     lab.await_status("it has reported", |status| status["custody"]["recovering"] == false);
     lab.assert_holds(&id, id.as_bytes());
+}
+
+/// The server that is unheard might be following a log that is still live.
+#[test]
+fn a_shut_successor_acknowledges_neither_a_retry_nor_a_retirement() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| !holders.contains(&"server:6".into()));
+    lab.kill("server:6");
+    lab.run("recover --yes --force --timeout 3").fails(4, "server:6");
+    lab.assert_holds(&id, id.as_bytes());
+    for (line, input) in [(format!("put {id} -"), id.as_str()), ("retire run --yes".into(), "")] {
+        let code = lab.feed(&format!("{line} --timeout 4"), input.as_bytes()).code;
+        assert!((4..=6).contains(&code), "{line} exited {code}");
+    }
+
+    std::thread::scope(|scope| {
+        let retry = scope.spawn(|| lab.feed(&format!("put {id} - --timeout 90"), id.as_bytes()));
+        start_together(lab, 6..7);
+        retry.join().unwrap().ok();
+    });
+    lab.run("retire run --yes --timeout 60").ok();
 }
 
 #[test]
@@ -426,6 +447,64 @@ fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_
     start_together(lab, 0..8);
     lab.run("recover --yes").ok();
     lab.assert_holds("run/new", b"frame");
+}
+
+// Known issue: an empty folder in a disk's place is taken for the disk's replacement.
+#[test]
+#[should_panic(expected = "was denied or changed")]
+fn a_disk_that_is_only_not_mounted_is_waited_for() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders) == ["server:6"]);
+    lab.kill("server:6");
+    let (folder, aside) = (lab.data("server:6").join("chunks"), lab.dir().join("aside"));
+    fs::rename(&folder, &aside).unwrap();
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..7);
+    lab.run("recover --yes --servers 7");
+    let was_denied = lab.run(&format!("get {id} --timeout 20")).code == 3;
+
+    lab.kill("server:6");
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(aside, folder).unwrap();
+    start_together(lab, 6..7);
+    eventually("the chunk is back", || lab.run(&format!("get {id}")).stdout == id.as_bytes());
+    assert!(!was_denied, "{id} was denied or changed");
+}
+
+// Known issue: a log that `init` made takes new IDs with one or two servers unheard or foreign.
+#[test]
+#[should_panic(expected = "was denied or changed")]
+fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).len() == 2);
+    lab.run(&format!("dev fault . kill {}", names(5..7))).ok();
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
+    start_together(lab, 0..5);
+    let put = lab.feed(&format!("put {id} - --timeout 60"), b"other bytes");
+    assert_ne!(put.code, 0, "{id} was denied or changed");
+}
+
+// Known issue: nothing can tell a server that is declared lost from one that is only cut off.
+#[test]
+#[should_panic(expected = "two logs took one ID")]
+fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() {
+    let lab = &Lab::up("--servers 6 --repair-after 600");
+    lab.run(&format!("dev fault . kill {}", names(0..6))).ok();
+    (0..6).for_each(|server| lose_log(lab, server));
+    start_together(lab, 0..6);
+    lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
+    let took = [("writer:1", 3..6), ("writer:0", 0..3)].map(|(host, others)| {
+        let line = format!("recover --yes --timeout 3 --servers 6 --lost {}", names(others));
+        eventually("the successor is open", || lab.feed_at(host, &line, b"").code == 0);
+        lab.feed_at(host, "put run/0 - --timeout 60", host.as_bytes()).code == 0
+    });
+
+    lab.run("dev heal .").ok();
+    await_all_reports(lab);
+    let read = || lab.run("get run/0 --timeout 60").ok().stdout;
+    eventually("one content is left", || (0..8).all(|_| read() == read()));
+    assert_ne!(took, [true; 2], "two logs took one ID");
 }
 
 /// Servers with two disks each, none of which is ever destroyed. So every chunk keeps its copies.

@@ -189,9 +189,13 @@ impl ClientCore {
         };
         let records = if let Reply::Unconfirmed(records) = reply { records } else { Vec::new() };
         let found = BTreeMap::from_iter(records.iter().map(|record| (&record.chunk.id, record)));
+        let is_shut = self.attachment.status().shut;
         for (token, id) in writes {
             if let Some(Task::Put(put)) = self.stir(token) {
                 put.on_looked_up(now, found.get(&id).copied());
+                if is_shut {
+                    put.distrust_reply();
+                }
             }
         }
     }
@@ -200,12 +204,16 @@ impl ClientCore {
         if !matches!(reply, Reply::Unconfirmed(_)) {
             self.asked_of_voter.remove(&token);
         }
+        let is_shut = self.attachment.status().shut;
         match self.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
             Some(Task::Errand(errand)) => errand.on_reply(reply),
             Some(Task::Put(put)) => {
                 let retired = (reply == Reply::Retired).then(|| put.chunk.id.clone());
                 put.on_reply(now, reply);
+                if is_shut {
+                    put.distrust_reply();
+                }
                 retired.inspect(|id| self.end_writes_to_run_of(id));
             }
             None => {}
@@ -287,7 +295,9 @@ impl ClientCore {
             return out.effects.push(Finished { token, result, counters });
         }
         let Some(open) = self.calls.get_mut(&token) else { return };
-        let majority_lost = self.attachment.majority_lost(now) && now >= open.may_refuse_at;
+        let is_outvoted = matches!(open.task, Task::Put(_)) && self.attachment.status().in_minority;
+        let majority_lost =
+            (self.attachment.majority_lost(now) || is_outvoted) && now >= open.may_refuse_at;
         let turn = &Turn {
             now,
             token,
@@ -472,7 +482,8 @@ impl Core for ClientCore {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
             self.fullness.review(now, self.attachment.map());
             // Thousands of writes may be queued, just when there is no time to advance them all.
-            let in_touch = !self.attachment.majority_lost(now);
+            let in_touch =
+                !self.attachment.majority_lost(now) && !self.attachment.status().in_minority;
             let waits = |open: &Open| {
                 in_touch
                     && now < open.deadline

@@ -31,6 +31,8 @@ pub(crate) struct Opening {
     /// Where a successor's generations and cursors start.
     pub first_generation: u32,
     pub first_cursor: u64,
+    /// In a successor that is shut: the voters of the log that it replaces.
+    pub former_voters: BTreeSet<ServerId>,
 }
 
 impl Ledger {

@@ -109,6 +109,17 @@ impl Ledger {
         self.custody.recovery.as_ref().map_or(RecoveryStage::Complete, |recovery| recovery.stage)
     }
 
+    /// Whether this is a shut successor that no majority of the former voters has joined. Its own
+    /// seats are then no majority of the cluster's. A voter that is declared lost counts for it.
+    pub fn is_in_minority(&self) -> bool {
+        let Some(Opening { former_voters, lost, .. }) = &self.opening else { return false };
+        let is_away = |voter: &&ServerId| self.session(**voter).0 == 0 && !lost.contains(voter);
+        let away = former_voters.iter().filter(is_away).count();
+        self.recovery_stage() != RecoveryStage::Complete
+            && away > 0
+            && 2 * away >= former_voters.len()
+    }
+
     pub fn allows_healing(&self) -> bool {
         !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
     }
@@ -186,7 +197,10 @@ impl Ledger {
             (RecoveryStep::Introduce(servers), _) => {
                 is_over || servers.iter().all(|at| self.map().members.contains_key(&at.server))
             }
-            (RecoveryStep::DeclareDisksLost(_) | RecoveryStep::DoubtCount(_), None) => true,
+            (RecoveryStep::FormerVoters(voters), Some(opening)) => {
+                is_over || voters.iter().all(|voter| opening.former_voters.contains(voter))
+            }
+            (_, None) => true,
         }
     }
 
@@ -271,6 +285,9 @@ impl Ledger {
                 self.review_recovery();
             }
             (RecoveryStep::Introduce(servers), _) if !is_over => self.introduce(servers),
+            (RecoveryStep::FormerVoters(voters), Some(opening)) if !is_over => {
+                opening.former_voters.extend(voters);
+            }
             _ => {}
         }
     }
