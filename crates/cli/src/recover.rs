@@ -75,10 +75,6 @@ impl Recover {
             status.leader.is_some() && status.custody.founding == Some(census.founding)
         });
         let live = live.filter(|it| !self.force && !it.custody.history.needs_recovery());
-        let doubt = match self.servers {
-            Some(_) => Some(false),
-            None => (live.is_none() && self.may_lack_servers(&census)).then_some(true),
-        };
         let seats = census.map.seats.iter().filter(|seat| live.is_none() && seat.joining.is_none());
         let former_voters = Vec::from_iter(seats.map(|seat| seat.server));
         let (founding, heard) = match live {
@@ -101,7 +97,6 @@ impl Recover {
         let client = connection.connect(self.timeout)?;
         let status = await_status(&client, founding, |_| Ok(()))?;
         let take = |step| block_on(client.recovery(None, RecoveryRequest::Step(step))).map(drop);
-        doubt.filter(|&doubt| doubt).map(RecoveryStep::DoubtCount).map_or(Ok(()), take)?;
         in_steps(&former_voters, RecoveryStep::FormerVoters).try_for_each(take)?;
         let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
         let inherited = archives::inherit(&client, &census, outlived)?;
@@ -113,7 +108,7 @@ impl Recover {
         take(RecoveryStep::Adopt { heard })?;
         in_steps(&servers, RecoveryStep::DeclareLost).try_for_each(take)?;
         in_steps(&disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
-        doubt.filter(|&doubt| !doubt).map(RecoveryStep::DoubtCount).map_or(Ok(()), take)?;
+        self.servers.map(|_| RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let mut last_busy = Instant::now();
         let status = await_status(&client, founding, |status| {
@@ -185,6 +180,7 @@ impl Recover {
         let nonce = u16::from(2 * answering > all) << 15 | rand::random::<u16>() >> 1;
         let founding = census.founding.successor(nonce).context("too many recoveries")?;
         let mut map = census.map_as_of_now(client, founder)?.for_successor(founding, founder);
+        map.count_is_in_doubt |= self.may_lack_servers(census);
         map.warrants.push(client.warrant(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let addr = census.servers[&founder].addr;

@@ -53,8 +53,17 @@ impl Atlas {
             ..
         } = old;
         let (founding, warrants, outlived) = Default::default();
-        let map =
-            ClusterMap { version, multicast, members, groups, seats, founding, warrants, outlived };
+        let map = ClusterMap {
+            version,
+            multicast,
+            members,
+            groups,
+            seats,
+            founding,
+            warrants,
+            outlived,
+            count_is_in_doubt: false,
+        };
         Atlas { map, changes: VecDeque::new(), remembered_since: version, next_group, last_seat }
     }
 
@@ -62,8 +71,17 @@ impl Atlas {
         let format4::Atlas { version, multicast, members, groups, seats, founding, .. } = old;
         let format4::Atlas { changes, remembered_since, next_group, last_seat, .. } = old;
         let (warrants, outlived) = Default::default();
-        let map =
-            ClusterMap { version, multicast, members, groups, seats, founding, warrants, outlived };
+        let map = ClusterMap {
+            version,
+            multicast,
+            members,
+            groups,
+            seats,
+            founding,
+            warrants,
+            outlived,
+            count_is_in_doubt: false,
+        };
         Atlas { map, changes, remembered_since, next_group, last_seat }
     }
 
@@ -106,6 +124,7 @@ impl Atlas {
             founding,
             warrants,
             outlived: self.map.outlived.clone(),
+            count_is_in_doubt: self.map.count_is_in_doubt,
         })
     }
 
@@ -142,6 +161,11 @@ impl Atlas {
         let outlived = &mut self.map.outlived;
         let changed = if is_outlived { outlived.insert(server) } else { outlived.remove(&server) };
         self.map.version += u64::from(changed);
+    }
+
+    pub(crate) fn set_count_in_doubt(&mut self, doubt: bool) {
+        self.map.version += u64::from(self.map.count_is_in_doubt != doubt);
+        self.map.count_is_in_doubt = doubt;
     }
 
     pub(crate) fn set_seats(&mut self, seats: Vec<Seat>) {

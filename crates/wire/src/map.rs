@@ -101,6 +101,9 @@ pub struct ClusterMap {
     /// Servers without which a successor log has opened, and that have not reported since. The names
     /// that only they know to be retired have been free. This outlasts the log, as every server saves it.
     pub outlived: BTreeSet<ServerId>,
+    /// Too few servers remembered the lost log for `members` to be taken as the list of all servers.
+    /// A successor's first map says so, because a `recover` that is repeated can no longer tell.
+    pub count_is_in_doubt: bool,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -116,6 +119,7 @@ pub struct MapUpdate {
     /// All of them, or none if they have not changed.
     pub warrants: Vec<Warrant>,
     pub outlived: BTreeSet<ServerId>,
+    pub count_is_in_doubt: bool,
 }
 
 impl ClusterMap {
@@ -129,6 +133,7 @@ impl ClusterMap {
             founding: None,
             warrants: Vec::new(),
             outlived: BTreeSet::new(),
+            count_is_in_doubt: false,
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -168,6 +173,7 @@ impl ClusterMap {
             self.warrants = update.warrants;
         }
         self.outlived = update.outlived;
+        self.count_is_in_doubt = update.count_is_in_doubt;
         self.seats = update.seats;
         self.founding = update.founding;
         self.version = update.version;
@@ -185,6 +191,7 @@ impl ClusterMap {
             founding: self.founding,
             warrants: self.warrants.clone(),
             outlived: self.outlived.clone(),
+            count_is_in_doubt: self.count_is_in_doubt,
         }
     }
 
@@ -221,7 +228,17 @@ mod tests {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
         let (members, seats, warrants, outlived) = Default::default();
-        MapUpdate { since, version, members, groups, seats, founding: None, warrants, outlived }
+        MapUpdate {
+            since,
+            version,
+            members,
+            groups,
+            seats,
+            founding: None,
+            warrants,
+            outlived,
+            count_is_in_doubt: false,
+        }
     }
 
     #[test]

@@ -376,6 +376,25 @@ fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
     lab.run("get run/never").fails(3, "not-found");
 }
 
+/// By then the emptied servers belong to the successor, and look as if they remembered the old log.
+#[test]
+fn the_operator_must_say_so_too_if_recover_was_killed_just_after_founding_the_successor() {
+    let lab = &Lab::up("--servers 6 --repair-after 600");
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..5);
+    let folders = Vec::from_iter((0..6).map(|n| lab.data(&format!("server:{n}")).join("voter")));
+    let mut recover = lab.command("recover --yes").stderr(Stdio::null()).spawn().unwrap();
+    while !folders.iter().any(|it| it.exists()) && recover.try_wait().unwrap().is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    recover.kill().and_then(|()| recover.wait()).unwrap();
+    lab.await_status("the successor runs", |status| status["leader"].is_string());
+    lab.run("recover --yes").fails(4, "--servers 6");
+    lab.run("get run/never --timeout 2").exits(4);
+    lab.run("recover --yes --servers 6").ok();
+    lab.run("get run/never").fails(3, "not-found");
+}
+
 #[test]
 fn a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten() {
     let lab = &Lab::up("--servers 7");

@@ -26,8 +26,6 @@ pub(crate) struct Opening {
     /// The configured disks without which a server that owes its report has last registered,
     /// unless they are declared lost.
     pub missing_disks: BTreeSet<(ServerId, DiskNumber)>,
-    /// Too few servers remember the lost log for their maps to be taken as the list of all servers.
-    pub count_is_in_doubt: bool,
     /// Where a successor's generations and cursors start.
     pub first_generation: u32,
     pub first_cursor: u64,

@@ -54,7 +54,7 @@ impl Recovery {
     fn has_heard_enough_of(&self, at_least: Owes, opening: Option<&Opening>) -> bool {
         let mut owing = self.servers_owing(at_least);
         match opening {
-            Some(it) => !it.count_is_in_doubt && owing.all(|server| it.lost.contains(server)),
+            Some(it) => owing.all(|server| it.lost.contains(server)),
             None => !self.awaits(at_least) && owing.count() < REPLICAS,
         }
     }
@@ -73,15 +73,15 @@ impl Recovery {
 impl Ledger {
     /// The state before the first entry of the successor whose first map is `seed`. It keeps this
     /// ledger's records and retirements, and trusts nothing that it says about the servers.
-    pub fn into_successor(mut self, seed: ClusterMap, records: &mut impl Records) -> Ledger {
+    pub fn into_successor(mut self, mut seed: ClusterMap, records: &mut impl Records) -> Ledger {
         let founding = seed.founding.expect("a successor's map names it");
         // A voter that was upgraded, and never had a leader since, has retirements to number.
         self.set_founding(founding, records);
+        seed.count_is_in_doubt |= self.map().count_is_in_doubt;
         let owing = seed.members.keys().map(|&server| (server, Owes::AllCopies)).collect();
         let stage = RecoveryStage::InheritingRetirements;
         let recovery = Some(Recovery { stage, owing, awaited: BTreeSet::new() });
         let opening = Opening {
-            count_is_in_doubt: self.opening.as_ref().is_some_and(|it| it.count_is_in_doubt),
             first_generation: founding.first_generation(),
             first_cursor: founding.first_cursor(),
             ..Opening::default()
@@ -126,8 +126,7 @@ impl Ledger {
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
         let (recovery, none) = (self.custody.recovery.as_ref()?, Opening::default());
-        let Opening { lost, missing_disks, count_is_in_doubt, .. } =
-            self.opening.as_ref().unwrap_or(&none);
+        let Opening { lost, missing_disks, .. } = self.opening.as_ref().unwrap_or(&none);
         let owing = recovery.owing.keys().filter(|server| !lost.contains(server));
         let (mut reporting, mut unheard): (Vec<_>, Vec<_>) =
             owing.partition(|server| recovery.awaited.contains(server));
@@ -140,7 +139,7 @@ impl Ledger {
             reporting,
             unheard,
             missing_disks: missing_disks.copied().collect(),
-            count_is_in_doubt: *count_is_in_doubt,
+            count_is_in_doubt: self.map().count_is_in_doubt,
             outlived: self.map().outlived.iter().copied().collect(),
         })
     }
@@ -191,8 +190,8 @@ impl Ledger {
             (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
                 disks.iter().all(|disk| opening.lost_disks.contains(disk))
             }
-            (RecoveryStep::DoubtCount(doubt), Some(opening)) => {
-                is_over || opening.count_is_in_doubt == *doubt
+            (RecoveryStep::DoubtCount(doubt), Some(_)) => {
+                is_over || self.map().count_is_in_doubt == *doubt
             }
             (RecoveryStep::Introduce(servers), _) => {
                 is_over || servers.iter().all(|at| self.map().members.contains_key(&at.server))
@@ -280,8 +279,8 @@ impl Ledger {
                     self.set_in_touch(server, self.session(server).1);
                 }
             }
-            (RecoveryStep::DoubtCount(doubt), Some(opening)) if !is_over => {
-                opening.count_is_in_doubt = doubt;
+            (RecoveryStep::DoubtCount(doubt), Some(_)) if !is_over => {
+                self.atlas.set_count_in_doubt(doubt);
                 self.review_recovery();
             }
             (RecoveryStep::Introduce(servers), _) if !is_over => self.introduce(servers),
@@ -365,11 +364,13 @@ impl Ledger {
         recovery.awaited.retain(|server| recovery.owing.contains_key(server));
         let opening = self.opening.as_ref();
         if recovery.stage == AdoptingCommitted
+            && !self.map().count_is_in_doubt
             && recovery.has_heard_enough_of(Owes::AllCopies, opening)
         {
             recovery.stage = AdoptingUnmarked;
         }
         if recovery.stage == AdoptingUnmarked
+            && !self.map().count_is_in_doubt
             && recovery.has_heard_enough_of(Owes::UnmarkedCopies, opening)
             && self.has_enough_voters()
         {

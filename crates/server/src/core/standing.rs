@@ -21,7 +21,7 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
 
 /// Starts a saved map. The first format starts with a 0, and lists the retired runs.
 const MAP_FORMAT: u8 = 3;
-/// It lacks the warrants and the outlived servers, which come last.
+/// It lacks the warrants and the fields after them.
 const SECOND_MAP_FORMAT: u8 = 2;
 
 pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
@@ -38,13 +38,23 @@ pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
     }
     if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
         return codec::decode(
-            &[map, &codec::encode(&<(Vec<Warrant>, Vec<ServerId>)>::default())].concat(),
+            &[map, &codec::encode(&<(Vec<Warrant>, Vec<ServerId>, bool)>::default())].concat(),
         )
         .ok();
     }
     let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
     let (founding, (warrants, outlived)) = (Some(Founding::LEGACY), Default::default());
-    Some(MapUpdate { since, version, members, groups, seats, founding, warrants, outlived })
+    Some(MapUpdate {
+        since,
+        version,
+        members,
+        groups,
+        seats,
+        founding,
+        warrants,
+        outlived,
+        count_is_in_doubt: false,
+    })
 }
 
 /// The standing that every working disk should have, and the saving of it.
