@@ -21,3 +21,8 @@ the log cannot tell that from an ordinary first start with two servers late. The
 ## Test
 
 `a_first_log_is_shut_while_three_servers_are_unheard_or_foreign`, `a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off`, `voters_of_two_foundings_never_form_one_group`, and `scripts/repro/second-init-changes-a-chunk`.
+
+`a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers` is expected to fail, and shows what is left. While those two are off, no fix is possible unless a first start needs every server.
+Once they are back and foreign, new IDs could be refused, but then one forgotten machine or one stolen key would stop all ingest.
+
+Reviewed independently: the guest of the voter rig now leaves a voter of another founding, as a real node does, and still fails on any other map that does not apply.

@@ -10,7 +10,7 @@ A log that may not be the only one refused unknown IDs, but answered for known o
 
 ## Fix
 
-A voter tells those attached to it that its log is shut. `locate` then says `confirmed: false`, and a write that fails is `unavailable`.
+A voter tells those attached to it that its log is shut. `locate` then says `confirmed: false`, and a write that fails is `unavailable`, or [`no-majority` in a minority](bug-shut-successor-acknowledges.md).
 
 ## Cost
 

@@ -190,7 +190,7 @@ fn a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_decl
         assert!(log.ledger.has_taken_step(&step) && log.ledger.is_in_minority());
         match joins {
             true => log.register(2),
-            false => log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([2])))),
+            false => _ = log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([2])))),
         }
         assert!(log.is_shut() && !log.ledger.is_in_minority());
     }
