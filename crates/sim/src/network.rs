@@ -61,6 +61,7 @@ impl EndId {
     }
 }
 
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum Segment {
     Connect(Addr),
     Accept(Role),

@@ -30,6 +30,7 @@ pub enum Call {
 }
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every command is a `Start`")]
 pub enum Command {
     /// A token is never used twice. The call has `waited` for its turn already, and `timeout` is what
     /// it has left.
