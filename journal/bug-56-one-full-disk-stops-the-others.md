@@ -10,8 +10,8 @@ The journal's spare pages went to whoever came first, and every retirement took 
 
 ## Fix
 
-A disk that has nothing of a run writes nothing for it. The last 24 pages are kept for retiring, recycling and identities. A disk that refuses even those is dropped, and still serves reads, if
-another disk has room.
+A disk that has nothing of a run writes nothing for it. The last 24 pages are kept for retiring, recycling and identities. A disk that refuses even those for 5 s is dropped, and still serves reads, if
+another disk has room. At first one refusal was enough, and simulator seed 379 lost a disk until its next start because it was full for 50 ms.
 
 A full disk still cannot bind itself to a new log, so it holds up its server during `recover` until it has room.
 
@@ -26,4 +26,4 @@ Notes and frees on a full file system have 24 pages fewer. A retirement has a sy
 ## Test
 
 `single_frees_do_not_use_up_the_pages_that_a_retirement_needs`, `a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks`,
-`a_disk_that_is_too_full_to_retire_a_run_is_dropped_if_another_has_room`, and the script.
+`a_disk_that_stays_too_full_to_retire_a_run_is_dropped_if_another_has_room`, and the script.

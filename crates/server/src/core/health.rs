@@ -10,6 +10,8 @@ use chunkcast_wire::{Space, Time};
 const FILL_RATE_WINDOW: Duration = Duration::from_secs(30);
 /// A disk that has neither finished its oldest job in this time, nor advanced, is more than slow.
 pub const HUNG_AFTER: Duration = Duration::from_secs(60);
+/// A disk that is full for a moment must not be lost until the next start.
+const TOO_FULL_AFTER: Duration = Duration::from_secs(5);
 /// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 
@@ -23,6 +25,8 @@ pub struct DiskHealth {
     is_measuring: bool,
     /// It has refused a job for want of space since it was last measured.
     has_refused: bool,
+    /// Since when it has refused a job that other disks wait for.
+    blocking_since: Option<Time>,
     failed: bool,
     hung: bool,
     /// The oldest open job, and for how long it has been that.
@@ -39,6 +43,14 @@ impl DiskHealth {
                 self.failed = true;
             }
             _ => {}
+        }
+    }
+
+    /// The disk has answered a job that all disks must do. It fails if it keeps others waiting for long.
+    pub fn on_common_job(&mut self, now: Time, blocks_others: bool) {
+        self.blocking_since = blocks_others.then(|| self.blocking_since.unwrap_or(now));
+        if self.blocking_since.is_some_and(|since| now - since >= TOO_FULL_AFTER) {
+            self.on_failure(&Failure::Failed("it is too full even for its journal".into()));
         }
     }
 

@@ -147,20 +147,18 @@ impl Shelves {
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
-        if outcome == Err(Failure::Full) && self.holds_up_others(disk, tag) {
-            let failure = Failure::Failed("it is too full even for its journal".into());
-            self.disks.entry(disk).and_modify(|health| health.on_failure(&failure));
+        let job = self.errands.get(&tag).map(|errand| &errand.job);
+        if matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_))) {
+            let blocks_others = outcome == Err(Failure::Full) && self.has_room_beside(disk);
+            self.disks.entry(disk).and_modify(|health| health.on_common_job(now, blocks_others));
         }
         self.drop_broken();
         self.take_outcome(tag, disk, outcome);
     }
 
-    /// Whether disks that have room must wait until this one has done the job.
-    fn holds_up_others(&self, disk: DiskNumber, tag: u64) -> bool {
-        let job = self.errands.get(&tag).map(|errand| &errand.job);
+    fn has_room_beside(&self, disk: DiskNumber) -> bool {
         let has_room = |it: &DiskHealth| it.space().is_some() && !it.is_full() && !it.is_broken();
-        matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_)))
-            && self.disks.iter().any(|(&other, health)| other != disk && has_room(health))
+        self.disks.iter().any(|(&other, health)| other != disk && has_room(health))
     }
 
     pub fn on_tick(&mut self, now: Time) {
@@ -436,7 +434,7 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_is_too_full_to_retire_a_run_is_dropped_if_another_has_room() {
+    fn a_disk_that_stays_too_full_to_retire_a_run_is_dropped_if_another_has_room() {
         for (free_bytes, dropped) in [(0, vec![]), (1 << 30, vec![1])] {
             let mut shelves = Shelves::new(0..2);
             shelves.on_tick(Time::ZERO);
@@ -446,8 +444,18 @@ mod tests {
             }
             let job = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
             let disk = |disk| if disk == 1 { Err(Failure::Full) } else { Ok(Done::Saved) };
-            let (_, outcome) = run(&mut shelves, job, disk);
-            assert_eq!((outcome.is_ok(), &shelves.dropped), (free_bytes > 0, &dropped));
+            let mut retire_at = |seconds: u32, is_full: bool| {
+                let now = Time::ZERO + seconds * Duration::from_secs(1);
+                shelves.submit(1, None, job.clone());
+                while let Some((tag, on, _)) = shelves.to_run.pop() {
+                    shelves.on_done(now, tag, if is_full { disk(on) } else { Ok(Done::Saved) });
+                }
+                (shelves.finished.pop().unwrap().2.is_ok(), shelves.dropped.clone())
+            };
+            assert_eq!(retire_at(0, true), (false, vec![]), "a moment's fullness drops no disk");
+            assert_eq!(retire_at(1, false), (true, vec![]));
+            assert_eq!(retire_at(10, true), (false, vec![]));
+            assert_eq!(retire_at(15, true), (free_bytes > 0, dropped));
         }
     }
 
