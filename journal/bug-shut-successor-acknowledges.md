@@ -12,12 +12,12 @@ Being shut only kept unknown IDs out. And a successor seats its voters among the
 ## Fix
 
 A write does not count the word of a shut log, and asks again when the log is open (`client/src/core/put.rs`). A successor takes no new retirement until it opens.
-`recover` tells the successor who the old voters were. While it is shut, and most of those have neither joined it nor been declared lost, writes end at once as `no-majority`.
+`recover` tells the successor who the old voters were. While it is shut, writes end at once as `no-majority`, until most of those and most of all servers have joined it or are declared lost.
 
 ## Cost
 
 During a recovery no write is acknowledged, not even one that brings back a lost chunk, and `retire` cannot make room. There is one more step in the log, one more field in the ledger and one more flag in the voter's status.
-If `recover` is killed before that step, the minority's writes end as `unavailable`.
+Writes that are open when `recover --force` begins end as `no-majority`. If `recover` is killed before that step, only the count of servers tells a minority.
 
 ## Test
 

@@ -129,7 +129,7 @@ pub struct LeaderStatus {
     /// The log is new, and waits to hear from servers that may be following another. It takes no
     /// unknown ID, and its placements are not the last word.
     pub shut: bool,
-    /// The log is a shut successor, and most of the voters that it replaces are out of its reach.
+    /// The log is a shut successor, and lacks a majority of the servers or of the former voters.
     pub in_minority: bool,
 }
 

@@ -109,15 +109,17 @@ impl Ledger {
         self.custody.recovery.as_ref().map_or(RecoveryStage::Complete, |recovery| recovery.stage)
     }
 
-    /// Whether this is a shut successor that no majority of the former voters has joined. Its own
-    /// seats are then no majority of the cluster's. A voter that is declared lost counts for it.
+    /// Whether this is a shut successor that no majority of the servers, or of the former voters,
+    /// has joined. Another log may then have one. A server that is declared lost counts as joined.
     pub fn is_in_minority(&self) -> bool {
         let Some(Opening { former_voters, lost, .. }) = &self.opening else { return false };
         let is_away = |voter: &&ServerId| self.session(**voter).0 == 0 && !lost.contains(voter);
-        let away = former_voters.iter().filter(is_away).count();
-        self.recovery_stage() != RecoveryStage::Complete
-            && away > 0
-            && 2 * away >= former_voters.len()
+        let lacks_voters = || {
+            let away = former_voters.iter().filter(is_away).count();
+            away > 0 && 2 * away >= former_voters.len()
+        };
+        let lacks_servers = 2 * (self.accounts.len() + lost.len()) <= self.map().members.len();
+        self.recovery_stage() != RecoveryStage::Complete && (lacks_servers || lacks_voters())
     }
 
     pub fn allows_healing(&self) -> bool {

@@ -182,11 +182,13 @@ fn generations_and_cursors_start_beyond_those_of_a_sibling_that_yields() {
 fn a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_declared_lost() {
     for joins in [true, false] {
         let mut log = Log::successor(0..2);
-        assert!(!log.ledger.is_in_minority(), "it does not know them yet");
+        (5..7).for_each(|server| log.register(server));
+        assert!(log.ledger.is_in_minority(), "it has only half of the servers");
+        log.register(7);
+        assert!(!log.ledger.is_in_minority(), "it does not know the voters yet");
         let step = RecoveryStep::FormerVoters(servers(0..5));
         assert!(!log.ledger.has_taken_step(&step));
         log.apply(Command::Recover(step.clone()));
-        (5..SERVERS).for_each(|server| log.register(server));
         assert!(log.ledger.has_taken_step(&step) && log.ledger.is_in_minority());
         match joins {
             true => log.register(2),
