@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
-    Addr, ClusterStatus, Founding, Message, Record, Retirement, SeatId, ServerId, Session, Space,
-    Warrant, codec,
+    Addr, ClusterStatus, Founding, LogPosition, Message, Record, Retirement, SeatId, ServerId,
+    Session, Space, Warrant, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,8 +85,9 @@ pub(crate) enum Council {
     /// On each tick for as long as it is true: the sender cannot recover while these are silent.
     Awaiting(Vec<ServerId>),
 
-    /// `Raft`, from a voter that has these doubts about the log.
-    RaftInDoubt(Vec<u64>, PeerMessage),
+    /// `Raft`, from a voter that has these doubts about the log, or whose log is in doubt and has
+    /// reached this position.
+    RaftInDoubt(Vec<u64>, Option<LogPosition>, PeerMessage),
     /// To the leader, on each tick and when one changes: the sessions of attached servers. `None`
     /// if the process has none, or has just gone.
     Sessions(Vec<(ServerId, Option<Session>)>),
@@ -108,7 +109,7 @@ pub(crate) enum Allegiance {
 impl Council {
     pub fn lane(&self) -> Lane {
         match self {
-            Council::Raft(message) | Council::RaftInDoubt(_, message) if !message.is_append() => {
+            Council::Raft(message) | Council::RaftInDoubt(.., message) if !message.is_append() => {
                 Lane::Control
             }
             Council::Alive { .. }

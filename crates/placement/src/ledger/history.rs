@@ -119,6 +119,11 @@ impl Ledger {
         self.epoch_ends().next_back()
     }
 
+    /// Whether it has applied another entry in this place.
+    pub fn has_diverged_from(&self, position: LogPosition) -> bool {
+        self.index >= position.index && !self.has_position(Some(position))
+    }
+
     /// For [`Message::Positions`](chunkcast_wire::Message::Positions), to a server that has shown
     /// this position and may have moved on since. Nothing, if the log lacks it.
     pub fn positions_from(&self, shown: Option<LogPosition>) -> Vec<LogPosition> {

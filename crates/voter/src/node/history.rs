@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use chunkcast_consensus::PeerMessage;
-use chunkcast_placement::Command;
+use chunkcast_placement::{Command, Ledger};
 use chunkcast_wire::{
     Digest, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
 };
@@ -39,9 +39,10 @@ impl Doubts {
         self.open.extend(doubts.into_iter().take(room));
     }
 
-    pub fn wrap(&self, message: PeerMessage) -> Council {
-        match self.any() {
-            true => Council::RaftInDoubt(self.open.iter().copied().collect(), message),
+    pub fn wrap(&self, message: PeerMessage, ledger: &Ledger) -> Council {
+        let position = ledger.position().filter(|_| ledger.is_in_doubt());
+        match self.any() || position.is_some() {
+            true => Council::RaftInDoubt(self.open.iter().copied().collect(), position, message),
             false => Council::Raft(message),
         }
     }

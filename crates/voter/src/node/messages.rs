@@ -286,7 +286,9 @@ impl VoterCore {
             }
             // The replica checks the seat itself, and tells a removed one that it was.
             Council::Raft(message) => self.replica.on_message(now, from, message),
-            Council::RaftInDoubt(doubts, message) => {
+            // Old disks can elect a second leader for a term, and Raft cannot tell the two apart.
+            Council::RaftInDoubt(_, Some(at), _) if self.machine.ledger.has_diverged_from(at) => {}
+            Council::RaftInDoubt(doubts, _, message) => {
                 self.doubts.add(doubts);
                 self.on_council(now, stream, from, Council::Raft(message), net);
             }

@@ -184,6 +184,34 @@ fn a_wrongly_trusted_disk_is_noticed() {
     cluster.until_status("it notices", |status| status.custody.history.went_back);
 }
 
+/// The trusted disks elect a leader for a term that has had one, so Raft takes its entries for that
+/// one's. The voters that return would skip the very entries that close the log.
+#[test]
+fn voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log() {
+    for seed in 20..24 {
+        let mut cluster = Cluster::start_with(9, seed, HOUR);
+        cluster.run(SECOND);
+        let leader = cluster.leader();
+        let [a, b, c, d] = [1, 2, 3, 4].map(|n| (leader + n) % 5);
+        let backup = back_up(&cluster, &[leader, a, b]);
+        cluster.restart_voter(leader, false);
+        cluster.run(SECOND);
+        (0..40).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+        cluster.run(SECOND);
+        [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
+        restore(&mut cluster, backup);
+        [leader, a, b].into_iter().for_each(|voter| cluster.restart_voter(voter, true));
+        cluster.until_status("it notices", |status| status.custody.history.went_back);
+        [c, d].into_iter().for_each(|voter| cluster.open_voter(voter));
+        cluster.run(SECOND * 5);
+        for voter in [c, d] {
+            let reply = cluster.ask(voter, Request::Locate(chunk(40).id));
+            assert!(matches!(reply, Reply::Refused(_)), "seed {seed}: {reply:?}");
+        }
+        assert!(cluster.status().custody.history.went_back);
+    }
+}
+
 #[test]
 fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
     let mut cluster = Cluster::start_with(10, 4, HOUR);
