@@ -9,6 +9,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Five trade-offs, each built both ways](trade-offs.md)
 - [Bugs found](bugs-found.md)
 - [Checking the promises from outside](outside-checks.md)
+- [Runs of the outside check](outside-check-runs.md)
 - [Checking the promises near and past capacity](promises-under-load.md)
 
 ## Moving a chunk
@@ -87,3 +88,120 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Files in parts, and a gateway with no state](files-in-parts.md)
 - [The detector's receiver](detector-receiver.md)
 - [Watching a cluster](watching-a-cluster.md)
+
+## One file for each bug
+
+These were found in commit fcecef5, or while mending it. The [README](../README.md#known-issues) says which are open.
+
+- Bug 1: [A put was acknowledged with one living copy](bug-01-dead-holders.md)
+- Bug 2: [Two old voter disks made the log forget chunks](bug-02-two-old-voter-disks.md)
+- Bug 3: [Nothing noticed that the log had gone back](bug-03-the-log-went-back.md)
+- Bug 4: [A disk that was mounted under a running server was overwritten](bug-04-late-mount.md)
+- Bug 5: [One old disk lost an entry that was committed together with a promotion](bug-05-old-disk-at-a-promotion.md)
+- Bug 6: [`status` said `healthy` for a server that had just been emptied](bug-06-healthy-after-emptying.md)
+- Bug 7: [A minority refused acknowledged chunks whose holder it could reach](bug-07-minority-refuses.md)
+- Bug 8: [Under steady writes no scrub ever ended](bug-08-scrub-never-ends.md)
+- Bug 9: [Healing stopped while the voters were full](bug-09-no-healing-while-voters-full.md)
+- Bug 10: [A zeroed end of the journal made the store delete intact copies](bug-10-zeroed-end-after-compaction.md)
+- Bug 11: [A server whose disk had failed was not fenced](bug-11-failed-disk-never-fenced.md)
+- Bug 12: [A missing segment file was not reported](bug-12-missing-segment.md)
+- Bug 13: [A process whose session was replaced kept its successor's copies counted](bug-13-replaced-process-counts-as-up.md)
+- Bug 14: [A retry was acknowledged on pending copies that had rotted](bug-14-rotten-pending-copies.md)
+- Bug 15: [Three of five voters ran, and no write was taken](bug-15-restart-with-two-dead-voters.md)
+- Bug 16: [A power cut just after a promotion stopped every election](bug-16-floor-that-only-a-learner-reaches.md)
+- Bug 17: [`recover` denied the chunks of a server that was switched off](bug-17-recover-denies-an-absent-servers-chunks.md)
+- Bug 18: [A large disk that was being searched was taken for hung](bug-18-large-disks-taken-for-hung.md)
+- Bug 18: [A server's report counted although one of its disks was missing](bug-18-report-without-a-disk.md)
+- Bug 19: [Two successors of one log both stayed live](bug-19-two-successors.md)
+- Bug 20: [Chunks under a name that `recover` had freed were deleted](bug-20-freed-name-swallows-chunks.md)
+- Bug 21: [`init` was accepted beside a recovered cluster](bug-21-init-beside-a-recovered-cluster.md)
+- Bug 22: [A second `init` denied a chunk and changed it](bug-22-second-init-changes-a-chunk.md)
+- Bug 23: [A successor was open with one voter](bug-23-successor-with-one-voter.md)
+- Bug 24: [A retirement was undone, and later deleted new chunks](bug-24-retirement-undone.md)
+- Bug 25: [Files that had lost a part passed every check after `recover`](bug-25-files-with-lost-parts.md)
+- Bug 26: [`recover` did not wait for servers that no answering server knew](bug-26-servers-that-nobody-knows.md)
+- Bug 27: [`recover` failed once the map had about 2,000 names](bug-27-recover-with-many-names.md)
+- Bug 28: [One unsigned map from any server replaced the log](bug-28-false-successor-map.md)
+- Bug 29: [A server that never had a seat could pose as a voter](bug-29-seatless-server-unseats-voters.md)
+- Bug 30: [One request with no key exhausted the S3 gateway's memory](bug-30-form-exhausts-memory.md)
+- Bug 31: [Lookups of IDs with many slashes stopped all writes](bug-31-deep-ids-stall-voters.md)
+- Bug 32: [Idle connections failed a disk until the next restart](bug-32-strangers-use-up-descriptors.md)
+- Bug 33: [A second's burst from a writer wedged a server for minutes](bug-33-repeated-wrong-chunk.md)
+- Bug 34: [A writer held all of a server's memory with one poll a second](bug-34-stalled-transfers-hold-memory.md)
+- Bug 35: [Any local account could read the chunks](bug-35-chunks-readable-by-any-user.md)
+- Bug 35: [Any local account could read the receiver's spool](bug-35-spool-readable-by-any-user.md)
+- Bug 36: [`ls --missing` passed a grid scan that lacked frames](bug-36-gaps-in-a-grid.md)
+- Bug 37: [`retire` listed parts that another file needed](bug-37-retire-lists-a-shared-part.md)
+- Bug 38: [With two threads on one Python writer, `flush()` returned with nothing stored](bug-38-shared-flush-says-saved.md)
+- Bug 39: [`put` of a changing file stored bytes that it never held](bug-39-put-of-a-changing-file.md)
+- Bug 40: [After one protocol error the receiver never connected again](bug-40-receiver-never-reconnects.md)
+- Bug 41: [A killed receiver lost the images of its last second](bug-41-unspooled-images.md)
+- Bug 42: [A series that was cut short by a kill got no verdict](bug-42-no-verdict-after-a-kill.md)
+- Bug 43: [A retired series stopped the receiver for good](bug-43-retired-series-wedges-receiver.md)
+- Bug 44: [The gateway answered 200 to writes that it did not carry out](bug-44-s3-ignored-requests.md)
+- Bug 45: [`open_array` gave the frames of two series as one](bug-45-array-mixes-two-series.md)
+- Bug 46: [Python exited with 0 and dropped a writer's frames in silence](bug-46-exit-drops-frames.md)
+- Bug 47: [Ctrl-C in `close()` lost the frames that it was handing back](bug-47-ctrl-c-loses-failed-frames.md)
+- Bug 48: [A form's file was stored under the name `${filename}`](bug-48-form-ignores-filename.md)
+- Bug 49: [Valid form uploads got 400](bug-49-form-refuses-binary-files.md)
+- Bug 50: [Behind a TLS proxy, boto3's uploads got 411](bug-50-streamed-uploads.md)
+- Bug 51: [`put` of a folder started over each time](bug-51-folder-put-never-resumes.md)
+- Bug 52: [A leader whose port dropped large packets kept the lead](bug-52-leader-loses-large-packets.md)
+- Bug 53: [A server that started before its address existed was never started again](bug-53-address-late-at-boot.md)
+- Bug 54: [A voter that missed half a minute of log had to copy the whole table](bug-54-returned-voter-stalls-the-majority.md)
+- Bug 55: [A leader whose checkpoints stalled kept the lead](bug-55-leader-with-stalled-checkpoints.md)
+- Bug 56: [One full disk stopped retirements and writes on a server's other disks](bug-56-one-full-disk-stops-the-others.md)
+- Bug 57: [A leader that stalled while it removed a dead seat removed a healthy one too](bug-57-stalled-leader-unseats-a-healthy-voter.md)
+- Bug 58: [A voter with a bad sector in its table was never replaced](bug-58-voter-table-bad-sector.md)
+- Bug 59: [A call outlived its timeout while it waited for its turn](bug-59-call-outlives-its-timeout.md)
+- Bug 60: [No read succeeded if handshakes took over 1.5 s](bug-60-slow-handshakes.md)
+- Bug 61: [Merging open segments could loop for ever](bug-61-packing-never-ends.md)
+- Bug 62: [A disk that hung at the start kept the whole server down](bug-62-hung-disk-stops-the-start.md)
+- Bug 63: [The Rust client's defaults ended it on a unicast cluster](bug-63-default-client-without-multicast.md)
+- Bug 64: [A network device that was made anew never heard multicast again](bug-64-device-made-anew.md)
+- Bug 65: [A client whose machine got another address never wrote again](bug-65-client-gets-new-address.md)
+- Bug 66: [A bad sector in a hint stopped the store from opening](bug-66-bad-sector-in-a-hint.md)
+- Bug 67: [Another cluster at a founder's address turned `no-majority` into `denied`](bug-67-stranger-at-a-voters-address.md)
+- Bug 68: [A chunk could stay on two disks of one server for good](bug-68-duplicates-on-two-disks.md)
+- Bug 69: [Group addresses could run out of the multicast range](bug-69-group-addresses.md)
+- Bug 70: [Overload ended writes with `unavailable`](bug-70-overload-says-unavailable.md)
+- Bug 71: [One slow receiver stalled writes for up to 17 s](bug-71-slow-receiver-throttles-its-half.md)
+- Bug 72: [One dead server of eight took goodput to 43% of unicast's](bug-72-dead-server-halves-goodput.md)
+- Bug 73: [Behind shallow buffers, repairs take goodput below unicast's (open)](bug-73-congestion-collapse-shallow-buffers.md)
+- Bug 74: [With multicast lost, writers did not stay with unicast](bug-74-multicast-lost.md)
+- Bug 75: [Servers that heard offers but no data were not routed around](bug-75-deaf-to-data.md)
+- Bug 76: [A majority behind slow links is called `no-majority` (open)](bug-76-no-majority-behind-slow-voters.md)
+- Bug 77: [A cluster that is short of processor time says `no-majority` and `unavailable` (open)](bug-77-starved-host-says-no-majority.md)
+- Bug 78: [Random loss passes for overflow (open)](bug-78-random-loss-passes-for-overflow.md)
+- Bug 79: [After 36 idle minutes a writer flooded its own slow link](bug-79-stale-stamp.md)
+- Bug 80: [Clock drift passes for a queue (open)](bug-80-clock-drift-passes-for-a-queue.md)
+- Bug 81: [The cluster said that it was full while two servers were 90% empty](bug-81-room-left-unused.md)
+- [The checker knew of no roll call](bug-checker-knew-of-no-roll-call.md)
+- [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
+- [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
+- [One server's key could give a reader false bytes although a majority was there](bug-false-record-for-a-reader.md)
+- [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
+- [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)
+- [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](bug-get-of-a-run.md)
+- [`status` said `healthy` while no write or read could succeed](bug-healthy-behind-closed-ports.md)
+- [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
+- [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
+- [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
+- [What one server's key can do to a `recover` (in part open)](bug-lies-to-a-successor.md)
+- [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
+- [Behind uplinks of 200 Mb/s, goodput is below unicast's (open)](bug-narrow-uplinks-fall-below-unicast.md)
+- [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
+- [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
+- [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
+- [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
+- [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)
+- [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
+- [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
+- [A successor that was still shut acknowledged retries and retirements](bug-shut-successor-acknowledges.md)
+- [A successor that was still shut confirmed placements](bug-shut-successor-confirms-placements.md)
+- [A successor could give a disk the incarnation that its sibling had given it](bug-sibling-repeats-an-incarnation.md)
+- [The `slow_disk` fault could outlast its end by a minute](bug-slow-disk-fault-outlasts-heal.md)
+- [With a low limit on open files, the stores took the voter's descriptors](bug-stores-take-the-voters-descriptors.md)
+- [After a wrong `--trust-disk`, the voters that returned reopened the log](bug-two-leaders-after-wrong-trust.md)
+- [A minority refused a chunk that was committed but never acknowledged](bug-unacknowledged-chunk-in-a-minority.md)
+- [With one server dead, a writer with no rate bound lost half of its goodput](bug-unbounded-writer-floods-its-link.md)
