@@ -51,6 +51,6 @@ The checker had no rule for first attempts, and counted no killed server as down
 Reviewed independently: *holders-live* and the rule in `promise_judge.py` ask for all that the old ones did, and more. Of the two tests in put.rs that were replaced, one asserted the bug, and every other case of both is kept.
 `is_caught_in` rightly tries several seeds: the seed that catches the flaw must itself be clean without it, as must seed 1.
 
-Three end-to-end tests assumed that a first attempt ends in generation 1. It need not, since a holder that stalls for about 150 ms is replaced, which costs only time. They now compare with the acknowledgement's own generation.
+Three end-to-end tests assumed that a first attempt ends in generation 1. It need not, since a holder that stalls for about 150 ms is replaced, which costs only time. They now compare with the acknowledgement's own generation. Reviewed independently: they are as strict, since `locate` must still match the acknowledgement, and healing must raise its generation.
 
 With only three servers, one of which needs 2 s for each fsync, a lone write takes 14 s in the simulator, against 6 s. At 3 s it never ends, and did not before.
