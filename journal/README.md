@@ -205,3 +205,10 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](bug-two-leaders-after-wrong-trust.md)
 - [A minority refused a chunk that was committed but never acknowledged](bug-unacknowledged-chunk-in-a-minority.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput](bug-unbounded-writer-floods-its-link.md)
+- [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
+- [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
+- [Open: with only three servers, one whose fsyncs take 3 s stops writes](bug-slow-disk-among-three-servers.md)
+- [Open: a server whose address changes goes on running, out of reach](bug-server-gets-new-address.md)
+- [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
+- [Open: a spool disk that hangs stops a receiver at the next series](bug-hung-spool-stops-a-receiver.md)
+- [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)

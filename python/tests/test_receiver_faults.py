@@ -129,6 +129,49 @@ def test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster(
         assert receiver.process.wait() == 0
 
 
+# This holds up the opening of any file in one folder.
+HUNG_DISK = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int open64(const char *path, int flags, int mode) {
+    while (strstr(path, getenv("HUNG_FOLDER")) && access(getenv("STUCK_WHILE"), F_OK) == 0)
+        usleep(100000);
+    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="the thread that reads the detector writes the note"
+)
+def test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    library, stuck, spool = tmp_path / "hung.so", tmp_path / "stuck", tmp_path / "spool"
+    line = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library, "-ldl"]
+    subprocess.run(line, input=HUNG_DISK, text=True, check=True)
+    usual = own_cluster.env
+    hung = {"LD_PRELOAD": str(library), "STUCK_WHILE": str(stuck), "HUNG_FOLDER": str(spool)}
+    own_cluster.env = {**usual, **hung}
+    with receiving(own_cluster, port, "run", spool) as receiver:
+        own_cluster.env = usual
+        receiver.await_log("connected")
+        stuck.touch()
+        send(push, series(1, 3))
+        deadline = time.monotonic() + 5
+        while not receiver.metric("acknowledged_total"):
+            if time.monotonic() > deadline:
+                raise TimeoutError("the cluster is healthy, and gets nothing")
+            time.sleep(0.05)
+
+
 def test_the_next_receiver_judges_what_a_killed_one_left(
     cluster,
     run,

@@ -514,6 +514,15 @@ mod tests {
         assert_ne!(gaps(names, Some(1..=3), None), "", "frame 3 is missing");
     }
 
+    // Known issue: with a pattern only the index is checked, and not the numbers of the series.
+    #[test]
+    #[should_panic(expected = "series 2 is missing")]
+    fn a_pattern_does_not_hide_a_series_that_lacks_every_frame() {
+        let names = "s1/001 s1/002 s3/001 s3/002";
+        assert_eq!(gaps(names, Some(1..=2), None), "s#/* 2-2");
+        assert_ne!(gaps(names, Some(1..=2), Some("s*/#")), "", "series 2 is missing");
+    }
+
     /// The model is a full grid of random sides and names, from which it takes frames away.
     #[test]
     fn a_grid_of_any_shape_passes_only_if_it_is_whole() {

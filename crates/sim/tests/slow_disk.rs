@@ -1,0 +1,33 @@
+//! A slow disk that no write can avoid may cost time, but writes must end.
+
+use chunkcast_lab::Workload;
+use chunkcast_sim::{Transport, run};
+
+/// One small write every 40 s.
+const THREE_SERVERS: &str = r#"
+duration_s = 120
+drain_s = 120
+cluster.servers = 3
+disk.fsync_us = 30000
+writers = { count = 1, chunks_per_s = 0.025, sizes = [[1000, 1]] }"#;
+
+/// In seconds, while one server's fsyncs take `fsync_s`.
+fn longest_stall(fsync_s: f64) -> f64 {
+    let factor = 0.03 / fsync_s;
+    let fault = format!(
+        "fault=[{{at_s=0, for_s=120, kind='slow_disk', target='non_leaders:1', factor={factor}}}]"
+    );
+    let workload = Workload::parse(THREE_SERVERS, &[fault, "seed=1".into()]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.acked), (0, 3), "{report}");
+    report.longest_stall_ms / 1000.0
+}
+
+// Known issue: with fsyncs of 3 s on one of three servers, no write ends until the disk is fast again.
+#[test]
+#[should_panic(expected = "a write waited for twenty fsyncs")]
+fn one_of_three_servers_whose_fsyncs_take_3_s_only_slows_writes() {
+    assert!(longest_stall(1.0) < 20.0);
+    let stall = longest_stall(3.0);
+    assert!(stall < 60.0, "a write waited for twenty fsyncs and more: {stall:.0} s");
+}
