@@ -23,3 +23,6 @@ Writes that are open when `recover --force` begins end as `no-majority`. If `rec
 
 `a_shut_successor_acknowledges_neither_a_retry_nor_a_retirement`, `old_voters_that_were_only_cut_off_are_shut_out`, and
 `a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_declared_lost`.
+
+Reviewed independently: `old_voters_that_were_only_cut_off_are_shut_out` expected `unavailable` at a timeout of 2 s, and now demands `no-majority`, which is the promised answer. It no longer bounds the time of that
+refusal; the outside check's `recover-on-both-sides` does.
