@@ -212,3 +212,5 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
 - [Open: a spool disk that hangs stops a receiver at the next series](bug-hung-spool-stops-a-receiver.md)
 - [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)
+- [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](bug-crawling-links-pass-for-deafness.md)
+- [Behind full uplinks, sound ports passed for crawling ones](bug-widening-behind-full-uplinks.md)

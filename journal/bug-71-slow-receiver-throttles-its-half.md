@@ -6,8 +6,9 @@ were idle (`scripts/repro/slow-receiver-throttles-its-half`). Simulator seed 701
 **Cause.** A write that was narrowed to a half has no spare, so it leaves the half if a whole group would be quicker. That test compared our
 *share* of the sound ports with the slow port's *whole capacity*. With many writers on each port it never fired.
 
-**Fix.** A port under 0.3 of the best one's capacity in the half counts with our share of it, and is no measure for the pace of the others.
+**Fix.** A port under 0.2 ([at first 0.3](bug-widening-behind-full-uplinks.md)) of the best one's capacity in the half counts with our share of it, and is no measure for the pace of the others.
 
 **Cost.** What was sent to the half is sent again. No format changed.
 
 **Test.** `writes_leave_a_half_whose_shared_port_crawls` in crates/sim/tests/routing.rs: 23 violations without the fix.
+Reviewed independently: after later changes its two cases passed without the fix too. Two with seed 3 were added, which have 22 and 30 violations without it.

@@ -15,7 +15,7 @@ A member is deaf to data if data has gone to it over 250 ms, and in answer to a 
 still in the writer's own queue. A first version counted bursts and not their span, and took overloaded servers that had dropped one run of pieces for deaf.
 
 A deaf member is dropped from the transfer, and the writer stops waiting for the lost data to leave its queue. Its server is left out of groups and is the last choice for unicast, for a pause that grows from 2 s to 8 s and that an answer
-to a probe does not end. It is never ruled out, so a wrong verdict cannot leave a writer short of servers. If no member of the group has data, the write starts afresh by unicast, and so do all new writes for 8 s, after which one tries a group.
+to a probe does not end. It is never ruled out, so a wrong verdict cannot leave a writer short of servers. If no member of the group has data, the write starts afresh by unicast, and so do all new writes. One tries a group after 1 s, and that gap doubles up to 8 s ([why](bug-crawling-links-pass-for-deafness.md)).
 
 **Still open with `--transport fanout`, and so on a unicast cluster.** The same rule mended it there in the switch model, on 16 seeds. But with it, the simulator's
 `a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without`, which uses `fanout`, did not clear its backlog. That test is near its limit without the rule too, and it is not

@@ -6,6 +6,16 @@ use chunkcast_sim::{Transport, run};
 const SLOW: &str = include_str!("../../../scripts/repro/slow-receiver-throttles-its-half.toml");
 const DEAD: &str = include_str!("../../../scripts/repro/dead-server-halves-goodput.toml");
 const FULL: &str = include_str!("../../../scripts/repro/room-left-unused.toml");
+/// Two writers at two thirds of their links, which cannot carry three copies. For 1.5 s the servers'
+/// links crawl, so that offers pass and data waits.
+const CRAWL: &str = r#"
+duration_s = 14
+drain_s = 40
+cluster.servers = 12
+fabric = { writer_link_mbit = 100, server_link_mbit = 100, buffer_kib = 1024, delay_us = 200 }
+writers = { count = 2, chunks_per_s = 16, sizes = [[1000000, 1.0]] }
+fault = [{ at_s = 2, for_s = 1.5, kind = "slow_link", target = "all", factor = 0.005 }]
+"#;
 
 fn report(text: &str, settings: &[&str], transport: Transport) -> Report {
     let settings: Vec<String> = settings.iter().map(|it| it.to_string()).collect();
@@ -20,7 +30,8 @@ fn part_of_fanout(text: &str, settings: &[&str], figure: fn(&Report) -> f64) -> 
 
 #[test]
 fn writes_leave_a_half_whose_shared_port_crawls() {
-    for settings in [&["seed=1"][..], &["seed=2", "fault.0.target=\"random:4\""]] {
+    let four = "fault.0.target=\"random:4\"";
+    for settings in [&["seed=1"][..], &["seed=2", four], &["seed=3"], &["seed=3", four]] {
         let report = report(SLOW, settings, Transport::Multicast);
         assert_eq!(report.violations, 0, "{report}");
     }
@@ -38,6 +49,30 @@ fn dead_servers_leave_nine_tenths_of_the_goodput_of_unicast() {
 fn servers_whose_partners_are_full_are_filled_too() {
     let part = part_of_fanout(FULL, &[], |report| report.acked as f64);
     assert!(part >= 0.9, "{part:.2} of the chunks that fanout stores");
+}
+
+#[test]
+fn full_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
+    let text = include_str!("../../../workloads/full-uplink.toml");
+    let part = part_of_fanout(text, &["duration_s=12"], |report| report.goodput_mb_s);
+    assert!(part >= 0.9, "{part:.2} of fanout's goodput");
+}
+
+#[test]
+fn writers_soon_go_back_to_multicast_after_links_have_crawled() {
+    for seed in 1..=6 {
+        let report = report(CRAWL, &[&format!("seed={seed}")], Transport::Multicast);
+        assert!(report.frames_lost * 5 < report.offered, "seed {seed}: {report}");
+    }
+}
+
+// Known issue: a member whose data waits at a port that crawls is taken for deaf.
+#[test]
+#[should_panic(expected = "frames were late")]
+fn links_that_crawl_for_less_than_the_deadline_make_few_frames_late() {
+    let late = |seed| report(CRAWL, &[&format!("seed={seed}")], Transport::Multicast).frames_lost;
+    let late: u64 = (1..=6).map(late).sum();
+    assert!(late <= 20, "{late} frames were late");
 }
 
 // Known issue: behind full uplinks of 200 Mb/s, three unicasts carry more.

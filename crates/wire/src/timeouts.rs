@@ -310,7 +310,7 @@ pub const MEMBER_DEAF: Duration = ms(250);
 pub const DEAF_SERVER_AVOIDED: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
 /// While multicast does not work, one write tries a group this often.
 pub const MULTICAST_TRIAL: Duration = ms(1000);
-/// The same if only data is lost. That takes longer to show, and members lower their shares for it.
+/// If only data is lost, the gap doubles up to this, as members lower their shares for each trial.
 pub const MULTICAST_DATA_TRIAL: Duration = ms(8000);
 /// How long a server holds data that has come before its offer.
 pub const EARLY_DATA_LIFE: Duration = ms(200);

@@ -11,6 +11,8 @@ pub struct Fallback {
     /// When a group last carried a write.
     worked_at: Time,
     next_trial: Time,
+    /// How many trials have begun since groups last worked.
+    trials: u32,
 }
 
 impl Fallback {
@@ -25,18 +27,22 @@ impl Fallback {
     /// A write with smaller pieces than those that were lost is no trial.
     pub fn on_group_tried(&mut self, now: Time, piece_bytes: usize) {
         if self.is_lost(piece_bytes) {
+            self.trials = self.trials.saturating_add(1);
             self.put_off_trial(now);
         }
     }
 
+    /// Links that crawl for a moment pass for lost data too, so the first trials of that come soon.
     fn put_off_trial(&mut self, now: Time) {
-        let gap = if self.lost_from == Some(0) { MULTICAST_TRIAL } else { MULTICAST_DATA_TRIAL };
-        self.next_trial = now + gap;
+        let most = if self.lost_from == Some(0) { MULTICAST_TRIAL } else { MULTICAST_DATA_TRIAL };
+        self.next_trial = now + (MULTICAST_TRIAL * 2u32.saturating_pow(self.trials)).min(most);
     }
 
     /// A write was decided with no help from unicast.
     pub fn on_group_worked(&mut self, now: Time, piece_bytes: usize) {
-        self.lost_from.take_if(|from| piece_bytes >= *from);
+        if self.lost_from.take_if(|from| piece_bytes >= *from).is_some() {
+            self.trials = 0;
+        }
         self.worked_at = now;
     }
 
