@@ -28,6 +28,34 @@ Every scenario was staged. No run had wrong bytes, a second content, not-found f
 | D1 | no breach | no breach | no breach | its rule counts a case only for an ID that nobody could read or write |
 | D21 | not checked | not checked | not checked | |
 
+## After the fixes
+
+| Run | Commit | Seed | Cores | Scenarios |
+|---|---|---|---|---|
+| 5 | 2149260 | 201 | 8 | the 23 that the check had at fcecef5, with the judge of that time |
+| 6 | 2149260 | 201 | 8 | the 12 new ones |
+| 7 | eb0fa3c | 201 | 8 for each half | `multicast`, `frames`, `crashes`, `chaos` and `slow`, after a change to the sender: no breach |
+
+Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. A run with seed 202 was stopped after 10 s to free the machine, and was not judged.
+
+| Promise | Run 5 | Run 6 | Where, and why |
+|---|---|---|---|
+| B5 | **802** | held | `starved`: reads are `unavailable` (bug 77) |
+| B8 | **30** | held | `slow-voters`: `no-majority` (bug 76) |
+| B10 | **7** | held | `partitions`, `one-old-voter`: four chunks that were committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). By the times and the holders, nobody on that side knew |
+| B11 | **3,464** | held | `starved`: `no-majority`, and 2 `unavailable` (bug 77) |
+| B1 to B4, B6, B7, B9, B14 to B16, B19, D2 to D7, D9, D10, D12 to D15, D18, D19 | held | held | B15: 634,477 and 136,024 chunks were read back |
+| B12, B13, B17, B18, D8, D11, D16, D20, D22 to D25 | held | not checked | B18 and D23 to D25 only in part |
+| D17, D26 | not checked | held | |
+| D1 | no breach | no breach | as above |
+| D21 | not checked | not checked | |
+
+- **`scripts/black-box`**, on 2149260 and 3 cores: all 21 scenarios passed.
+- **The 78 scripts that the known bugs came with**, unchanged, on b2eee8e and 12 cores: 73 said `ok:`. Four said `BUG:`, those of the open bugs 73, 76, 77 and 78.
+  `recover-fails-with-many-server-names` said `setup:`; [its port](bug-27-recover-with-many-names.md) said `ok:`. Nine that bear on the sender were run again on eb0fa3c, and said `ok:`.
+- **The tests that they came with** are all in the repository by name, but for the two of bug 31, which tests that count reads replace. Those two passed unchanged on 2149260.
+  The two of bug 78 and the one of bug 80 are expected to fail.
+
 ## Trials while the new scenarios were written
 
 All had seed 1, on 5 cores that two runs often shared, so their breaches of limits on time say little.
