@@ -178,39 +178,39 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - Bug 81: [The cluster said that it was full while two servers were 90% empty](bug-81-room-left-unused.md)
 - [The checker knew of no roll call](bug-checker-knew-of-no-roll-call.md)
 - [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
+- [Links that crawled for a moment passed for deafness, and cost 8 s of unicast (partly open)](bug-crawling-links-pass-for-deafness.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [One server's key could give a reader false bytes although a majority was there](bug-false-record-for-a-reader.md)
 - [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)
 - [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](bug-get-of-a-run.md)
 - [`status` said `healthy` while no write or read could succeed](bug-healthy-behind-closed-ports.md)
+- [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
+- [Open: a spool disk that hangs stops a receiver at the next series](bug-hung-spool-stops-a-receiver.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
 - [What one server's key can do to a `recover` (in part open)](bug-lies-to-a-successor.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's (open)](bug-narrow-uplinks-fall-below-unicast.md)
+- [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)
+- [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
 - [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)
+- [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
+- [Open: a server whose address changes goes on running, out of reach](bug-server-gets-new-address.md)
 - [A successor that was still shut acknowledged retries and retirements](bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](bug-shut-successor-confirms-placements.md)
 - [A successor could give a disk the incarnation that its sibling had given it](bug-sibling-repeats-an-incarnation.md)
+- [Open: with only three servers, one whose fsyncs take 3 s stops writes](bug-slow-disk-among-three-servers.md)
 - [The `slow_disk` fault could outlast its end by a minute](bug-slow-disk-fault-outlasts-heal.md)
 - [With a low limit on open files, the stores took the voter's descriptors](bug-stores-take-the-voters-descriptors.md)
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](bug-two-leaders-after-wrong-trust.md)
 - [A minority refused a chunk that was committed but never acknowledged](bug-unacknowledged-chunk-in-a-minority.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput](bug-unbounded-writer-floods-its-link.md)
-- [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
-- [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
-- [Open: with only three servers, one whose fsyncs take 3 s stops writes](bug-slow-disk-among-three-servers.md)
-- [Open: a server whose address changes goes on running, out of reach](bug-server-gets-new-address.md)
-- [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
-- [Open: a spool disk that hangs stops a receiver at the next series](bug-hung-spool-stops-a-receiver.md)
-- [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)
-- [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](bug-crawling-links-pass-for-deafness.md)
 - [Behind full uplinks, sound ports passed for crawling ones](bug-widening-behind-full-uplinks.md)

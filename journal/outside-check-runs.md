@@ -67,3 +67,13 @@ All had seed 1, on 5 cores that two runs often shared, so their breaches of limi
 - **ccc0354:** `multicast`, `exports` and `several-disks` held, and the judge caught all 49 lies of `--spoil`.
 
 No scenario yet has `--trust-disk`, `recover --lost`, or a client in a minority under real multicast.
+
+## Simulator seeds
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 3159ae5 | 379 | Failed *retired-freed*; mended in b2eee8e ([bug 56](bug-56-one-full-disk-stops-the-others.md)) |
+| b2eee8e | 8,000,000 to 8,001,999 | All passed |
+| 2149260 | 9,000,000 to 9,009,999 | All passed |
+
+While the fixes were landing, seeds 1331 and 1834 failed and were mended, and 2301 showed [a gap in the checker](bug-checker-knew-of-no-roll-call.md).
