@@ -131,12 +131,17 @@ impl<'a> Faults<'a> {
         no_majority.or_else(|| outages.of_roll_call(span)).or_else(|| {
             let outage =
                 |server| outages.of_host(Host::Server(server), host, span, Severity::DownOrSlow);
-            let mut healthy = (0..self.servers).filter(|&server| outage(server).is_none());
-            match healthy.nth(REPLICAS - 1) {
-                Some(_) => None,
-                None => (0..self.servers).filter_map(outage).max(),
-            }
+            let too_few = self.healthy(outages, host, span).len() < REPLICAS;
+            too_few.then(|| (0..self.servers).filter_map(outage).max())?
         })
+    }
+
+    /// The servers that `host` could surely work with throughout `span`.
+    pub fn healthy(&self, outages: &Outages, host: Host, span: Span) -> Vec<u16> {
+        let is_healthy = |&server: &u16| {
+            outages.of_host(Host::Server(server), host, span, Severity::DownOrSlow).is_none()
+        };
+        (0..self.servers).filter(is_healthy).collect()
     }
 
     /// Whether the fault lasted for long enough that its targets may have been fenced.

@@ -31,6 +31,7 @@ pub struct History {
     pub audit: Option<Audit>,
     pub unsynced: Vec<Unsynced>,
     pub peaks: Vec<Peak>,
+    pub room: Vec<Room>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,6 +236,15 @@ pub struct Unsynced {
     pub committed: Option<Placement>,
 }
 
+/// A time in which a server had room for chunks, and the voters for their records. Only a simulator
+/// records these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    pub server: u16,
+    pub from_ns: Nanos,
+    pub to_ns: Nanos,
+}
+
 /// The most that a writer sent in any 100 ms, as the fabric counted it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peak {
@@ -274,6 +284,7 @@ enum Line {
     Copy(DiskCopy),
     Unsynced(Unsynced),
     Peak(Peak),
+    Room(Room),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -313,6 +324,7 @@ impl History {
                 Line::Copy(copy) => history.audit.get_or_insert_default().copies.push(copy),
                 Line::Unsynced(unsynced) => history.unsynced.push(unsynced),
                 Line::Peak(peak) => history.peaks.push(peak),
+                Line::Room(room) => history.room.push(room),
             }
         }
         if has_header { Ok(history) } else { Err(ReadError::NoHeader) }
@@ -334,6 +346,7 @@ impl History {
             .chain(self.ops.iter().cloned().map(Line::Op))
             .chain(self.unsynced.iter().cloned().map(Line::Unsynced))
             .chain(self.peaks.iter().copied().map(Line::Peak))
+            .chain(self.room.iter().copied().map(Line::Room))
             .chain(audit);
         for line in lines {
             serde_json::to_writer(&mut output, &line)?;
@@ -353,6 +366,7 @@ impl History {
         self.healed_ns = self.healed_ns.or(part.healed_ns);
         self.unsynced.extend(part.unsynced);
         self.peaks.extend(part.peaks);
+        self.room.extend(part.room);
         if let Some(theirs) = part.audit {
             let audit = self.audit.get_or_insert_default();
             audit.servers.extend(theirs.servers);

@@ -1,7 +1,8 @@
 //! Writers that nothing stood in the way of, and that still got nowhere.
 //!
 //! Overload may slow writes down without limit, so no single write has a deadline. What is never
-//! allowed is a long silence: a writer waits, could write, and has no write settled at all.
+//! allowed is a long silence: a writer waits, could write, and has no write settled at all. Nor may
+//! one call be left waiting for long while later ones that are as large come and go.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,9 @@ const PATIENCE: Nanos = 4 * SECOND;
 const USUAL_WRITES: Nanos = 3;
 /// How many places in a silence are tried for a stretch that no fault excuses.
 const MAX_STRETCHES: Nanos = 1000;
+/// A call starves if so many later ones, each begun after the last had ended, pass it while it waits
+/// for twice the longest silence.
+const OVERTAKERS: usize = 8;
 
 pub(crate) fn check(
     history: &History,
@@ -31,19 +35,35 @@ pub(crate) fn check(
             by_host.entry(op.host).or_default().push(op);
         }
     }
-    for (host, puts) in by_host {
+    for (host, mut puts) in by_host {
         let patience = patience(&puts).saturating_add(puts[0].error.saturating_mul(2));
-        for (silence, ended) in silences(puts) {
-            let Some(last_start) = silence.to.checked_sub(patience) else { continue };
-            let step = (last_start.saturating_sub(silence.from) / MAX_STRETCHES).max(SECOND / 10);
-            let starts = (silence.from..=last_start).rev().step_by(step as usize);
-            let excuse = |from| {
-                let stretch = Span { from, to: from + patience };
-                faults
-                    .obstacle_to_writing(outages, host, stretch)
-                    .or_else(|| fullness.during(stretch))
+        // The causes, if every stretch of this length in which `is_wrong` holds has one.
+        let excuses = |wait: Span, length: Nanos, is_wrong: &dyn Fn(Span) -> bool| {
+            let last_start = wait.to.saturating_sub(length);
+            let step = (last_start.saturating_sub(wait.from) / MAX_STRETCHES).max(SECOND / 10);
+            let starts = (wait.from..=last_start).rev().step_by(step as usize);
+            let stretches = starts.map(|from| Span { from, to: from + length });
+            let excuse = |stretch| {
+                faults.obstacle_to_writing(outages, host, stretch).or_else(|| {
+                    let healthy = faults.healthy(outages, host, stretch);
+                    fullness.during(stretch, &healthy, &history.room)
+                })
             };
-            if let Some(causes) = starts.map(excuse).collect::<Option<BTreeSet<_>>>() {
+            let wrong = stretches.filter(|&it| wait.contains(it) && is_wrong(it));
+            wrong.map(excuse).collect::<Option<BTreeSet<_>>>()
+        };
+        puts.sort_by_key(|op| op.return_ns);
+        let long = patience.saturating_mul(2);
+        for op in puts.iter().filter(|op| op.return_ns.saturating_sub(op.invoke_ns) >= long) {
+            let wait = Span { from: op.invoke_ns, to: op.return_ns };
+            let is_overtaken = |stretch| overtakers(op, &puts, stretch) >= OVERTAKERS;
+            match excuses(wait, long, &is_overtaken) {
+                Some(causes) => causes.into_iter().for_each(|cause| found.excuse(cause)),
+                None => found.add(Rule::NoWriteStarves, &op.id, || op.to_string()),
+            }
+        }
+        for (silence, ended) in silences(puts) {
+            if let Some(causes) = excuses(silence, patience, &|_| true) {
                 causes.into_iter().for_each(|cause| found.excuse(cause));
             } else {
                 let rule = if ended { Rule::MajorityWrites } else { Rule::WritesSettle };
@@ -53,6 +73,21 @@ pub(crate) fn check(
             }
         }
     }
+}
+
+/// How many writes at least as large as `waiting` were acknowledged within `stretch`, one after
+/// another. `puts` is in the order of their ends.
+fn overtakers(waiting: &Timed, puts: &[Timed], stretch: Span) -> usize {
+    let size = |op: &Timed| op.sent().map(|content| content.size);
+    let ended = &puts[puts.partition_point(|op| op.return_ns < stretch.from)..];
+    let (mut count, mut since) = (0, stretch.from);
+    for op in ended.iter().take_while(|op| op.return_ns <= stretch.to) {
+        let is_acked = matches!(op.outcome, Outcome::Acked(_));
+        if is_acked && op.invoke_ns > since && size(op) >= size(waiting) {
+            (count, since) = (count + 1, op.return_ns);
+        }
+    }
+    count
 }
 
 fn patience(puts: &[Timed]) -> Nanos {

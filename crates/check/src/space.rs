@@ -3,7 +3,7 @@
 use crate::excuse::Cause;
 use crate::faults::REPLICAS;
 use crate::story::{Span, Story};
-use crate::{History, Nanos, SECOND};
+use crate::{History, Nanos, Room, SECOND};
 
 /// A retired run's space can be written again after this long.
 const REUSE_WITHIN: Nanos = 10 * SECOND;
@@ -56,8 +56,12 @@ impl Space {
 }
 
 impl Fullness {
-    pub fn during(&self, span: Span) -> Option<Cause> {
+    /// The estimate counts for nothing if three of the `healthy` servers are known to have had room.
+    pub fn during(&self, span: Span, healthy: &[u16], room: &[Room]) -> Option<Cause> {
         let full = self.0.iter().find(|full| full.overlaps(span))?;
-        Some(Cause::FullDisks { from: full.from, until: full.to })
+        let throughout = |it: &&Room| Span { from: it.from_ns, to: it.to_ns }.contains(span);
+        let with_room = room.iter().filter(throughout).filter(|it| healthy.contains(&it.server));
+        (with_room.count() < REPLICAS)
+            .then_some(Cause::FullDisks { from: full.from, until: full.to })
     }
 }

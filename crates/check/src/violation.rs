@@ -58,6 +58,8 @@ pub enum Rule {
     MajorityWrites,
     /// Such a writer is left with no open write.
     WritesSettle,
+    /// Nor does one of its calls wait on and on while later ones go through.
+    NoWriteStarves,
     /// After healing, each holder in a committed record has a whole, good copy.
     HoldersHold,
     /// After healing, no other server keeps a copy.

@@ -422,6 +422,40 @@ fn full_disks_excuse_a_silence_until_retired_space_is_due_back() {
     assert_eq!(judge(4096, &[retire((2_000, 2_010), Retired)]), [Rule::WritesSettle]);
 }
 
+#[test]
+fn fullness_is_no_excuse_while_three_healthy_servers_had_room() {
+    let judge = |servers: &[u16], to_s: u64, faults: &[Fault]| {
+        let waiting = Op { id: "new/1".into(), ..put(B, (1_000, 20_000), Open) };
+        let mut history = history(&[acked(), waiting], faults);
+        history.header.disk_bytes = Some(4096);
+        let room = |&server| Room { server, from_ns: 0, to_ns: to_s * SECOND };
+        history.room = servers.iter().map(room).collect();
+        rules(&history)
+    };
+    assert_eq!(judge(&[5, 6, 7], 20, &[]), [Rule::WritesSettle]);
+    assert_eq!(judge(&[5, 6], 20, &[]), []);
+    assert_eq!(judge(&[5, 6, 7], 4, &[]), []);
+    assert_eq!(judge(&[5, 6, 7], 20, &[during((1, 20), FaultKind::Kill, &[7])]), []);
+}
+
+#[test]
+fn one_write_may_not_starve_while_later_ones_go_through() {
+    let judge = |size, until_ms, faults: &[Fault]| {
+        let later = |n: u64| Op {
+            id: format!("later/{n}"),
+            ..put(A, (n * 500, n * 500 + 10), Acked(at(1, [5, 6, 7])))
+        };
+        let slow = put(Content { size, ..B }, (0, until_ms), Acked(at(1, [5, 6, 7])));
+        rules(&history(&Vec::from_iter((1..30).map(later).chain([slow])), faults))
+    };
+    assert_eq!(judge(A.size, 13_000, &[]), [Rule::NoWriteStarves]);
+    assert_eq!(judge(A.size, 7_000, &[]), []);
+    assert_eq!(judge(A.size + 1, 13_000, &[]), [], "smaller writes prove nothing");
+    let slow_link = |server| [during((0, 13), FaultKind::SlowLink, server)];
+    assert_eq!(judge(A.size, 13_000, &slow_link(&[7])), [Rule::NoWriteStarves]);
+    assert_eq!(judge(A.size, 13_000, &slow_link(&[0, 1, 2])), []);
+}
+
 fn during(seconds: (u64, u64), kind: FaultKind, servers: &[u16]) -> Fault {
     let targets: Vec<Host> = servers.iter().copied().map(Server).collect();
     Fault {
