@@ -76,7 +76,7 @@ impl World {
         let sender = SenderConfig {
             transport: self.transport,
             mtu: self.workload.fabric.mtu.into(),
-            rate_limit_bits: self.workload.writer_bound_bits(),
+            rate_limit_bits: self.writer_bound_bits(),
             share_transfers: self.workload.writers.share_transfers,
             seed: self.rng.random(),
         };

@@ -43,6 +43,10 @@ pub struct Hazards {
     /// If there is still no leader well after the faults, an operator restarts the voters and vouches
     /// for their disks. That is needed after two have lost their disks and a third has restarted.
     pub operator: bool,
+    /// Servers are not told the rates of their links, as by default in a deployment.
+    pub untold_servers: bool,
+    /// Nor are writers, so they have no bound unless the workload gives them a limit.
+    pub untold_writers: bool,
 }
 
 /// What hazards have done to one machine.
@@ -65,6 +69,11 @@ pub struct Ailments {
 }
 
 impl World {
+    pub fn writer_bound_bits(&self) -> Option<u64> {
+        let is_told = self.workload.writers.rate_limit_mbit > 0.0 || !self.hazards.untold_writers;
+        self.workload.writer_bound_bits().filter(|_| is_told)
+    }
+
     /// Begins a hazard in place of the fault, if there is one and chance picks it.
     pub fn begin_hazard(&mut self, number: u16, step: &Step) -> bool {
         let (hazards, picked) = (self.hazards, self.hazard_rng.random_bool(0.7));

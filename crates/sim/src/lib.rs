@@ -28,7 +28,7 @@ mod trial;
 mod world;
 
 pub use chunkcast_transfer::Transport;
-pub use draw::{draw, draw_hazards};
+pub use draw::{FIRST_HEAVY_SEED, draw, draw_hazards};
 pub use hazards::Hazards;
 pub use seeds::{Crash, transport_of, try_seed, try_seeds};
 pub use trial::{CannotRun, run, run_with};

@@ -187,7 +187,7 @@ impl World {
         let link_bits = (self.workload.fabric.server_link_mbit * 1e6) as u64;
         let config = ServerConfig {
             socket_bytes: self.processors.socket_bytes(),
-            link_bits: (link_bits > 0).then_some(link_bits),
+            link_bits: (link_bits > 0 && !self.hazards.untold_servers).then_some(link_bits),
             ..ServerConfig::new(at, SimulatedAdmin.verifier(CLUSTER), self.rng.random())
         };
         let map = seed_map(&self.workload);

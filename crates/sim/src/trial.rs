@@ -1,8 +1,9 @@
 //! One run from start to end: boot, load and faults, healing, and the report.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_check::{History, Peak};
+use chunkcast_check::{History, Peak, Room};
 use chunkcast_disk::BLOCK_BYTES;
 use chunkcast_fabric::{FabricConfig, Tally};
 use chunkcast_lab::{Host, Load, Measured, Rebuilds, Report, Sample, Schedule, TICK_NS, Workload};
@@ -10,6 +11,7 @@ use chunkcast_transfer::Transport;
 use chunkcast_wire::{REPLICAS, Time};
 
 use crate::Hazards;
+use crate::process::Program;
 use crate::world::World;
 
 /// A load that may write more than this runs hollow. Real stores keep three copies in memory.
@@ -109,8 +111,10 @@ impl World {
         let mut schedule = Schedule::new(&self.workload);
         let mut rebuilds = Rebuilds::default();
         let mut most_used_bytes = 0;
+        let mut with_room = BTreeMap::new();
         while !self.loads_are_done() {
             most_used_bytes = self.used_bytes().max(most_used_bytes);
+            self.record_room(&mut with_room);
             let rebuilt = self.voters().map(|(_, core)| core.ledger().counters().rebuilt).max();
             rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
             if let Some(healing) = self.voters().find_map(|(_, core)| core.healing()) {
@@ -138,6 +142,26 @@ impl World {
         self.history.faults = schedule.into_faults();
         self.record_hazards();
         measured
+    }
+
+    /// `open` has the place in the history of each server that had room at the last look.
+    fn record_room(&mut self, open: &mut BTreeMap<u16, usize>) {
+        if self.workload.disk_bytes().is_none() {
+            return;
+        }
+        let now = self.elapsed();
+        for server in 0..self.machines.len() as u16 {
+            let process = self.machines[usize::from(server)].server.and_then(|it| self.process(it));
+            let program = process.map(|it| &it.program);
+            if !matches!(program, Some(Program::Server(it)) if it.core.has_room()) {
+                open.remove(&server);
+            } else if let Some(&at) = open.get(&server) {
+                self.history.room[at].to_ns = now;
+            } else {
+                open.insert(server, self.history.room.len());
+                self.history.room.push(Room { server, from_ns: now, to_ns: now });
+            }
+        }
     }
 
     fn loads_are_done(&self) -> bool {
@@ -170,7 +194,7 @@ impl World {
 
     fn measure(&mut self, (log_before, disk_before): ([u64; 3], u64)) -> Measured {
         let counters = self.network.fabric.counters();
-        if let Some(bound_bits_per_s) = self.workload.writer_bound_bits() {
+        if let Some(bound_bits_per_s) = self.writer_bound_bits() {
             self.history.peaks.extend(counters.writers.iter().map(|(&writer, sent)| Peak {
                 host: Host::Writer(writer),
                 bytes: sent.peak_bytes,
