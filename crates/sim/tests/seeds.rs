@@ -378,19 +378,19 @@ fn a_retry_that_is_acknowledged_with_no_living_copy_is_caught() {
     is_caught(Flaw::RetryTrustsSilentHolders, &[Rule::Survives]);
 }
 
-/// Whether the workload keeps every promise, and breaks `rule` once the flaw is in place. The fault
-/// must strike in a short window, which any one seed may miss. Each seed that is tried must be clean.
+/// With each seed, the workload keeps every promise, and breaks `rule` once the flaw is in place.
 fn is_caught_in(workload: &str, transport: Transport, flaw: Flaw, rule: Rule) {
-    let is_caught = (1..=16).any(|seed| {
+    let mut missed = Vec::new();
+    for seed in 1..=4 {
         let workload = Workload::parse(&format!("seed = {seed}{workload}"), &[]).unwrap();
         let violations = || chunkcast_check::check(&run(&workload, transport).unwrap().1);
         assert_eq!(violations(), [], "seed {seed}");
         plant(Some(flaw));
         let planted = violations();
         plant(None);
-        planted.iter().any(|violation| violation.rule == rule)
-    });
-    assert!(is_caught, "no seed broke {rule:?}");
+        missed.extend(planted.iter().all(|violation| violation.rule != rule).then_some(seed));
+    }
+    assert_eq!(missed, [0; 0], "these seeds did not break {rule:?}");
 }
 
 /// Two claims wait for a third. It comes long after one of the two servers has died.
@@ -438,14 +438,19 @@ fn a_writer_that_wakes_does_not_count_the_verdicts_that_waited_for_it() {
     }
 }
 
-/// The server is cut off between its claims and their verdicts, and the reader with it.
+/// Servers are cut off between their claims and the verdicts, each with a reader. The links are long
+/// and the writers several, so that verdicts are nearly always on their way.
 const A_HOLDER_IS_CUT_OFF_UNDER_LOAD: &str = r#"
 duration_s = 4
-cluster = { servers = 7, repair_after_s = 600 }
-fabric.delay_us = 2000
-writers = { count = 1, chunks_per_s = 500, sizes = [[1000, 1]] }
-readers = { count = 1, reads_per_s = 300, pick = "uniform" }
-fault = [{ at_s = 0.3, for_s = 8, kind = "partition", target = "server:6,reader:0" }]"#;
+cluster = { servers = 8, repair_after_s = 600 }
+fabric.delay_us = 10000
+writers = { count = 4, chunks_per_s = 500, sizes = [[1000, 1]] }
+readers = { count = 3, reads_per_s = 900, pick = "uniform" }
+fault = [
+    { at_s = 0.6, for_s = 8, kind = "partition", target = "server:5,reader:0" },
+    { at_s = 0.7, for_s = 8, kind = "partition", target = "server:6,reader:1" },
+    { at_s = 0.8, for_s = 8, kind = "partition", target = "server:7,reader:2" },
+]"#;
 
 #[test]
 fn an_acknowledged_chunk_that_its_holder_cannot_serve_is_caught() {
