@@ -15,7 +15,7 @@ No command can find such servers. The disks that answer are, byte for byte, thos
 - If no voter's table survives and fewer than three servers can remember the lost log, the successor stays shut until `recover --servers COUNT` confirms the count. `--yes` does not do that.
 - Otherwise the question before the recovery gives the count, and `--servers` checks it if it is given.
 - The runbook lists a new server in the cluster file before it starts.
-- A server that reports late names the servers that it knows and the successor does not, and the log waits for those too, as for any that registers.
+- A server that reports late names the servers that it knows and the successor does not, and its report [counts only once](bug-lies-to-a-successor.md) they have registered or the operator has named them.
 
 ## Cost
 

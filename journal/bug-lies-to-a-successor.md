@@ -1,29 +1,41 @@
-# What one server's key can do to a `recover` (in part open)
+# What one server's key can do to a `recover`
 
 ## How it showed
 
 By reading, and then in tests. Each needs a stolen key that is in use while an operator runs `recover`.
 
-1. The liar describes a map with the highest version, which has a group under each of the 65,536 names. The founder's voter then looks for a free name for ever.
-2. The liar names servers that do not exist. The new log waits for each until it is declared lost, and keeps it in its map. Nothing but the range of the numbers bounds them.
-3. The liar reports other bytes for an ID that no surviving voter has a record of. If it is first, the log adopts them and readers get them. The true copies stay on their disks, as unexplained.
+1. The liar describes a map with the highest version. The successor took its groups, drains, racks, seats and `outlived` set. Too many groups stopped the founder's voter, drains stopped all writes,
+   and a false `outlived` set undid retirements, or let a void one delete chunks.
+2. The liar names servers that do not exist, in that map or in its report. The new log waited for each until it was declared lost, and kept it in its map.
+3. The liar reports other bytes for an ID that no surviving voter has a record of. If it was first, the log adopted them and readers got them.
 
 ## Cause
 
-A successor learns from single servers, because any one may be the last that knows of a server or has a chunk.
+A successor learns from single servers, because any one may be the last that knows of a server or has a chunk. It believed the first, or the one with the highest version.
 
 ## Fix
 
-The first is fixed: the new log plans its groups afresh.
+1. The new log plans its groups afresh. Each other fact is the newest that a voter or two servers give (`recover/accounts.rs`). One server's word that another was outlived still counts, since doubting it
+   could delete chunks, unless that other answers from the same log and denies it.
+2. A server enters the map if it answers, or if the cluster file, `--lost`, a voter or two servers name it. The log takes no report from a server that names any other, so it stays shut, and `recover` says who names whom.
+3. A record that rests on one server is shown to nobody until every server in touch has reported its marked copies (`ledger/witnesses.rs`). A second with the same bytes settles it at once. If a second has other bytes,
+   one of the two lies, so a third decides. With no third the ID is `unavailable`, and both copies stay. `recover` lists it as having no copy, and `ls` with size 0.
+   `recover --force --lost` with the liar stopped brings it back. Do not `discard` before that.
 
-The others are open, and nothing was built for them. Asking for a second witness would lose the very chunks and servers that `recover` is for. Two honest reports could overrule the liar's, but only after readers
-have had its bytes. Telling the last witness from a liar needs maps and placements that the old log has signed.
+None of this needs a signature, so it holds for old folders and after new keys too.
+
+## What stays open
+
+The liar's bytes still take an ID if no honest server in touch has a marked copy: all that have one are off or cut off, or the write was never acknowledged. Such a lie looks exactly like a last copy,
+which must be readable while other servers are off (`unknown_ids_wait_for_three_unheard_servers_and_a_late_server_is_adopted`).
 
 ## Cost
 
-No format changed. After `recover`, servers leave their multicast groups and join the new ones. Speed was not measured.
+The ledger has format 6, so that a successor from before this rule replays as it ran. A chunk with one copy left is `unavailable` until the servers in touch have reported. If only one server knows of another that is off,
+nothing is healed until that starts, or the operator lists it or declares it lost. A drain that only one server has heard of is forgotten. After `recover`, servers join new multicast groups. Speed was not measured.
 
 ## Test
 
-`a_server_that_lies_to_recover_does_not_use_up_the_names_of_groups` in `crates/cli/tests/hostile`. Expected to fail: `a_server_that_lies_to_recover_adds_no_servers` beside it, and
-`one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers` in `crates/placement`.
+On real processes, in `crates/cli/tests/hostile`: `made_up_copies_take_no_id_in_a_successor`, `a_server_that_one_report_alone_names_stays_out_of_the_map_and_keeps_the_log_shut` and the three `a_server_that_lies_to_recover_…`.
+`one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers` and those after it in `crates/placement`, and the tests of `accounts.rs`.
+Expected to fail: `one_servers_key_cannot_change_the_bytes_of_a_chunk_whose_holders_are_off`.

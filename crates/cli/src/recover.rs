@@ -3,6 +3,7 @@
 //! The command keeps no state. Each step can be repeated, so after any interruption it is simply run
 //! again: it carries on with a successor that has a leader, and otherwise makes another.
 
+mod accounts;
 mod archives;
 mod census;
 mod loss;
@@ -25,7 +26,7 @@ use self::loss::Loss;
 use crate::connection::{Connection, run_tasks, seconds};
 use crate::deleting::confirm;
 use crate::exit::bad_input;
-use crate::status::custody::awaited;
+use crate::status::custody::{awaited, names};
 use crate::{lost_files, output};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -66,7 +67,8 @@ pub struct Recover {
 impl Recover {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let seed = connection.file()?.seed_map();
-        let census = Census::take(&connection.connect(self.timeout)?, seed)?;
+        let mut census = Census::take(&connection.connect(self.timeout)?, seed)?;
+        self.lost.iter().for_each(|loss| census.confirm(loss.server));
         self.lost.iter().try_for_each(|loss| loss.check(&census))?;
         self.check_count(&census)?;
         let client = connection.connect(self.timeout)?;
@@ -110,8 +112,14 @@ impl Recover {
         in_steps(&disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
         self.servers.map(|_| RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
-        let mut last_busy = Instant::now();
+        let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
         let status = await_status(&client, founding, |status| {
+            if asked_at.elapsed() >= PROGRESS_EVERY {
+                asked_at = Instant::now();
+                if only_strangers_are_awaited(&client, status) {
+                    return Ok(());
+                }
+            }
             progress(status).inspect_err(|_| last_busy = Instant::now())?;
             let awaited = awaited_but_not_up(status);
             if awaited.is_empty() {
@@ -183,12 +191,12 @@ impl Recover {
         map.count_is_in_doubt |= self.may_lack_servers(census);
         map.warrants.push(client.warrant(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
-        let addr = census.servers[&founder].addr;
+        let addr = census.servers[&founder].location.addr;
         run_tasks(switch(client, addr, &map, from_table, self.timeout)).context(founder)?;
         await_founder(client, &map, founder)?;
         let switched = census::ask_each(census.servers.iter(), |(&server, described)| {
             let (client, map, addr, timeout) =
-                (client.clone(), map.clone(), described.addr, self.timeout);
+                (client.clone(), map.clone(), described.location.addr, self.timeout);
             async move { switch(&client, addr, &map, false, timeout).await.ok().map(|()| server) }
         });
         Ok((founding, switched.into_iter().flatten().collect()))
@@ -291,6 +299,25 @@ fn awaited_but_not_up(status: &ClusterStatus) -> Vec<ServerId> {
         }
         _ => Vec::new(),
     }
+}
+
+/// The log takes no report from a server that knows of others which the log does not. Says so if
+/// that is true of all that are still reporting.
+fn only_strangers_are_awaited(client: &Client, status: &ClusterStatus) -> bool {
+    let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
+    let held_up = Census::held_up(client, status, reporting);
+    if held_up.is_empty() || held_up.len() < reporting.len() {
+        return false;
+    }
+    for (server, strangers) in held_up {
+        output::note(format_args!(
+            "{server} knows of {}, and the new log does not. If they exist, start them or list them \
+             in the cluster file; if they are gone, name them in --lost. If they never existed, \
+             {server} lies: stop it, and name it in --lost. Then repeat this.",
+            names(&strangers)
+        ));
+    }
+    true
 }
 
 fn awaiting(status: &ClusterStatus) -> String {

@@ -18,13 +18,27 @@ pub struct Entry {
     pub digest: Digest,
     pub size: u32,
     pub placement: Placement,
-    /// Bit `i` is set while holder `i` says that its copy is damaged.
+    /// Bit `i` is set while holder `i` says that its copy is damaged. The two highest bits are the
+    /// [`Testimony`].
     pub(crate) damaged: u8,
     /// Set by [`RecordStore`](crate::RecordStore), and never read by the rule. In a row it follows
     /// the other fields if there is one, so rows from before times were kept are still valid.
     #[serde(skip)]
     pub committed_at: Option<CommitTime>,
 }
+
+/// On whose word a record names its bytes. Only a successor log makes records on less than enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Testimony {
+    Enough = 0,
+    /// On that of its first holder alone.
+    Lone = 1,
+    /// Its first two holders have reported different bytes, and it names neither's.
+    Disputed = 2,
+}
+
+const TESTIMONY_SHIFT: u32 = 6;
+const DAMAGE_BITS: u8 = (1 << TESTIMONY_SHIFT) - 1;
 
 /// How far one holder's copy can be counted on, from worst to best. The worst is replaced first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +71,22 @@ impl Entry {
     pub fn record(&self, id: ChunkId) -> Record {
         let chunk = Chunk { id, digest: self.digest, size: self.size };
         Record { chunk, placement: self.placement, committed_at: self.committed_at }
+    }
+
+    pub(crate) fn has_damage(&self) -> bool {
+        self.damaged & DAMAGE_BITS != 0
+    }
+
+    pub(crate) fn testimony(&self) -> Testimony {
+        match self.damaged >> TESTIMONY_SHIFT {
+            0 => Testimony::Enough,
+            1 => Testimony::Lone,
+            _ => Testimony::Disputed,
+        }
+    }
+
+    pub(crate) fn with_testimony(self, testimony: Testimony) -> Entry {
+        Entry { damaged: self.damaged & DAMAGE_BITS | (testimony as u8) << TESTIMONY_SHIFT, ..self }
     }
 
     /// Judged from the map each time, so that a fence rewrites no record.
@@ -96,6 +126,8 @@ pub trait Records {
     fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()>;
     /// Replaces an entry by one of the same size.
     fn update(&mut self, id: ChunkId, entry: Entry);
+    /// Replaces an entry of `old_size` by one of any size.
+    fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()>;
     /// How much retiring this would remove. It takes no longer for a large run.
     fn totals(&self, target: &Retirable) -> io::Result<Totals>;
     /// Removes the entries of what is about to be retired, and returns their totals. Listings lose
@@ -167,6 +199,11 @@ impl Records for MemoryRecords {
 
     fn update(&mut self, id: ChunkId, entry: Entry) {
         assert!(self.entries.insert(id, entry).is_some(), "only a committed ID is updated");
+    }
+
+    fn replace(&mut self, id: ChunkId, _old_size: u32, entry: Entry) -> io::Result<()> {
+        self.update(id, entry);
+        Ok(())
     }
 
     fn totals(&self, target: &Retirable) -> io::Result<Totals> {

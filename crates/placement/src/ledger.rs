@@ -6,6 +6,7 @@ mod opening;
 mod recovery;
 mod retiring;
 mod suspected;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -70,6 +71,8 @@ pub struct Ledger {
     opening: Option<Opening>,
     history: History,
     suspected: Suspected,
+    /// False in a successor from before that rule, which applies its entries as it did then.
+    counts_witnesses: bool,
 }
 
 impl Ledger {
@@ -92,6 +95,7 @@ impl Ledger {
             opening: None,
             history: History::default(),
             suspected: Suspected::default(),
+            counts_witnesses: false,
         }
     }
 
@@ -114,6 +118,7 @@ impl Ledger {
             opening: None,
             history: History::default(),
             suspected: Suspected::default(),
+            counts_witnesses: false,
         }
     }
 
@@ -135,6 +140,7 @@ impl Ledger {
             opening: None,
             history: History::default(),
             suspected: Suspected::default(),
+            counts_witnesses: false,
         }
     }
 
@@ -400,8 +406,7 @@ impl Ledger {
             }
             let committed = if contested { None } else { records.get(&id)? };
             let outcome = match (committed, kind) {
-                (Some(entry), _) if (entry.digest, entry.size) != content => Outcome::Conflict,
-                (Some(entry), _) => self.revise(id, entry, holder, kind, records, notices),
+                (Some(entry), _) => self.weigh((id, entry), claim, kind, records, notices)?,
                 (None, ClaimKind::Inherited { .. }) => {
                     self.adopt(id, claim, kind, records, notices)?
                 }
@@ -444,7 +449,7 @@ impl Ledger {
         let held = records.get(&chunk.id)?.filter(|entry| {
             (entry.digest, entry.size) == (chunk.digest, chunk.size)
                 && entry.placement.holders.contains(&claimant)
-                && entry.damaged == 0
+                && !entry.has_damage()
         });
         Ok(held.map_or(Outcome::Pending, |entry| Outcome::Holder {
             placement: self.current_placement(entry.placement),

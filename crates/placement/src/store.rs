@@ -30,7 +30,9 @@ const LEDGER_KEY: &[u8] = &[0];
 /// No ID sorts before this.
 const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 5;
+const FORMAT_VERSION: u8 = 6;
+/// Its ledger lacks the last field, which is false.
+const FORMAT_5: u8 = 5;
 
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
@@ -89,6 +91,9 @@ impl RecordStore {
         let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
         match row.split_first() {
             Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map(Some).map_err(damaged),
+            Some((&FORMAT_5, old)) => {
+                codec::decode(&[old, &codec::encode(&false)].concat()).map(Some).map_err(damaged)
+            }
             Some((&format4::VERSION, old)) => {
                 codec::decode(old).map(Ledger::from_format4).map(Some).map_err(damaged)
             }
@@ -319,6 +324,17 @@ impl Records for RecordStore {
 
     fn update(&mut self, id: ChunkId, entry: Entry) {
         self.fresh.put(id, entry);
+    }
+
+    fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()> {
+        if old_size != entry.size {
+            self.change_totals(id.as_str(), |totals| {
+                *totals += Totals::of_chunk(entry.size);
+                *totals -= Totals::of_chunk(old_size);
+            })?;
+        }
+        self.update(id, entry);
+        Ok(())
     }
 
     fn totals(&self, target: &Retirable) -> io::Result<Totals> {

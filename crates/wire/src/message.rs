@@ -89,7 +89,8 @@ pub enum Message {
     Reported {
         session: Session,
         complete: bool,
-        /// Servers that it knew of before, and that the successor's map lacks.
+        /// Servers that it knew of before, and that the successor's map lacks. The report is not
+        /// taken while there are any.
         strangers: Vec<Location>,
     },
     /// The log has committed the end of the server's report.

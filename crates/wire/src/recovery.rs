@@ -16,7 +16,7 @@ const WIDE_COUNTER_BITS: u32 = 48;
 
 /// The most servers that one [`RecoveryStep`] names, so that it fits in an entry of the log.
 pub const MAX_STEP_SERVERS: usize = 2048;
-/// The most servers that one report introduces. Each makes the voters plan the groups again.
+/// The most servers that one report names as missing from the map.
 pub const MAX_STRANGERS: usize = 16;
 
 /// A successor cannot know how far the counters of the log before it had come, because the disks

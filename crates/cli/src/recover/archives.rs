@@ -43,7 +43,11 @@ impl Archive {
 pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
     let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
     let archives = servers.flat_map(|(&server, described)| {
-        described.disks.iter().map(move |&disk| Archive { server, addr: described.addr, disk })
+        described.disks.iter().map(move |&disk| Archive {
+            server,
+            addr: described.location.addr,
+            disk,
+        })
     });
     let measured = ask_each(archives, |archive| {
         let end = archive.read(client.clone(), u64::MAX);

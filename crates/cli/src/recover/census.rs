@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Client, Error, ServerId};
+use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
-    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, RecoveryReply, Reply, Trust,
+    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, Member, RecoveryReply, Reply,
+    Trust,
 };
 use tokio::task::JoinSet;
 
+use super::accounts::{self, Account, age};
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
 use crate::output;
@@ -19,14 +21,16 @@ const MAX_ASKED_AT_ONCE: usize = 512;
 pub struct Census {
     /// The newest log that any server belongs to.
     pub founding: Founding,
-    /// The newest map, with every server that the cluster file or any other map knows.
+    /// What the cluster file, a voter or two servers say, with every server that answers.
     pub map: ClusterMap,
+    /// The further servers that one server alone names, and that one. They may be made up.
+    pub rumoured: BTreeMap<ServerId, (Location, ServerId)>,
     /// Those that answered.
     pub servers: BTreeMap<ServerId, Server>,
 }
 
 pub struct Server {
-    pub addr: Addr,
+    pub location: Location,
     pub disks: Vec<DiskNumber>,
     map: MapUpdate,
     /// The log of its voter, if it runs one, and how far that has applied it.
@@ -84,18 +88,18 @@ async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerI
         return Ok(None);
     };
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
-    Ok(Some((at.server, Server { addr: at.addr, disks, map, voter })))
+    Ok(Some((at.server, Server { location: at, disks, map, voter })))
 }
 
 impl Census {
     /// Asks the servers of the cluster file, then those that their maps add, and so on.
     pub fn take(client: &Client, seed: ClusterMap) -> Result<Census> {
-        let (mut members, mut servers) = (seed.members.clone(), BTreeMap::<_, Server>::new());
+        let mut servers = BTreeMap::<_, Server>::new();
         let mut asked = BTreeSet::new();
         loop {
             // The newest map may be a liar's, so a silent server is tried at each of its addresses.
             let in_maps = servers.values().flat_map(|server| &server.map.members);
-            let locations = members.values().chain(in_maps).map(|member| member.location);
+            let locations = seed.members.values().chain(in_maps).map(|member| member.location);
             let locations = locations.filter(|at| !servers.contains_key(&at.server));
             let new: Vec<_> = locations.filter(|at| asked.insert((at.server, at.addr))).collect();
             if new.is_empty() {
@@ -104,19 +108,16 @@ impl Census {
             for answer in ask_each(new.into_iter(), |at| describe_server(client.clone(), at)) {
                 servers.extend(answer?);
             }
-            let mut maps: Vec<_> = servers.values().map(|server| &server.map).collect();
-            maps.sort_by_key(|map| age(map));
-            let oldest_first = maps.iter().flat_map(|map| &map.members);
-            members.extend(oldest_first.map(|member| (member.location.server, *member)));
         }
 
-        for (id, server) in &servers {
-            members.entry(*id).and_modify(|member| member.location.addr = server.addr);
+        // One that answers has shown its certificate.
+        let mut known = seed.clone();
+        for (&id, server) in &servers {
+            known.members.entry(id).or_insert(Member::unregistered(server.location));
         }
         discount_lone_claims(&mut servers, &client.trust(&seed), &seed);
 
-        let newest = servers.values().map(|server| &server.map).max_by_key(|map| age(map));
-        let Some((newest, founding)) = newest.and_then(|map| Some((map, map.founding?))) else {
+        let Some(founding) = servers.values().filter_map(|it| it.map.founding).max() else {
             return Err(Error::Unavailable)
                 .context("no server that has ever belonged to a log answers; start them first");
         };
@@ -129,11 +130,43 @@ impl Census {
                 describe_lineages(&servers)
             )));
         }
-        let mut map = seed;
-        map.apply(newest.clone());
-        // The new log plans its own groups. A liar's could leave it no name for one.
-        let map = ClusterMap { members, groups: BTreeMap::new(), ..map };
-        Ok(Census { founding, map, servers })
+        let accounts = servers.iter().map(|(&by, it)| Account {
+            by,
+            is_voter: it.voter.is_some(),
+            map: &it.map,
+        });
+        let (mut map, rumoured) = accounts::merge(known, &Vec::from_iter(accounts));
+        map.founding = Some(founding);
+        for (id, server) in &servers {
+            map.members.entry(*id).and_modify(|it| it.location.addr = server.location.addr);
+        }
+        Ok(Census { founding, map, rumoured, servers })
+    }
+
+    /// The operator has named this server, so it exists or did.
+    pub fn confirm(&mut self, server: ServerId) {
+        let named = self.rumoured.remove(&server);
+        self.map.members.extend(named.map(|(at, _)| (server, Member::unregistered(at))));
+    }
+
+    /// Those of `reporting` that name servers which `status` lacks, each with those servers.
+    pub fn held_up(
+        client: &Client,
+        status: &ClusterStatus,
+        reporting: &[ServerId],
+    ) -> BTreeMap<ServerId, Vec<ServerId>> {
+        let members = status.servers.iter().map(|it| it.member.location);
+        let listed = BTreeSet::from_iter(members.clone().map(|at| at.server));
+        let answers = ask_each(members.filter(|at| reporting.contains(&at.server)), |at| {
+            let client = client.clone();
+            async move { (at.server, describe(&client, at.server, at.addr).await) }
+        });
+        let strangers = answers.into_iter().filter_map(|(server, answer)| {
+            let RecoveryReply::Server { map, .. } = answer.ok()?? else { return None };
+            let named = map.members.iter().map(|it| it.location.server);
+            Some((server, Vec::from_iter(named.filter(|it| !listed.contains(it)))))
+        });
+        strangers.filter(|(_, strangers)| !strangers.is_empty()).collect()
     }
 
     pub fn any_still_answers(&self, client: &Client, servers: &[ServerId]) -> bool {
@@ -149,10 +182,10 @@ impl Census {
     /// may have been taking drains and new servers all the while.
     pub fn map_as_of_now(&self, client: &Client, server: ServerId) -> Result<ClusterMap> {
         let mut map = self.map.clone();
-        let reply = run_tasks(describe(client, server, self.servers[&server].addr))?;
+        let reply = run_tasks(describe(client, server, self.servers[&server].location.addr))?;
         if let Some(RecoveryReply::Server { map: newer, .. }) = reply
             && newer.founding == map.founding
-            && newer.version > map.version
+            && age(&newer) > age(&self.servers[&server].map)
         {
             map.members.extend(newer.members.iter().map(|it| (it.location.server, *it)));
         }
@@ -212,10 +245,6 @@ fn discount_lone_claims(
         output::note(format_args!("{id} names a log that no admin has signed for; it is left out"));
         servers.remove(&id);
     }
-}
-
-fn age(map: &MapUpdate) -> (Option<Founding>, u64) {
-    (map.founding, map.version)
 }
 
 fn describe_lineages(servers: &BTreeMap<ServerId, Server>) -> String {

@@ -19,7 +19,7 @@ pub fn missing_disks(status: &CustodyStatus) -> Vec<String> {
     disks.map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
 }
 
-fn names(servers: &[ServerId]) -> String {
+pub fn names(servers: &[ServerId]) -> String {
     let shown = output::list(servers.iter().take(NAMES_SHOWN_MAX));
     match servers.len().saturating_sub(NAMES_SHOWN_MAX) {
         0 => shown,
@@ -41,7 +41,10 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     let recovery = unfinished_recovery(status)?;
     let mut reasons = Vec::new();
     if !recovery.reporting.is_empty() {
-        reasons.push(format!("{} have not finished reporting", names(&recovery.reporting)));
+        reasons.push(format!(
+            "{} have not finished reporting; `chunkcast recover` follows them",
+            names(&recovery.reporting)
+        ));
     }
     if !recovery.unheard.is_empty() {
         reasons.push(format!(

@@ -1,5 +1,9 @@
 //! A server with no seat announces a successor log that no admin has ordered.
 
+use std::sync::Arc;
+
+use chunkcast_store::{Job, Store, StoreConfig};
+
 use super::*;
 
 const THIEF: ServerId = ServerId(5);
@@ -180,14 +184,72 @@ fn a_server_that_lies_to_recover_does_not_use_up_the_names_of_groups() {
     }));
 }
 
-// Known issue: a server that only one other remembers may be real, and have a chunk's last copy.
 #[test]
-#[should_panic(expected = "the new log waits for a server that does not exist")]
 fn a_server_that_lies_to_recover_adds_no_servers() {
-    let (_cluster, complaint) = lie_to_recover(0, |map| {
+    let (cluster, complaint) = lie_to_recover(0, |map| {
+        map.members.iter_mut().for_each(|member| member.draining = true);
         let location = Location { server: ServerId(999), ..map.members[0].location };
         map.members.push(Member::unregistered(location));
     });
     let is_awaited = complaint.contains("server:999");
     assert!(!is_awaited, "the new log waits for a server that does not exist");
+    // With every server draining, nothing could be written.
+    finish_recovery((cluster, complaint));
+}
+
+/// Stops all servers, empties the voters' folders, and starts them again with the thief's disk changed.
+fn lose_the_log(cluster: &mut Cluster, tamper: impl FnOnce(&Store)) {
+    cluster.stop(0);
+    let data = |server: u16| cluster.room.path().join(format!("data/server-{server}"));
+    (0..5).for_each(|server| fs::remove_dir_all(data(server).join("voter")).unwrap());
+    let disk = chunkcast_disk::RealDisk::open(data(THIEF.0).join("chunks")).unwrap();
+    tamper(&Store::open(Arc::new(disk), StoreConfig::new(cluster.file.id, THIEF)).unwrap().0);
+    cluster.start(6);
+}
+
+/// The thief's disk has a marked, made-up copy under each ID, in place of any true one.
+#[test]
+fn made_up_copies_take_no_id_in_a_successor() {
+    let mut cluster = Cluster::found(6);
+    let ids = Vec::from_iter((0..FRAMES).map(|n| format!("run/{n}")));
+    ids.iter().for_each(|id| assert!(within(60, || cluster.put(id, id.as_bytes()).is_ok())));
+    lose_the_log(&mut cluster, |store| {
+        let holders = [5, 0, 1].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        for id in &ids {
+            let chunk = |bytes| Chunk::of(id.parse().unwrap(), bytes).unwrap();
+            let record = Record::new(chunk(b"false"), Placement { generation: 1, holders });
+            let keep = Job::keep(chunk(b"false"), "false".into());
+            for job in [Job::Free(chunk(id.as_bytes())), keep, Job::Note(record)] {
+                store.run(vec![job]).remove(0).unwrap();
+            }
+        }
+    });
+    assert!(within(120, || outcome(cluster.run("recover --yes")).is_ok()));
+    for id in ids {
+        let read = outcome(cluster.run(&format!("get {id} --timeout 60"))).unwrap();
+        assert_eq!(String::from_utf8_lossy(&read), id);
+    }
+}
+
+/// Only the thief's saved map names server 999, which is just what the last server to know of a
+/// real one would show.
+#[test]
+fn a_server_that_one_report_alone_names_stays_out_of_the_map_and_keeps_the_log_shut() {
+    let mut cluster = Cluster::found(6);
+    cluster.stop(THIEF.0.into());
+    let path = |name: &str| cluster.room.path().join(name);
+    let listed = "\n[[servers]]\nid = 999\nrack = 9\naddress = \"127.0.0.1:9\"\n";
+    fs::write(path("own.toml"), fs::read_to_string(path("cluster.toml")).unwrap() + listed)
+        .unwrap();
+    let config = fs::read_to_string(path("server-5.toml")).unwrap();
+    fs::write(path("server-5.toml"), config.replace("cluster.toml", "own.toml")).unwrap();
+    cluster.start_one(THIEF.0);
+    assert!(within(60, || cluster.health() == "healthy"));
+
+    let said = String::from_utf8(cluster.run("recover --yes --force").stderr).unwrap();
+    assert!(said.contains("server:5 knows of server:999"), "{said}");
+    let status = String::from_utf8(cluster.run("status --json").stdout).unwrap();
+    assert!(!status.contains("server:999") && cluster.health() == "recovering", "{status}");
+    assert!(within(60, || outcome(cluster.run("recover --yes --lost server:999")).is_ok()));
+    assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
 }

@@ -96,12 +96,14 @@ impl Cluster {
 
     /// Starts the servers below `count`.
     fn start(&mut self, count: u16) {
-        for n in 0..count {
-            let log = self.room.path().join(format!("server-{n}.log"));
-            let log = fs::File::options().create(true).append(true).open(log).unwrap();
-            let mut server = command(self.room.path(), &format!("server server-{n}.toml"));
-            self.servers.push(server.stderr(log).spawn().unwrap());
-        }
+        (0..count).for_each(|n| self.start_one(n));
+    }
+
+    fn start_one(&mut self, n: u16) {
+        let log = self.room.path().join(format!("server-{n}.log"));
+        let log = fs::File::options().create(true).append(true).open(log).unwrap();
+        let mut server = command(self.room.path(), &format!("server server-{n}.toml"));
+        self.servers.push(server.stderr(log).spawn().unwrap());
     }
 
     /// Stops the servers from `first` on.

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use chunkcast_wire::{
-    ChunkId, ClaimKind, ClusterMap, DiskState, Founding, Holder, Location, MAX_DISKS, Member,
-    Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep, Registration,
-    Retirable, ServerId, VOTERS,
+    ChunkId, ClaimKind, ClusterMap, Digest, DiskState, Founding, Holder, Location, MAX_DISKS,
+    Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
+    Registration, Retirable, ServerId, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ use super::custody::Custody;
 use super::opening::Opening;
 use super::{Counters, Ledger, tell};
 use crate::account::Account;
+use crate::entry::Testimony;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records, oldest_in_feed};
 
@@ -97,6 +98,7 @@ impl Ledger {
             ever_flagged: true,
             custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
             opening: Some(opening),
+            counts_witnesses: true,
             ..Ledger::found(seed)
         };
         // Servers have the seed as version 1, and the groups may just have been planned anew.
@@ -124,6 +126,13 @@ impl Ledger {
 
     pub fn allows_healing(&self) -> bool {
         !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
+    }
+
+    /// Whether a server that is in touch may yet report a marked copy to this shut successor.
+    pub(super) fn awaits_witnesses(&self) -> bool {
+        let awaits =
+            |it: &Recovery| it.stage < RecoveryStage::AdoptingUnmarked && !it.allows_healing();
+        self.custody.recovery.as_ref().is_some_and(awaits)
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
@@ -399,26 +408,48 @@ impl Ledger {
         if marked.is_none() && recovery.stage < RecoveryStage::AdoptingUnmarked {
             return Ok(Outcome::Pending);
         }
-        // A record always names three servers. With no incarnation a place counts as lost, and
-        // goes to its own server when that reports, or else to a rebuilt copy.
+        let testimony = if self.counts_witnesses { Testimony::Lone } else { Testimony::Enough };
+        let Some(entry) = self.reported_entry(claim, kind, testimony) else {
+            return Ok(Outcome::Pending);
+        };
+        // Only a server that returns late can meet the claims of a new write. That is repeated.
+        let overtaken = self.pending.take_id(&id);
+        notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
+        self.insert(id.clone(), entry, records)?;
+        Ok(self.revise(id, entry, claim.holder, kind, records, notices))
+    }
+
+    pub(super) fn reported_entry(
+        &self,
+        claim: PendingClaim,
+        kind: ClaimKind,
+        testimony: Testimony,
+    ) -> Option<Entry> {
+        let marked = if let ClaimKind::Inherited { marked, .. } = kind { marked } else { None };
         let likely = [claim.holder.server].into_iter().chain(marked.into_iter().flatten());
+        self.first_entry(claim.content, likely, testimony)
+    }
+
+    /// A record always names three servers. With no incarnation a place counts as lost, and goes to
+    /// its own server when that reports, or else to a rebuilt copy.
+    pub(super) fn first_entry(
+        &self,
+        (digest, size): (Digest, u32),
+        likely: impl IntoIterator<Item = ServerId>,
+        testimony: Testimony,
+    ) -> Option<Entry> {
         let mut holders: Vec<Holder> = Vec::new();
-        for server in likely.chain(self.map().members.keys().copied()) {
+        for server in likely.into_iter().chain(self.map().members.keys().copied()) {
             if holders.len() == REPLICAS {
                 break;
             } else if holders.iter().all(|holder| holder.server != server) {
                 holders.push(Holder { server, incarnation: 0 });
             }
         }
-        let Ok(holders) = holders.try_into() else { return Ok(Outcome::Pending) };
-        // Only a server that returns late can meet the claims of a new write. That is repeated.
-        let overtaken = self.pending.take_id(&id);
-        notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
-        let (digest, size) = claim.content;
-        let placement = Placement { generation: self.first_generation(), holders };
+        let (generation, holders) = (self.first_generation(), holders.try_into().ok()?);
+        let placement = Placement { generation, holders };
         let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
-        self.insert(id.clone(), entry, records)?;
-        Ok(self.revise(id, entry, claim.holder, kind, records, notices))
+        Some(entry.with_testimony(testimony))
     }
 }
 

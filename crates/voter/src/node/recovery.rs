@@ -3,8 +3,8 @@
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Location, MAX_PAGE_RETIREMENTS, MAX_STRANGERS, Message, NetOut, RecoveryReply, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session, StreamId, Time,
+    Location, MAX_PAGE_RETIREMENTS, Message, NetOut, RecoveryReply, RecoveryRequest, RecoveryStep,
+    Refusal, Reply, Request, Retirement, ServerId, Session, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -82,18 +82,20 @@ impl VoterCore {
         &mut self,
         (server, session): (ServerId, Session),
         complete: bool,
-        mut strangers: Vec<Location>,
+        strangers: Vec<Location>,
         net: &mut NetOut,
     ) {
         let ledger = &self.machine.ledger;
         if ledger.session(server).0 != session {
             return;
         }
-        strangers.truncate(MAX_STRANGERS);
-        let introduction = RecoveryStep::Introduce(strangers);
-        if ledger.owes_report(server) && !ledger.has_taken_step(&introduction) {
-            self.intake.push(&Command::Recover(introduction));
-        } else if ledger.lacks_report(server, complete) {
+        // They may have a chunk's last copy, or be made up. So the report waits until they register
+        // or an admin introduces them.
+        if ledger.owes_report(server) && !ledger.has_taken_step(&RecoveryStep::Introduce(strangers))
+        {
+            return;
+        }
+        if ledger.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !ledger.owes_report(server) {
             self.guests.tell(server, Message::ReportTaken, net);

@@ -41,7 +41,12 @@ impl Log {
             log.register(server);
             log.claim(server, "old/1", b"old", ClaimKind::Holds);
         }
-        let founding = Founding::first(1).successor(nonce).unwrap();
+        log.succeed(nonce, heard)
+    }
+
+    fn succeed(self, nonce: u16, heard: std::ops::Range<u16>) -> Log {
+        let mut log = self;
+        let founding = log.ledger.founding().unwrap().successor(nonce).unwrap();
         let seed = log.ledger.map().clone().for_successor(founding, ServerId(0));
         log.ledger = log.ledger.into_successor(seed, &mut log.records);
         log.register(0);
@@ -61,6 +66,12 @@ impl Log {
 
     fn status(&self) -> RecoveryStatus {
         self.ledger.custody_status().recovery.unwrap()
+    }
+
+    /// Whether the record that clients are given is of these bytes, if they are given one.
+    fn shows(&mut self, id: &str, bytes: &[u8]) -> Option<bool> {
+        let entry = Records::get(&mut self.records, &id.parse().unwrap()).unwrap()?;
+        (!self.ledger.is_unsettled(&entry)).then(|| entry.digest == Digest::of(bytes))
     }
 
     fn is_shut(&mut self) -> bool {
@@ -342,12 +353,73 @@ fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {
     assert!(!matches!(outcome, Outcome::Holder { .. }), "a rival took the ID");
 }
 
-// Known issue: a successor takes one server's word for a chunk, since that may be its last copy.
 #[test]
-#[should_panic(expected = "the true copies are turned away")]
 fn one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers() {
+    for honest in [&[0, 1][..], &[0, 1, 2]] {
+        for liars_turn in 0..=honest.len() {
+            let mut log = Log::successor(0..SERVERS);
+            for (turn, &server) in honest.iter().enumerate() {
+                if turn >= liars_turn {
+                    log.claim(7, "run/1", b"made up", MARKED);
+                }
+                assert!(log.shows("run/1", b"frame") != Some(false), "readers get made-up bytes");
+                log.claim(server, "run/1", b"frame", MARKED);
+            }
+            assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
+            assert_eq!(log.shows("run/1", b"frame"), Some(true), "the true copies are turned away");
+            assert_eq!(log.ledger.counters().bytes, 3 + 5);
+        }
+    }
+}
+
+#[test]
+fn a_liar_gets_no_second_witness_by_writing_its_bytes_to_others() {
     let mut log = Log::successor(0..SERVERS);
     log.claim(7, "run/1", b"made up", MARKED);
-    let outcomes = [0, 1, 2].map(|server| log.claim(server, "run/1", b"frame", MARKED));
-    assert!(outcomes != [Outcome::Conflict; 3], "the true copies are turned away");
+    assert_eq!(log.claim(5, "run/1", b"made up", ClaimKind::Holds), Outcome::Expired);
+    assert_eq!(log.claim(6, "run/1", b"made up", UNMARKED), Outcome::Pending);
+    assert_eq!(log.claim(2, "run/1", b"frame", UNMARKED), Outcome::Pending, "it must stay");
+    assert_eq!(log.shows("run/1", b"made up"), None);
+}
+
+#[test]
+fn a_last_copy_is_shown_once_those_in_touch_have_reported_and_no_latecomer_changes_it() {
+    let mut log = Log::successor(0..SERVERS - 1);
+    log.claim(0, "run/1", b"frame", MARKED);
+    log.report(0..SERVERS - 1, true);
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
+    log.register(7);
+    assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+}
+
+#[test]
+fn a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar() {
+    let mut log = Log::successor(0..SERVERS);
+    for _ in 0..2 {
+        log.claim(7, "run/1", b"made up", MARKED);
+        assert_eq!(log.claim(0, "run/1", b"frame", MARKED), Outcome::Conflict);
+    }
+    log.report(0..SERVERS, true);
+    for (server, kind) in [(7, MARKED), (4, UNMARKED), (5, ClaimKind::Holds)] {
+        assert_eq!(log.claim(server, "run/1", b"made up", kind), Outcome::Conflict);
+    }
+    assert!(log.ledger.knows_every_chunk() && log.shows("run/1", b"frame").is_none());
+
+    let mut log = log.succeed(0, 0..SERVERS - 1);
+    log.claim(0, "run/1", b"frame", MARKED);
+    log.report(0..SERVERS - 1, true);
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+}
+
+// Known issue: a last copy must be readable while other servers are off, and a lie looks the same.
+// See journal/bug-lies-to-a-successor.md.
+#[test]
+#[should_panic(expected = "readers get made-up bytes")]
+fn one_servers_key_cannot_change_the_bytes_of_a_chunk_whose_holders_are_off() {
+    let mut log = Log::successor(0..5);
+    log.claim(4, "run/1", b"made up", MARKED);
+    log.report(0..5, true);
+    assert!(log.shows("run/1", b"made up") != Some(true), "readers get made-up bytes");
 }

@@ -1,0 +1,76 @@
+//! Which bytes a successor takes for an ID that no surviving voter remembers.
+//!
+//! One server's marked copy must be enough, since it may be the last. But one server may also have a
+//! stolen key. So a record that rests on one *witness* is shown to nobody until every server in touch
+//! has reported its marked copies. If a second has other bytes, one of the two lies, so a third is
+//! honest and decides. With no third the ID stays taken and unreadable, and both keep their copies.
+
+use std::io;
+
+use chunkcast_wire::{ChunkId, ClaimKind, Digest, Outcome};
+
+use super::Ledger;
+use crate::entry::Testimony;
+use crate::pending::PendingClaim;
+use crate::{Entry, Notice, Records};
+
+impl Ledger {
+    /// Whether the record's bytes may yet turn out to be made up, so that no client may see it.
+    pub fn is_unsettled(&self, entry: &Entry) -> bool {
+        match entry.testimony() {
+            Testimony::Enough => false,
+            Testimony::Lone => self.awaits_witnesses(),
+            Testimony::Disputed => true,
+        }
+    }
+
+    /// Settles a claim on an ID that has a record.
+    pub(super) fn weigh(
+        &mut self,
+        (id, entry): (ChunkId, Entry),
+        claim: PendingClaim,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<Outcome> {
+        let (server, [first, second, _]) = (claim.holder.server, entry.placement.servers());
+        let agrees = (entry.digest, entry.size) == claim.content;
+        let testifies = matches!(kind, ClaimKind::Inherited { marked: Some(_), .. });
+        // Each recovery hears a dispute anew, since the liar may have been shut out meanwhile.
+        let is_inherited = entry.placement.generation < self.first_generation();
+        let revised = match entry.testimony() {
+            Testimony::Enough => Some(entry),
+            Testimony::Lone if server == first => Some(entry),
+            // A liar can have had its bytes written to other servers, but not marked there.
+            _ if !testifies && self.awaits_witnesses() => {
+                let is_reported = matches!(kind, ClaimKind::Inherited { .. });
+                return Ok(if is_reported { Outcome::Pending } else { Outcome::Expired });
+            }
+            Testimony::Lone if agrees => Some(entry.with_testimony(Testimony::Enough)),
+            Testimony::Lone if self.awaits_witnesses() => {
+                let nothing = (Digest([0; 32]), 0);
+                self.first_entry(nothing, [first, server], Testimony::Disputed)
+            }
+            Testimony::Disputed if testifies && is_inherited => {
+                self.reported_entry(claim, kind, Testimony::Lone)
+            }
+            Testimony::Disputed if testifies && server != first && server != second => {
+                self.reported_entry(claim, kind, Testimony::Enough)
+            }
+            Testimony::Lone | Testimony::Disputed => Some(entry),
+        };
+        let revised = Entry { committed_at: entry.committed_at, ..revised.unwrap_or(entry) };
+        if revised != entry {
+            self.counters.bytes =
+                self.counters.bytes + u64::from(revised.size) - u64::from(entry.size);
+            records.replace(id.clone(), entry.size, revised)?;
+            let condition = revised.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+        }
+        let is_disputed = revised.testimony() == Testimony::Disputed;
+        Ok(match (revised.digest, revised.size) == claim.content && !is_disputed {
+            true => self.revise(id, revised, claim.holder, kind, records, notices),
+            false => Outcome::Conflict,
+        })
+    }
+}
