@@ -23,11 +23,15 @@ fn longest_stall(fsync_s: f64) -> f64 {
     report.longest_stall_ms / 1000.0
 }
 
-// Known issue: with fsyncs of 3 s on one of three servers, no write ends until the disk is fast again.
 #[test]
-#[should_panic(expected = "a write waited for twenty fsyncs")]
 fn one_of_three_servers_whose_fsyncs_take_3_s_only_slows_writes() {
     assert!(longest_stall(1.0) < 20.0);
     let stall = longest_stall(3.0);
     assert!(stall < 60.0, "a write waited for twenty fsyncs and more: {stall:.0} s");
+}
+
+#[test]
+fn a_note_that_takes_longer_than_a_stall_is_waited_for() {
+    let stall = longest_stall(5.0);
+    assert!(stall < 50.0, "a write waited for ten fsyncs and more: {stall:.0} s");
 }
