@@ -25,6 +25,7 @@ use self::census::Census;
 use self::loss::Loss;
 use crate::connection::{Connection, run_tasks, seconds};
 use crate::deleting::confirm;
+use crate::examiner::Examiner;
 use crate::exit::bad_input;
 use crate::status::custody::{awaited, names};
 use crate::{lost_files, output};
@@ -69,6 +70,10 @@ impl Recover {
         let seed = connection.file()?.seed_map();
         let mut census = Census::take(&connection.connect(self.timeout)?, seed)?;
         self.lost.iter().for_each(|loss| census.confirm(loss.server));
+        // This only helps to choose the founder, so a machine that cannot send datagrams does without.
+        if let Ok(examiner) = Examiner::connect(connection, &connection.file()?) {
+            census.examine(examiner);
+        }
         self.lost.iter().try_for_each(|loss| loss.check(&census))?;
         self.check_count(&census)?;
         let client = connection.connect(self.timeout)?;

@@ -1,6 +1,7 @@
 //! Small files that are replaced whole: the label, which says whose folder this is, and the map.
 //!
 //! Each is two equal halves, a CRC-32C and then the content, so one flipped bit loses nothing.
+//! A full disk has no room for a second file, so there one of a single sector is overwritten.
 
 use std::io;
 
@@ -19,6 +20,8 @@ const LABEL_FILE: &str = "label";
 pub(crate) const SCRUB_CURSOR_FILE: &str = "scrub-cursor";
 pub(crate) const MAP_FILE: &str = "map";
 const MAX_FILE_BYTES: u64 = 64 << 20;
+/// A drive writes this much whole or not at all.
+const SECTOR_BYTES: usize = 512;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -72,6 +75,30 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
 }
 
 pub(crate) fn replace(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
+    match replace_by_draft(disk, name, content) {
+        Err(error) if crate::store::is_full(&error) && overwrite(disk, name, content)? => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns false unless the file lies in one sector, and has room for the first half.
+///
+/// The file keeps its length, so that a crash leaves the old content or the new. If the content's
+/// length has changed, the second half is of no use until the file is next replaced.
+fn overwrite(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<bool> {
+    let mut bytes = seal(content);
+    let length = read(disk, name)?.map_or(0, |old| old.len());
+    if !(bytes.len() / 2..=SECTOR_BYTES).contains(&length) {
+        return Ok(false);
+    }
+    bytes.resize(length, 0);
+    let file = disk.open(name, Access::Buffered)?;
+    file.write_at(0, &[&bytes])?;
+    file.sync()?;
+    disk.sync_names().and(Ok(true))
+}
+
+fn replace_by_draft(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
     let draft = format!("{name}.draft");
     match disk.remove(&draft) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
@@ -94,7 +121,10 @@ fn seal(content: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn unseal(file: &[u8]) -> Option<&[u8]> {
-    <[&[u8]; 2]>::from(file.split_at(file.len() / 2)).into_iter().find_map(|half| {
+    let halves = <[&[u8]; 2]>::from(file.split_at(file.len() / 2));
+    // Where the first half ends in a file that was overwritten, only its checksum tells.
+    let starts = (0..=file.len().min(SECTOR_BYTES)).map(|length| &file[..length]);
+    halves.into_iter().chain(starts).find_map(|half| {
         let (sum, content) = half.split_first_chunk()?;
         (*sum == checksum(content)).then_some(content)
     })
@@ -116,6 +146,19 @@ mod tests {
             let mut file = seal(b"map");
             file[place] ^= 1;
             assert_eq!(unseal(&file), Some(&b"map"[..]));
+        }
+    }
+
+    #[test]
+    fn a_full_disk_overwrites_a_small_file_and_a_power_cut_leaves_it_whole() {
+        for length in 0..=44 {
+            let (sim, new) = (chunkcast_disk::sim::SimDisk::new(length as u64), vec![2; length]);
+            replace(&*sim.shared(), "file", &[1; 20]).unwrap();
+            sim.set_full(true);
+            replace(&*sim.shared(), "file", &new).unwrap();
+            assert!(replace(&*sim.shared(), "file", &[3; 45]).is_err());
+            sim.power_loss();
+            assert_eq!(unseal(&read(&*sim.shared(), "file").unwrap().unwrap()), Some(&new[..]));
         }
     }
 

@@ -1,22 +1,25 @@
 //! Finding out which servers and voters are left, with no log to ask.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
     Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, Member, RecoveryReply, Reply,
-    Trust,
+    Trust, VoterState,
 };
 use tokio::task::JoinSet;
 
 use super::accounts::{self, Account, age};
 use crate::connection::run_tasks;
+use crate::examiner::{Examiner, Persistence, Target};
 use crate::exit::bad_input;
 use crate::output;
 
 /// Each takes a file descriptor, and its time to answer must not run while it waits for one.
 const MAX_ASKED_AT_ONCE: usize = 512;
+const ASK_FOR_VITALS: Persistence = Persistence { tries: 5, wait: Duration::from_millis(100) };
 
 pub struct Census {
     /// The newest log that any server belongs to.
@@ -35,6 +38,8 @@ pub struct Server {
     map: MapUpdate,
     /// The log of its voter, if it runs one, and how far that has applied it.
     voter: Option<(Option<Founding>, u64)>,
+    /// It says that it is full, or that it cannot use its voter's folder.
+    is_unfit: bool,
 }
 
 impl Server {
@@ -88,7 +93,7 @@ async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerI
         return Ok(None);
     };
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
-    Ok(Some((at.server, Server { location: at, disks, map, voter })))
+    Ok(Some((at.server, Server { location: at, disks, map, voter, is_unfit: false })))
 }
 
 impl Census {
@@ -169,6 +174,18 @@ impl Census {
         strangers.filter(|(_, strangers)| !strangers.is_empty()).collect()
     }
 
+    /// Finds the servers that could not found a log.
+    pub fn examine(&mut self, mut examiner: Examiner) {
+        let target =
+            |(&id, it): (_, &Server)| Target { to: it.location.addr, members: [id].into() };
+        let targets = Vec::from_iter(self.servers.iter().map(target));
+        for (id, vitals) in examiner.ask(&targets, 0, ASK_FOR_VITALS).vitals {
+            let is_unfit = vitals.space.is_some_and(|space| space.is_full())
+                || matches!(vitals.voter, VoterState::Failed | VoterState::Forbidden);
+            self.servers.entry(id).and_modify(|server| server.is_unfit = is_unfit);
+        }
+    }
+
     pub fn any_still_answers(&self, client: &Client, servers: &[ServerId]) -> bool {
         let locations = servers.iter().filter_map(|&server| self.map.location(server));
         let answers = ask_each(locations, |at| {
@@ -207,7 +224,7 @@ impl Census {
             !members.any(|member| member.location.server == *id && member.draining)
         };
         let rank = |(id, server): &(&ServerId, &Server)| {
-            (progress(server), server.disks.contains(&0), stays(id))
+            (progress(server), !server.is_unfit, server.disks.contains(&0), stays(id))
         };
         let (&id, server) = self.servers.iter().max_by_key(rank).expect("one has answered");
         (id, progress(server).is_some())

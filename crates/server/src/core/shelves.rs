@@ -148,7 +148,9 @@ impl Shelves {
             _ => {}
         }
         let job = self.errands.get(&tag).map(|errand| &errand.job);
-        if matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_))) {
+        let binds =
+            matches!(job, Some(Job::SaveStanding { retirements, .. }) if retirements.is_empty());
+        if binds || matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_))) {
             let blocks_others = outcome == Err(Failure::Full) && self.has_room_beside(disk);
             self.disks.entry(disk).and_modify(|health| health.on_common_job(now, blocks_others));
         }
