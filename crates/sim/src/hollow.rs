@@ -83,6 +83,7 @@ impl HollowStore {
             mark: self.mark(),
             map,
             standing: self.standing,
+            archived: self.standing.swept,
             position: self.position,
             undecided,
             read_only: false,

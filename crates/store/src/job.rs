@@ -155,6 +155,8 @@ pub struct Recovered {
     pub map: Option<Bytes>,
     pub scrub_cursor: Option<Chunk>,
     pub standing: Standing,
+    /// How many retirements of the log in `standing` the archive has.
+    pub archived: u64,
     pub position: Option<LogPosition>,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,

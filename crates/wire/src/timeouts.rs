@@ -162,6 +162,8 @@ pub const REPEAT_RECOVERY_PROGRESS: Duration = ms(250);
 /// once. This timer is for a disk that could not be read or written, and for a request that went
 /// astray.
 pub const REPEAT_RETIREMENTS_REQUEST: Duration = ms(2000);
+/// If that request has had no answer for this long, the server asks for a page that an archive lacks.
+pub const NO_NEW_RETIREMENTS: Duration = ms(20);
 /// A server reports at once that it has become full, or ceased to be, and other changes this often.
 pub const SPACE_REPORT: Duration = ms(1000);
 /// How often a server reports its unexplained copies. The log may drop a report, and does not

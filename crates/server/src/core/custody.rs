@@ -47,14 +47,14 @@ impl ServerCore {
     pub(super) fn carry_out_retirements(&mut self, now: Time) {
         let (copies, jobs) = (&mut self.copies, &mut self.jobs);
         self.purge.poll(copies, jobs);
-        self.retirements.poll(now, &mut self.standings, &self.purge, copies, jobs);
+        self.retirements.poll(now, &self.standings, &self.purge, copies, jobs);
     }
 
     /// Call only with a session.
     pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
         let request = match self.reporting.handover.poll(now, &mut self.jobs) {
             None if self.reporting.handover.is_done() => {
-                self.retirements.take_request(now, self.attachment.route_changes())
+                self.retirements.take_request(now, self.attachment.route_changes(), &self.standings)
             }
             request => request,
         };

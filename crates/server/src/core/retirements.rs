@@ -11,11 +11,14 @@
 //! One retirement is handled at a time and each waits for a disk job, so a long backlog of
 //! signatures never holds up the server's thread. A copy that is stored after its run was swept is
 //! never marked committed: the log releases its claim, and it is freed like any other such copy.
+//!
+//! The archive of a disk that is new, or was full, lacks retirements that are carried out already.
+//! Those are fetched apart, a page at a time, while the log has no new ones.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::timeouts::REPEAT_RETIREMENTS_REQUEST;
+use chunkcast_wire::timeouts::{NO_NEW_RETIREMENTS, REPEAT_RETIREMENTS_REQUEST};
 use chunkcast_wire::{
     Chunk, ChunkId, Digest, Message, Request, Retirable, Retirement, RetirementVerifier, Time,
 };
@@ -39,9 +42,8 @@ pub struct Retirements {
     /// When to ask or look again, unless the route to the log is no longer `asked_by`.
     repeat_at: Time,
     asked_by: Option<u64>,
-    /// A disk could not archive the retirements from this number on, so they are fetched again.
-    unarchived: Option<u64>,
-    page_began_at: u64,
+    /// When old retirements may be asked for, if no new ones have come.
+    backfill_at: Time,
     /// Retirements with no valid signature under which there are copies: their number, and how
     /// many copies were seen. The saved cursor stays below them, so that a restart finds them again.
     unverified: BTreeMap<Retirable, (u64, u64)>,
@@ -66,8 +68,7 @@ impl Retirements {
             step: Step::New,
             repeat_at: Time::ZERO,
             asked_by: None,
-            unarchived: None,
-            page_began_at: swept,
+            backfill_at: Time::NEVER,
             unverified: BTreeMap::new(),
         }
     }
@@ -95,42 +96,52 @@ impl Retirements {
     }
 
     /// The request to send to the voter now, if one is due. `route` tells routes to the log apart.
-    pub fn take_request(&mut self, now: Time, route: u64) -> Option<Message> {
-        if !self.page.is_empty() || (self.asked_by == Some(route) && now < self.repeat_at) {
+    pub fn take_request(
+        &mut self,
+        now: Time,
+        route: u64,
+        standings: &Standings,
+    ) -> Option<Message> {
+        if !self.page.is_empty() {
             return None;
         }
-        if self.asked_by.replace(route) == Some(route) {
-            self.next = self.unarchived.take().unwrap_or(self.next);
-        }
-        self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
-        Some(Message::Request { number: 0, request: Request::Retirements { from: self.next } })
+        let from = if self.asked_by.replace(route) != Some(route) || now >= self.repeat_at {
+            self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
+            self.backfill_at = now + NO_NEW_RETIREMENTS;
+            self.next
+        } else {
+            let is_due = |&first: &u64| first < self.next && now >= self.backfill_at;
+            let first = standings.first_unarchived(now).filter(is_due)?;
+            self.backfill_at = Time::NEVER;
+            first
+        };
+        Some(Message::Request { number: 0, request: Request::Retirements { from } })
     }
 
     pub fn on_page(&mut self, first: u64, page: Vec<Retirement>, standings: &mut Standings) {
-        if first != self.next || !self.page.is_empty() {
+        if first > self.next || !self.page.is_empty() {
             return;
         }
         let unverified = self.unverified.values().map(|&(number, _)| number);
-        let swept = unverified.chain(self.unarchived).fold(first, u64::min);
+        let swept = unverified.fold(self.next, u64::min);
         standings.archive(swept, first, page.clone());
-        self.page = page.into();
-        self.page_began_at = first;
+        // A voter holds one request of each server, so after an old page, too, it is asked again.
         self.asked_by = None;
+        if first < self.next {
+            return;
+        }
+        self.page = page.into();
         self.repeat_at = Time::ZERO;
     }
 
     pub fn poll(
         &mut self,
         now: Time,
-        standings: &mut Standings,
+        standings: &Standings,
         purge: &Purge,
         copies: &Copies,
         jobs: &mut Jobs,
     ) {
-        // A full disk must not stop the deleting, which is what gives it room again.
-        if standings.take_failure() {
-            self.unarchived.get_or_insert(self.page_began_at);
-        }
         if let Step::Deleting(chunks) = &self.step
             && purge.is_idle()
             && !chunks.iter().any(|chunk| copies.in_progress(chunk))

@@ -63,13 +63,24 @@ pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
 /// disk is never offered to any other, except a successor.
 pub struct Standings {
     wanted: Standing,
-    saved: BTreeMap<DiskNumber, Standing>,
-    saving: BTreeMap<DiskNumber, Standing>,
+    saved: BTreeMap<DiskNumber, Saved>,
+    saving: BTreeMap<DiskNumber, Saved>,
     /// Retirements to archive, and the number of the first.
     page: Option<(u64, Vec<Retirement>)>,
-    /// Whether a save has failed since [`Self::take_failure`].
-    failed: bool,
     retry_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Saved {
+    standing: Standing,
+    /// How many retirements of the log in `standing` the disk has archived.
+    archived: u64,
+}
+
+impl Saved {
+    fn archived_of(&self, founding: Option<Founding>) -> u64 {
+        if self.standing.founding == founding { self.archived } else { 0 }
+    }
 }
 
 impl Standings {
@@ -77,16 +88,20 @@ impl Standings {
     pub fn new(disks: &[Option<Recovered>]) -> Standings {
         let opened = (0..).zip(disks).filter_map(|(number, it)| Some((number, it.as_ref()?)));
         let standing = |disk: &Recovered| Standing { founding: founding_of(disk), ..disk.standing };
-        let saved: BTreeMap<_, _> = opened.map(|(number, it)| (number, standing(it))).collect();
-        let bound = || saved.values().filter(|disk| disk.founding.is_some());
+        let saved = |disk: &Recovered| Saved { standing: standing(disk), archived: disk.archived };
+        let saved = opened.map(|(number, it)| (number, saved(it))).collect();
+        let bound = || disks.iter().flatten().map(standing).filter(|it| it.founding.is_some());
         let founding = bound().filter_map(|it| it.founding).max();
         let reported =
             founding.is_some() && bound().all(|it| it.founding == founding && it.reported);
-        let swept = |disk: &Standing| if disk.founding == founding { disk.swept } else { 0 };
-        let swept = saved.values().map(swept).min().unwrap_or(0);
+        // A disk that has never had a copy has none to free.
+        let used =
+            disks.iter().flatten().filter(|it| founding_of(it).is_some() || it.mark.writes > 0);
+        let swept = |disk: Standing| if disk.founding == founding { disk.swept } else { 0 };
+        let swept = used.map(standing).map(swept).min().unwrap_or(0);
         let wanted = Standing { founding, reported, swept };
         let (saving, retry_at) = (BTreeMap::new(), Time::ZERO);
-        Standings { wanted, saved, saving, page: None, failed: false, retry_at }
+        Standings { wanted, saved, saving, page: None, retry_at }
     }
 
     pub fn founding(&self) -> Option<Founding> {
@@ -99,7 +114,8 @@ impl Standings {
 
     /// Whether every disk durably names the log.
     pub fn is_bound(&self) -> bool {
-        self.founding().is_some() && self.saved.values().all(|it| it.founding == self.founding())
+        self.founding().is_some()
+            && self.saved.values().all(|it| it.standing.founding == self.founding())
     }
 
     pub fn disks(&self) -> Vec<DiskNumber> {
@@ -131,33 +147,43 @@ impl Standings {
         self.page.is_some() || !self.saving.is_empty()
     }
 
-    pub fn take_failure(&mut self) -> bool {
-        std::mem::take(&mut self.failed)
+    /// The first retirement that some disk's archive lacks, if a page could be archived now.
+    pub fn first_unarchived(&self, now: Time) -> Option<u64> {
+        let first = self.saved.values().map(|it| it.archived_of(self.founding())).min();
+        first.filter(|_| !self.is_saving() && now >= self.retry_at)
+    }
+
+    /// Some archive was cleared. A disk passes over the retirements that it has already.
+    pub fn on_archive_cleared(&mut self) {
+        self.saved.values_mut().chain(self.saving.values_mut()).for_each(|it| it.archived = 0);
     }
 
     pub fn poll(&mut self, now: Time, jobs: &mut Jobs) {
         let standing = self.wanted;
-        let lags =
-            |it: &Standing| (it.founding, it.reported) != (standing.founding, standing.reported);
+        let lags = |Saved { standing: it, .. }: &Saved| {
+            (it.founding, it.reported) != (standing.founding, standing.reported)
+        };
         let due = self.page.is_some() || (now >= self.retry_at && self.saved.values().any(lags));
         if !due || !self.saving.is_empty() {
             return;
         }
         let (first, retirements) = self.page.take().unwrap_or_default();
-        for &disk in self.saved.keys() {
-            self.saving.insert(disk, standing);
-            let job = Job::SaveStanding { standing, first, retirements: retirements.clone() };
-            jobs.submit_to(Some(disk), job, Purpose::Standing(disk));
+        for (&disk, saved) in &self.saved {
+            let (had, end) =
+                (saved.archived_of(standing.founding), first + retirements.len() as u64);
+            let next = Saved { standing, archived: if first <= had { had.max(end) } else { had } };
+            if next != *saved {
+                self.saving.insert(disk, next);
+                let job = Job::SaveStanding { standing, first, retirements: retirements.clone() };
+                jobs.submit_to(Some(disk), job, Purpose::Standing(disk));
+            }
         }
     }
 
     pub fn on_saved(&mut self, now: Time, disk: DiskNumber, ok: bool) {
         match (self.saving.remove(&disk), self.saved.get_mut(&disk)) {
-            (Some(standing), Some(saved)) if ok => *saved = standing,
-            (Some(_), Some(_)) => {
-                self.failed = true;
-                self.retry_at = now + RETRY_AFTER;
-            }
+            (Some(next), Some(saved)) if ok => *saved = next,
+            (Some(_), Some(_)) => self.retry_at = now + RETRY_AFTER,
             _ => {}
         }
     }

@@ -147,12 +147,14 @@ impl Store {
         if store.lacks_copies()? {
             identity.incarnation = 0;
         }
+        let SavedStanding { standing, archived, .. } = *crate::lock(&store.standing);
         let recovered = Recovered {
             identity,
             mark: store.mark(),
             map,
             scrub_cursor,
-            standing: crate::lock(&store.standing).standing,
+            standing,
+            archived,
             position: store.index.position(),
             undecided: store.index.undecided()?,
             read_only: false,
