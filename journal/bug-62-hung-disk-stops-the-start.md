@@ -10,17 +10,21 @@ The disks were opened in turn, with no limit, before anything else started.
 
 ## Fix
 
-Each is opened on a thread of its own. Once another has opened, a disk that has not advanced for 60 s is left out like one that failed, and so is a voter on it. A large disk shows its progress
+Each is opened on a thread of its own. Once another has opened, a disk that has not advanced for 60 s is left out like one that failed. A large disk shows its progress
 file by file, and is waited for.
 
-A drive that does not even answer lookups of names, and a `voter_data` disk that hangs, can still hold up the start.
+The voter's folder was still opened by the thread that starts and stops the server, and `/metrics` measured the disks on the thread that answers `/live`. So a hung `voter_data` disk, or any drive that did not
+answer lookups of names, held up the start, and any hung disk held up a stop for ever.
+
+Now one thread of its own does all that touches the voter's folder. The server waits 3 s for it and goes on, and the voter starts whenever its disk answers. Each disk's space is measured on its own thread.
+The thread that takes SIGTERM touches no disk: it leaves at once during the start, and otherwise after 13 s at most.
 
 ## Cost
 
-Such a start takes 60 s. No format changed.
+A start with a hung disk of chunks takes 60 s. `doctor` says that a voter cannot run while it is still opening its folder. The sizes in `/metrics` are up to 1 s old. No format changed.
 
-`scripts/repro/hung-voter-disk-stops-the-start` shows the latter, and is expected to fail. No fix was tried.
+The kernel keeps a process, with its ports and locks, while one of its threads waits in a drive's driver or in a frozen file system. No program can end that, so a new server cannot start until the drive answers or is taken offline.
 
 ## Test
 
-`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, and the script.
+`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, the script, `scripts/repro/hung-voter-disk-stops-the-start`, and `scripts/repro/disk-answers-no-lookups`, which runs in CI.

@@ -139,6 +139,10 @@ impl ServerFile {
         self.voter_data.as_ref().unwrap_or(&self.data).join(VOTER_FOLDER)
     }
 
+    pub(super) fn note_folder(&self) -> PathBuf {
+        self.note_folder.clone().unwrap_or(super::note::USUAL_FOLDER.into())
+    }
+
     pub(super) fn store_config(&self, cluster: &ClusterFile) -> StoreConfig {
         let disks = 1 + self.more_data.len() as u64;
         let capacity_bytes =

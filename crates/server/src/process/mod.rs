@@ -1,7 +1,7 @@
 //! The process around the core: its folder, sockets and threads.
 //!
-//! One thread runs the core, a few run the store's jobs, and the calling thread starts and stops
-//! the voter as seats come and go.
+//! One thread runs the core, a few run the store's jobs, and one starts and stops the voter as seats
+//! come and go. The calling thread touches no disk, so it can always stop.
 
 mod file;
 mod monitor;
@@ -11,13 +11,15 @@ mod seat;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use chunkcast_disk::{Disk, OpenFolder, RealDisk};
 use chunkcast_net::{
-    ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, NetError,
+    ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, Handle, NetError,
     STREAMS_MAX, keys,
 };
 use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers};
@@ -27,7 +29,7 @@ use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
 use self::note::NotePlace;
-use self::seat::SeatHost;
+use self::seat::{SeatHost, SharedVoterState};
 use crate::core::{HUNG_AFTER, founding_of};
 use crate::{JobDone, ServerCore, ServerEffect};
 
@@ -41,6 +43,10 @@ const FILES_PER_FOLDER: usize = 512;
 
 /// A voter whose disk was full or failing is opened again this often.
 const RETRY_VOTER_EVERY: Duration = Duration::from_secs(1);
+/// A server that starts or stops waits this long for its voter, and then goes on without it.
+const WAIT_FOR_VOTER: Duration = Duration::from_secs(3);
+/// A server that stops waits this long for its disks. To leave sooner is as safe as to be killed.
+const WAIT_FOR_DISKS_AT_STOP: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -77,25 +83,67 @@ pub enum ServerError {
 }
 
 impl ServerError {
+    fn io_error(&self) -> Option<&io::Error> {
+        match self {
+            ServerError::Folder { error, .. }
+            | ServerError::Store(OpenError::Io(error))
+            | ServerError::Voter(chunkcast_voter::OpenError::Io(error)) => Some(error),
+            _ => None,
+        }
+    }
+
     fn is_permission_denied(&self) -> bool {
-        let (ServerError::Folder { error, .. }
-        | ServerError::Voter(chunkcast_voter::OpenError::Io(error))) = self
-        else {
-            return false;
-        };
-        error.kind() == io::ErrorKind::PermissionDenied
+        self.io_error().is_some_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    }
+
+    fn is_shortage(&self) -> bool {
+        self.io_error().is_some_and(chunkcast_disk::is_shortage)
     }
 }
 
 type OpenDisk = dyn Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync;
 
-/// What the calling thread of [`run`] waits for. The core sends a few a second at most.
+/// What the thread that keeps the seat waits for.
 enum Event {
-    TakeSeat(SeatId, ClusterMap),
+    /// The core repeats it, so while the flag says that one is waiting, no other is sent.
+    TakeSeat(SeatId, ClusterMap, Arc<AtomicBool>),
     LeaveSeatBelow(SeatId),
-    FoundSuccessor { map: ClusterMap, from_table: bool },
+    FoundSuccessor {
+        map: ClusterMap,
+        from_table: bool,
+    },
     VoterFailed(SeatId, String),
-    Stop(Result<(), NetError>),
+    Stop,
+}
+
+/// What the calling thread of [`run`] waits for.
+enum Phase {
+    Started(Running),
+    Ending(Result<(), ServerError>),
+}
+
+struct Running {
+    core: Handle<JobDone>,
+    events: mpsc::Sender<Event>,
+    /// Each closes when its thread has ended.
+    seat_ended: mpsc::Receiver<()>,
+    core_ended: mpsc::Receiver<()>,
+}
+
+impl Running {
+    fn stop(self) {
+        drop(self.events.send(Event::Stop));
+        let _ = self.seat_ended.recv_timeout(WAIT_FOR_VOTER);
+        self.core.stop();
+        let deadline = Instant::now() + WAIT_FOR_DISKS_AT_STOP;
+        let hangs = |ended: &mpsc::Receiver<()>| {
+            let left = deadline.saturating_duration_since(Instant::now());
+            ended.recv_timeout(left) == Err(RecvTimeoutError::Timeout)
+        };
+        if [self.seat_ended, self.core_ended].iter().any(hangs) {
+            tracing::error!("stopping without a disk that does not answer");
+        }
+    }
 }
 
 /// Prepares a server for the founding of a new cluster. Only the founding voters need it.
@@ -118,13 +166,41 @@ pub fn init(file: &ServerFile) -> Result<(), ServerError> {
 }
 
 /// Runs a server until `stop` gives a message. `open_disk` opens a folder, usually as a
-/// [`RealDisk`].
+/// [`RealDisk`]. Threads that wait for a disk are left behind, so the process should then end.
 pub fn run(
     file: &ServerFile,
     open_disk: impl Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync + 'static,
     stop: mpsc::Receiver<()>,
 ) -> Result<(), ServerError> {
     abort_on_panic();
+    let (phases, phase) = mpsc::channel();
+    let (file, starter) = (file.clone(), phases.clone());
+    spawn("start", move || {
+        let started = start(&file, Arc::new(open_disk), &starter);
+        drop(starter.send(started.map_or_else(|error| Phase::Ending(Err(error)), Phase::Started)));
+    })?;
+    spawn("stop", move || {
+        if stop.recv().is_ok() {
+            drop(phases.send(Phase::Ending(Ok(()))));
+        }
+    })?;
+    let mut running = None;
+    loop {
+        match phase.recv().expect("the core's thread reports its end") {
+            Phase::Started(started) => running = Some(started),
+            Phase::Ending(result) => {
+                running.into_iter().for_each(Running::stop);
+                return result;
+            }
+        }
+    }
+}
+
+fn start(
+    file: &ServerFile,
+    open_disk: Arc<OpenDisk>,
+    phases: &mpsc::Sender<Phase>,
+) -> Result<Running, ServerError> {
     let cluster = ClusterFile::load(&file.cluster)?;
     let location = file.location(&cluster)?;
     let role = Role::Server(file.id);
@@ -133,62 +209,80 @@ pub fn run(
     if credential.role() != role {
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
-    let folder = voter_folder(file)?;
     let (open_files, streams_max) = share_descriptors(file);
-    let mut parent = seat::open_parent(&folder);
     let voter_space = VoterSpace::default();
-    let open_disk: Arc<OpenDisk> = Arc::new(open_disk);
-    let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk, &mut parent)?;
+    let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
     let endpoint = Endpoint::bind(&cluster, &credential, config)?.with_streams_max(streams_max);
 
-    make_private(&folder);
-    make_private(&folder.with_file_name(seat::REMOVED_FOLDER));
     let (events, inbox) = mpsc::channel();
-    let note_folder = file.note_folder.clone().unwrap_or(note::USUAL_FOLDER.into());
-    let mut host = SeatHost {
-        cluster: &cluster,
-        credential: &credential,
+    // Until its folder has been read, nobody may conclude that it has no seat.
+    let state = SharedVoterState::default();
+    state.set(VoterState::Failed);
+    let host = SeatHost {
+        cluster: cluster.clone(),
+        credential: credential.clone(),
         location,
-        folder,
-        parent,
+        folder: file.voter_folder(),
+        parent: OnceLock::new(),
         streams_max,
         space: if file.voter_data.is_none() { voter_space } else { VoterSpace::default() },
-        open_disk: &*open_disk,
+        open_disk,
         events: events.clone(),
         trust_disk: file.trust_disk,
-        note: NotePlace::new(note_folder, cluster.id, file.id),
+        note: NotePlace::new(file.note_folder(), cluster.id, file.id),
         seat: None,
+        is_unread: false,
         voter: None,
-        state: Default::default(),
+        state: state.clone(),
     };
-    let resumed = host.resume();
-    host.report(resumed);
-    warn_of_slips(file, &cluster, is_new && host.state.get() == VoterState::Absent);
+    let seat_ended = host_seat(file.clone(), host, inbox, phases.clone())?;
+    warn_of_slips(file, &cluster, is_new && state.get() == VoterState::Absent);
 
     let config = file.config(location, credential.verifier(), endpoint.socket_bytes());
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
-    let core = Monitored::start(file, core, driver.handle(), host.state.clone())?;
-    let serving = serve(driver, core, stores, events.clone())?;
+    let core = Monitored::start(file, core, driver.handle(), state)?;
+    let core_ended = serve(driver, core, stores, events.clone(), phases.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
-    spawn("stop", move || {
-        if stop.recv().is_ok() {
-            drop(events.send(Event::Stop(Ok(()))));
+    Ok(Running { core: handle, events, seat_ended, core_ended })
+}
+
+/// Starts the one thread that looks at the voter's folder, and waits a little for the voter to run.
+fn host_seat(
+    file: ServerFile,
+    mut host: SeatHost,
+    inbox: mpsc::Receiver<Event>,
+    phases: mpsc::Sender<Phase>,
+) -> Result<mpsc::Receiver<()>, ServerError> {
+    let (report, resumed) = mpsc::sync_channel(0);
+    let ended = spawn_watched("seat", move || {
+        let checked = voter_folder(&file).map(|folder| {
+            make_private(&folder);
+            make_private(&folder.with_file_name(seat::REMOVED_FOLDER));
+            let outcome = host.resume();
+            host.report(outcome);
+        });
+        let is_in_order = checked.is_ok();
+        if let Err(mpsc::SendError(late @ Err(_))) = report.send(checked) {
+            drop(phases.send(Phase::Ending(late)));
+        }
+        if is_in_order {
+            keep_seat(&mut host, &inbox);
+            host.hand_over();
+            host.halt();
         }
     })?;
-
-    let result = keep_seat(&mut host, &inbox);
-    host.hand_over();
-    handle.stop();
-    host.halt();
-    drop(serving.join());
-    Ok(result?)
+    resumed.recv_timeout(WAIT_FOR_VOTER).unwrap_or_else(|_| {
+        tracing::warn!("the voter is slow to open its folder; the server goes on meanwhile");
+        Ok(())
+    })?;
+    Ok(ended)
 }
 
 /// Raises the limit on open files, and sets aside what the folders need of it. The server's port and
@@ -212,22 +306,24 @@ fn share_descriptors(file: &ServerFile) -> (usize, usize) {
 /// A log that `voter_data` has left behind would look like a lost disk, and cost the server its seat.
 fn voter_folder(file: &ServerFile) -> Result<PathBuf, ServerError> {
     let (usual, configured) = (file.data.join(VOTER_FOLDER), file.voter_folder());
-    // A first disk that has failed is no reason to stop a voter that has its own.
-    if usual.is_dir() && !exists(&configured)? {
-        return Err(ServerError::VoterNotMoved { from: usual, to: configured });
+    // A first disk that has failed or hangs is no reason to stop a voter that has its own.
+    match exists(&configured) {
+        Ok(false) if usual.is_dir() => {
+            Err(ServerError::VoterNotMoved { from: usual, to: configured })
+        }
+        Err(error) if usual.is_dir() => Err(error),
+        _ => Ok(configured),
     }
-    Ok(configured)
 }
 
-/// A disk that hangs or cannot be read is left out, so long as another can. A mistake in the configuration
-/// is never taken for that: it would start the rebuilding of a whole disk.
+/// A disk that hangs, is not mounted or cannot be read is left out, so long as another opens. A mistake
+/// in the configuration is never taken for that: it would start the rebuilding of a whole disk.
 fn open_stores(
     file: &ServerFile,
     cluster: &ClusterFile,
     voter_space: &VoterSpace,
     open_files: usize,
     open_disk: &Arc<OpenDisk>,
-    voters_parent: &mut io::Result<OpenFolder>,
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
     let opener = |folder: &PathBuf| {
         let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
@@ -245,10 +341,6 @@ fn open_stores(
     let opened = opening::open_side_by_side(folders().map(opener).collect(), HUNG_AFTER)?;
     let (mut stores, mut trouble) = (Vec::new(), None);
     for (folder, opened) in folders().zip(opened) {
-        if opened.is_none() && file.voter_folder().parent() == Some(folder) {
-            // Opening the voter there would hang too.
-            *voters_parent = Err(stopped_answering());
-        }
         let hung = || ServerError::Folder { path: folder.clone(), error: stopped_answering() };
         match opened.unwrap_or_else(|| Err(hung())) {
             Ok(store) => stores.push(Some(store)),
@@ -265,7 +357,7 @@ fn open_stores(
 }
 
 fn stopped_answering() -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer")
+    io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer, or is not mounted")
 }
 
 /// A server answers to one log, which must not get to decide about another log's disk.
@@ -288,11 +380,7 @@ fn check_one_lineage(
 fn is_failed_disk(error: &ServerError) -> bool {
     use io::ErrorKind::{PermissionDenied, ResourceBusy};
     match error {
-        ServerError::Folder { error, .. } | ServerError::Store(OpenError::Io(error))
-            if chunkcast_disk::is_shortage(error) =>
-        {
-            false
-        }
+        _ if error.is_shortage() => false,
         ServerError::Folder { error, .. } => {
             !matches!(error.kind(), PermissionDenied | ResourceBusy)
         }
@@ -306,7 +394,8 @@ fn serve(
     core: Monitored,
     stores: Vec<Option<Store>>,
     events: mpsc::Sender<Event>,
-) -> Result<JoinHandle<()>, ServerError> {
+    phases: mpsc::Sender<Phase>,
+) -> Result<mpsc::Receiver<()>, ServerError> {
     let start = |store| {
         let handle = driver.handle();
         Workers::spawn(store, move |tag, result| {
@@ -314,26 +403,30 @@ fn serve(
         })
     };
     let workers: Vec<_> = stores.into_iter().map(|store| store.map(start)).collect();
-    spawn("server", move || {
+    spawn_watched("server", move || {
+        let is_waiting = Arc::new(AtomicBool::new(false));
         let tell = |event| drop(events.send(event));
         let result = driver.run(core, |effect| match effect {
             ServerEffect::Job { tag, disk, job } => {
                 let workers = workers[usize::from(disk)].as_ref();
                 workers.expect("the core knows which disks opened").submit(tag, job);
             }
-            ServerEffect::TakeSeat { seat, map } => tell(Event::TakeSeat(seat, map)),
+            ServerEffect::TakeSeat { .. } if is_waiting.swap(true, Relaxed) => {}
+            ServerEffect::TakeSeat { seat, map } => {
+                tell(Event::TakeSeat(seat, map, is_waiting.clone()))
+            }
             ServerEffect::FoundSuccessor { map, from_table } => {
                 tell(Event::FoundSuccessor { map, from_table })
             }
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
         });
-        tell(Event::Stop(result.map(drop)));
+        drop(phases.send(Phase::Ending(result.map(drop).map_err(ServerError::Net))));
     })
 }
 
 /// Returns when the server is to stop. Trouble with the seat never stops it: it stores chunks all
 /// the same, and the leader gives the seat to another.
-fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(), NetError> {
+fn keep_seat(host: &mut SeatHost, inbox: &mpsc::Receiver<Event>) {
     let mut retry_at = Instant::now() + RETRY_VOTER_EVERY;
     loop {
         let event = match host.is_stalled() {
@@ -341,13 +434,14 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
             false => inbox.recv().ok(),
         };
         match event {
-            Some(Event::Stop(result)) => return result,
+            Some(Event::Stop) => return,
             Some(Event::FoundSuccessor { map, from_table }) => {
                 let founded = host.succeed(&map, from_table);
                 host.report(founded);
             }
-            Some(Event::TakeSeat(seat, map)) => {
+            Some(Event::TakeSeat(seat, map, is_waiting)) => {
                 let taken = host.take(seat, &map);
+                is_waiting.store(false, Relaxed);
                 host.report(taken);
             }
             Some(Event::LeaveSeatBelow(seat)) if host.seat.is_some_and(|own| own < seat) => {
@@ -358,7 +452,6 @@ fn keep_seat(host: &mut SeatHost<'_>, inbox: &mpsc::Receiver<Event>) -> Result<(
             Some(Event::VoterFailed(seat, reason)) if host.seat == Some(seat) => {
                 tracing::error!("the voter has stopped, and will be tried again: {reason}");
                 host.halt();
-                host.state.set(VoterState::Failed);
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
             Some(_) => {}
@@ -377,9 +470,7 @@ fn make_private(path: &Path) {
         && let Err(error) = folder.make_private()
     {
         let path = path.display();
-        tracing::warn!(
-            "other accounts may be able to read {path}: {error}; run `chmod -R go= {path}`"
-        );
+        tracing::warn!();
     }
 }
 
@@ -410,6 +501,19 @@ fn warn_of_slips(file: &ServerFile, cluster: &ClusterFile, is_blank: bool) {
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>, ServerError> {
     std::thread::Builder::new().name(name.into()).spawn(work).map_err(ServerError::Thread)
+}
+
+/// The channel closes when `work` has ended, and has dropped all that it owns.
+fn spawn_watched(
+    name: &str,
+    work: impl FnOnce() + Send + 'static,
+) -> Result<mpsc::Receiver<()>, ServerError> {
+    let (running, ended) = mpsc::channel();
+    spawn(name, move || {
+        work();
+        drop(running);
+    })?;
+    Ok(ended)
 }
 
 /// The cluster copes with a dead server far better than with one that has lost a thread.

@@ -19,10 +19,13 @@ use super::{ServerError, ServerFile, spawn};
 use crate::{JobDone, ServerCore, ServerEffect};
 
 const PIN_EVERY: Duration = Duration::from_millis(200);
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// The core runs four times a second even when idle, so after this long it is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 type Board = Arc<Mutex<(Time, Vitals)>>;
+/// The free bytes and the size of a file system, unless it cannot be measured.
+type Measured = Arc<Mutex<Option<(u64, u64)>>>;
 
 /// The core, pinning up its vitals.
 pub struct Monitored {
@@ -43,8 +46,9 @@ impl Monitored {
         let now = chunkcast_net::now();
         let board = Arc::new(Mutex::new((now, core.vitals(now))));
         if let Some(addr) = file.metrics {
-            let folders = [&file.data].into_iter().chain(&file.more_data).cloned().collect();
-            Monitor { board: board.clone(), driver, folders }.listen(addr)?;
+            let folders = [&file.data].into_iter().chain(&file.more_data).cloned();
+            let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
+            Monitor { board: board.clone(), driver, disks }.listen(addr)?;
         }
         Ok(Monitored { core, board, pin_at: now, voter })
     }
@@ -99,7 +103,22 @@ impl Core for Monitored {
 struct Monitor {
     board: Board,
     driver: Handle<JobDone>,
-    folders: Vec<PathBuf>,
+    disks: Vec<Measured>,
+}
+
+/// Measures on a thread of its own, so that a disk that hangs holds up no health check.
+fn watch_space(folder: PathBuf) -> Result<Measured, ServerError> {
+    let measured = Measured::default();
+    let shared = measured.clone();
+    spawn("disk-space", move || {
+        loop {
+            let stats = rustix::fs::statvfs(&folder).ok();
+            let space = stats.map(|it| (it.f_bavail * it.f_frsize, it.f_blocks * it.f_frsize));
+            *shared.lock().unwrap_or_else(PoisonError::into_inner) = space;
+            std::thread::sleep(MEASURE_EVERY);
+        }
+    })?;
+    Ok(measured)
 }
 
 impl Monitor {
@@ -137,14 +156,12 @@ impl Monitor {
     }
 
     fn add_disks(&self, sheet: &mut Sheet) {
-        sheet.gauge("disks_configured", "Data folders", self.folders.len() as u64);
-        let stats = self.folders.iter().map(rustix::fs::statvfs).enumerate();
-        let warn = |error: &_| tracing::warn!(%error, "cannot measure a data folder's space");
-        let stats: Vec<_> =
-            stats.filter_map(|(disk, it)| Some((disk, it.inspect_err(warn).ok()?))).collect();
-        let free = stats.iter().map(|(disk, it)| (disk, it.f_bavail * it.f_frsize));
+        sheet.gauge("disks_configured", "Data folders", self.disks.len() as u64);
+        let latest = |it: &Measured| *it.lock().unwrap_or_else(PoisonError::into_inner);
+        let stats = || (0..).zip(&self.disks).filter_map(|(disk, it)| Some((disk, latest(it)?)));
+        let free = stats().map(|(disk, (free, _))| (disk, free));
         sheet.gauges("disk_free_bytes", "Free space; disk 0 is data, then more_data", "disk", free);
-        let size = stats.iter().map(|(disk, it)| (disk, it.f_blocks * it.f_frsize));
+        let size = stats().map(|(disk, (_, size))| (disk, size));
         sheet.gauges("disk_size_bytes", "Size of the file system", "disk", size);
     }
 }

@@ -38,9 +38,9 @@ impl NotePlace {
     /// The note of the voter in `voter_folder`, which is blank unless it was written for that.
     pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
         let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
-        let wanted = subject(&seat).ok();
+        let wanted = unless_short(subject(&seat))?;
         let mut found = None;
-        for (path, file, bytes) in self.notes() {
+        for (path, file, bytes) in self.notes()? {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
             let subject = bytes.get(BLANK_NOTE.len()..).unwrap_or_default();
             if !self.owns(&path) {
@@ -74,7 +74,7 @@ impl NotePlace {
     }
 
     pub fn erase(&self) {
-        let own = self.notes().filter(|(path, ..)| self.owns(path));
+        let own = self.notes().into_iter().flatten().filter(|(path, ..)| self.owns(path));
         own.for_each(|(path, ..)| drop(fs::remove_file(path)));
     }
 
@@ -83,22 +83,36 @@ impl NotePlace {
     }
 
     /// The notes of any cluster that only this user can have written, with what they say.
-    fn notes(&self) -> impl Iterator<Item = (PathBuf, File, Vec<u8>)> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let named = entries.filter(|it| it.file_name().as_bytes().starts_with(PREFIX.as_bytes()));
-        named.filter_map(|entry| {
-            let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-            let file =
-                File::options().read(true).write(true).custom_flags(flags).open(entry.path());
-            let file = file.ok()?;
-            let (about, me) = (file.metadata().ok()?, rustix::process::geteuid().as_raw());
-            let is_private = about.uid() == me && about.mode() & 0o077 == 0 && about.nlink() == 1;
-            let mut bytes = Vec::new();
-            (about.is_file() && is_private).then_some(())?;
-            (&file).take(MAX_BYTES).read_to_end(&mut bytes).ok()?;
-            Some((entry.path(), file, bytes))
-        })
+    fn notes(&self) -> io::Result<Vec<(PathBuf, File, Vec<u8>)>> {
+        let entries = unless_short(fs::read_dir(&self.folder))?.into_iter().flatten().flatten();
+        let mut notes = Vec::new();
+        for entry in entries.filter(|it| it.file_name().as_bytes().starts_with(PREFIX.as_bytes())) {
+            let note = unless_short(read_private(&entry.path()))?;
+            notes.extend(note.map(|(file, bytes)| (entry.path(), file, bytes)));
+        }
+        Ok(notes)
     }
+}
+
+/// Only a shortage is an error: it must not pass for the absence of a note.
+fn unless_short<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if chunkcast_disk::is_shortage(&error) => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+/// A small file that only this user can have written, and what it says.
+pub fn read_private(path: &Path) -> io::Result<(File, Vec<u8>)> {
+    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+    let file = File::options().read(true).write(true).custom_flags(flags).open(path)?;
+    let (about, me) = (file.metadata()?, rustix::process::geteuid().as_raw());
+    if !about.is_file() || about.uid() != me || about.mode() & 0o077 != 0 || about.nlink() != 1 {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    let mut bytes = Vec::new();
+    (&file).take(MAX_BYTES).read_to_end(&mut bytes)?;
+    Ok((file, bytes))
 }
 
 /// A file that is copied, restored or founded anew has another inode or another time of change.

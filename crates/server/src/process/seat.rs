@@ -1,12 +1,12 @@
 //! Running a voter inside the server's process, for as long as the server has a seat.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use chunkcast_disk::{Disk, OpenFolder};
+use chunkcast_disk::{Disk, OpenFolder, is_shortage};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
@@ -16,28 +16,30 @@ use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::note::NotePlace;
-use super::{Event, ServerError, VOTER_FOLDER, exists, spawn};
+use super::{Event, OpenDisk, ServerError, VOTER_FOLDER, exists, spawn};
 
 /// Beside the voter's folder: that of the seat which was left last.
 pub const REMOVED_FOLDER: &str = "voter.removed";
 
 /// The voter's folder and, while it runs, its threads. The server reaches its own voter over the
 /// network like any other, so neither one's load or failure stalls the other.
-pub struct SeatHost<'a> {
-    pub cluster: &'a ClusterFile,
-    pub credential: &'a Credential,
+pub struct SeatHost {
+    pub cluster: ClusterFile,
+    pub credential: Credential,
     pub location: Location,
     pub folder: PathBuf,
     /// What `folder` lay in at the start. One that is mounted there later may hold another seat.
-    pub parent: io::Result<OpenFolder>,
+    pub parent: OnceLock<OpenFolder>,
     pub streams_max: usize,
     /// Read by the chunk store on the same disk, if there is one.
     pub space: VoterSpace,
-    pub open_disk: &'a dyn Fn(&Path) -> io::Result<Arc<dyn Disk>>,
+    pub open_disk: Arc<OpenDisk>,
     pub events: mpsc::Sender<Event>,
     pub trust_disk: bool,
     pub note: NotePlace,
     pub seat: Option<SeatId>,
+    /// A shortage has kept the folder from being read, so it may hold any seat.
+    pub is_unread: bool,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
 }
@@ -62,7 +64,7 @@ pub struct Voter {
 }
 
 /// The folder that the voter's own lies in, or will.
-pub fn open_parent(folder: &Path) -> io::Result<OpenFolder> {
+fn open_parent(folder: &Path) -> io::Result<OpenFolder> {
     let parent = folder.parent().expect("the voter's folder lies in a data folder");
     if !parent.is_dir() {
         fs::create_dir_all(parent)?;
@@ -70,9 +72,17 @@ pub fn open_parent(folder: &Path) -> io::Result<OpenFolder> {
     OpenFolder::open(parent)
 }
 
-impl SeatHost<'_> {
+impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
+        let resumed = self.start_if_seated();
+        self.is_unread = self.seat.is_none() && resumed.as_ref().is_err_and(|it| it.is_shortage());
+        resumed
+    }
+
+    fn start_if_seated(&mut self) -> Result<(), ServerError> {
+        // It is held from now on, even if there is no seat yet. An error shows where it is needed.
+        drop(self.parent());
         if self.voter.is_some() || !exists(&self.folder)? {
             return Ok(());
         }
@@ -107,10 +117,13 @@ impl SeatHost<'_> {
 
     /// Whether there is a seat whose voter has failed or could not start.
     pub fn is_stalled(&self) -> bool {
-        self.seat.is_some() && self.voter.is_none()
+        (self.seat.is_some() || self.is_unread) && self.voter.is_none()
     }
 
     pub fn take(&mut self, seat: SeatId, map: &ClusterMap) -> Result<(), ServerError> {
+        if self.is_unread {
+            self.resume()?;
+        }
         if self.seat >= Some(seat) {
             return Ok(());
         }
@@ -161,6 +174,7 @@ impl SeatHost<'_> {
     pub fn halt(&mut self) {
         let Some(voter) = self.voter.take() else { return };
         voter.handle.stop();
+        self.state.set(VoterState::Failed);
         // A thread that panics ends the process, so there is no result to look at.
         voter.threads.into_iter().for_each(|thread| drop(thread.join()));
     }
@@ -176,21 +190,28 @@ impl SeatHost<'_> {
 
     /// Fails if the voter's path no longer leads through the folder that it did at the start.
     fn parent(&self) -> io::Result<&OpenFolder> {
-        let at_start = |error: &io::Error| {
-            io::Error::new(error.kind(), format!("{error}, when the server started"))
-        };
-        let parent = self.parent.as_ref().map_err(at_start)?;
+        if self.parent.get().is_none() {
+            drop(self.parent.set(open_parent(&self.folder)?));
+        }
+        let parent = self.parent.get().expect("it was just set");
         parent.check_in_place().and(Ok(parent))
     }
 
-    fn open_note(&self) -> Option<Arc<dyn BootNote>> {
-        let note = self.note.open(&self.folder).inspect_err(|error| {
-            tracing::warn!(
-                "the voter cannot keep its note in /dev/shm ({error}), so after any restart it will \
-                 wait for the other voters as it does after a power cut"
-            );
-        });
-        Some(Arc::new(note.ok()?))
+    /// A shortage passes, and is not worth the note.
+    fn open_note(&self) -> Result<Option<Arc<dyn BootNote>>, ServerError> {
+        match self.note.open(&self.folder) {
+            Ok(note) => Ok(Some(Arc::new(note))),
+            Err(error) if is_shortage(&error) => {
+                Err(ServerError::Folder { path: self.folder.clone(), error })
+            }
+            Err(error) => {
+                tracing::warn!(
+                    "the voter cannot keep its note in /dev/shm ({error}), so after any restart it \
+                     will wait for the other voters as it does after a power cut"
+                );
+                Ok(None)
+            }
+        }
     }
 
     fn start(&self, disk: Arc<dyn Disk>, seat: SeatId) -> Result<Voter, ServerError> {
@@ -203,12 +224,12 @@ impl SeatHost<'_> {
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
             trust_disk: self.trust_disk,
-            note: self.open_note(),
+            note: self.open_note()?,
         };
         let (core, voter_disk) = VoterCore::open(disk, config, chunkcast_net::now())?;
         let (listen, rack) = (Some(self.location.voter_addr()), Some(self.location.rack));
         let config = EndpointConfig { listen, rack, ..EndpointConfig::default() };
-        let endpoint = Endpoint::bind(self.cluster, self.credential, config)?;
+        let endpoint = Endpoint::bind(&self.cluster, &self.credential, config)?;
         let driver = Driver::new(endpoint.with_streams_max(self.streams_max));
         let handle = driver.handle();
 
