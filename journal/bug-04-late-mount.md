@@ -16,15 +16,21 @@ or delete another disk's. A new segment whose name is taken fails the disk, and 
 Writing on into the hidden folder would confirm chunks that the next start cannot see. So each write first checks that the path still leads to the open folder. If not, the disk counts as
 failed, and a voter there stops, until a restart. What was written before the mount stays beneath it, and is rebuilt from other servers if they have it.
 
+Chunks that were written beneath a mount point were hidden by the next restart. So a server now founds no store beneath a known mount point that has nothing mounted on it. It waits for the mount as for a hung disk:
+for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data` and in `/dev/shm`.
+A new disk is mounted where the old one was, so replacing a disk is as before.
+
 ## Cost
 
-One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. No format changed.
+One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. No format changed, and there is a new file `mount-points`. To use the bare folder beneath such a mount point, the operator creates `chunks` in it.
 
 ## Still open
 
-A chunk whose three copies all went beneath late mounts cannot be read once those servers have restarted, and `status` says `chunks-unavailable`. A server cannot tell a folder that waits for its mount from a
-replaced disk, nor see beneath a mount. Both of the runbook's ways to keep such chunks were tried. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail.
+After a reboot, nothing on a machine remembers the mount point if `/etc/fstab` does not list it and none of the server's disks is mounted. A chunk whose three copies all went beneath such mounts cannot be read
+once those servers have restarted, and `status` says `chunks-unavailable`. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail. The log could remember each disk's mount point, at the price of a change to
+registration and to the map. That was not tried. A folder beneath that has a store already is used as before.
 
 ## Test
 
-`a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, and the script.
+`a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
+and `scripts/repro/late-mount-is-waited-for`, which runs in CI.

@@ -5,6 +5,7 @@
 
 mod file;
 mod monitor;
+mod mounts;
 mod note;
 mod opening;
 mod seat;
@@ -28,6 +29,7 @@ use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
 
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
+use self::mounts::Mounts;
 use self::note::NotePlace;
 use self::seat::{SeatHost, SharedVoterState};
 use crate::core::{HUNG_AFTER, founding_of};
@@ -325,13 +327,16 @@ fn open_stores(
     open_files: usize,
     open_disk: &Arc<OpenDisk>,
 ) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
+    let mounts = Mounts::of(file, cluster.id);
     let opener = |folder: &PathBuf| {
+        let mounts = mounts.clone();
         let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
         let mut config = StoreConfig { open_files, ..file.store_config(cluster) };
         if *folder == file.data {
             config.voter_space = voter_space.clone();
         }
         (config.pulse.clone(), move || {
+            mounts.wait_for(&path)?;
             make_private(&path);
             let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
             Ok(Store::open(disk, config)?)
@@ -353,6 +358,8 @@ fn open_stores(
         }
     }
     check_one_lineage(file, &stores)?;
+    let opened = folders().zip(&stores).filter(|(_, store)| store.is_some());
+    mounts.remember(&Vec::from_iter(opened.map(|(folder, _)| folder.join(CHUNKS_FOLDER))))?;
     trouble.filter(|_| stores.iter().all(Option::is_none)).map_or(Ok(stores), Err)
 }
 
@@ -470,7 +477,9 @@ fn make_private(path: &Path) {
         && let Err(error) = folder.make_private()
     {
         let path = path.display();
-        tracing::warn!();
+        tracing::warn!(
+            "other accounts may be able to read {path}: {error}; run `chmod -R go= {path}`"
+        );
     }
 }
 
