@@ -67,6 +67,14 @@ fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
     });
 }
 
+/// All five voters share one machine with five servers. Seed 10 took 7.5 s when those got the backlog.
+#[test]
+fn the_backlog_of_an_outage_keeps_away_from_the_voters_machine() {
+    let heavier = ["writers.chunks_per_s=1400", "fault.0.for_s=4", "duration_s=14", "seed=10"];
+    let report = report(OUTAGE, &heavier.map(String::from));
+    assert!(report.catch_up_s.is_some_and(|took| took < 5.5), "{report}");
+}
+
 /// A metastable failure: a load that the cluster carries for good, until a short outage tips it over.
 #[test]
 fn without_the_window_of_writes_goodput_collapses_after_an_outage_and_stays_down() {

@@ -4,6 +4,9 @@
 //! and a port with the storage servers of its machine, so each chunk that is sent there slows all the
 //! cluster's writes. That matters only when the log is the bottleneck, which small chunks can make it.
 //! At other times those servers take their part, so that the disks fill evenly.
+//!
+//! An outage leaves the log with a backlog, and the servers beside the voters are the first to hear
+//! that it is back. They would get the whole first window of every writer, and starve the voters.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,14 +22,17 @@ const SLOW_LOG: (f64, f64) = (0.4, 0.6);
 const MIN_SERVERS_PER_SPARED: usize = 5;
 /// An older measurement says nothing about the log.
 const WAIT_LIFE: Duration = Duration::from_secs(1);
+/// For this long after a server beside a voter had no majority, the log counts as slow unmeasured.
+/// That includes the pause between probes of such a server.
+const OUTAGE_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LogRelief {
     /// The servers on the voters' machines, or none if they are too large a part of the cluster.
     spared: BTreeSet<ServerId>,
-    /// How long writes have lately waited for the log, and when the last of them was decided.
+    /// How long writes have lately waited for the log, and until when that counts.
     wait: Duration,
-    measured_at: Time,
+    expires_at: Time,
 }
 
 impl LogRelief {
@@ -45,14 +51,21 @@ impl LogRelief {
     pub fn on_decided(&mut self, now: Time, waited: Duration) {
         // Clipped, so that the few writes that outlast a fault do not count for many.
         self.wait = (self.wait * 15 + waited.min(2 * WRITE_WINDOW_DELAY)) / 16;
-        self.measured_at = now;
+        self.expires_at = now + WAIT_LIFE;
+    }
+
+    /// Only the word of a server beside a voter counts. Any other may be cut off by itself.
+    pub fn on_no_majority(&mut self, now: Time, server: ServerId) {
+        if self.spared.contains(&server) {
+            (self.wait, self.expires_at) = (2 * WRITE_WINDOW_DELAY, now + OUTAGE_LIFE);
+        }
     }
 
     /// How much `server` should be avoided for the log's sake, from 0 to 1.
     pub fn urgency(&self, now: Time, server: ServerId) -> f64 {
         let (low, high) = SLOW_LOG;
         let slowness = (self.wait.div_duration_f64(WRITE_WINDOW_DELAY) - low) / (high - low);
-        let applies = slowness > 0.0 && now - self.measured_at < WAIT_LIFE;
+        let applies = slowness > 0.0 && now < self.expires_at;
         if applies && self.spared.contains(&server) { slowness.min(1.0) } else { 0.0 }
     }
 }
@@ -84,6 +97,16 @@ mod tests {
         let urgency = |server| relief.urgency(Time::ZERO, ServerId(server));
         assert_eq!([0, 44, 5, 45].map(urgency), [1.0, 1.0, 0.0, 0.0]);
         assert_eq!(relief.urgency(Time::ZERO + WAIT_LIFE, ServerId(0)), 0.0);
+    }
+
+    #[test]
+    fn an_outage_counts_as_a_slow_log_for_a_while() {
+        let mut relief = relief(40, 10);
+        relief.on_no_majority(Time::ZERO, ServerId(5));
+        assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 0.0);
+        relief.on_no_majority(Time::ZERO, ServerId(44));
+        assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 1.0);
+        assert_eq!(relief.urgency(Time::ZERO + OUTAGE_LIFE, ServerId(0)), 0.0);
     }
 
     #[test]

@@ -197,6 +197,11 @@ impl Peer {
         self.takes_writes && matches!(self.health, Health::Good | Health::Refusing(Refusal::Busy))
     }
 
+    /// Whether it should take writes again as soon as the log has caught up.
+    pub fn awaits_log(&self) -> bool {
+        self.is_only_busy() || (self.takes_writes && self.refusal() == Some(Refusal::NoMajority))
+    }
+
     pub fn on_silent(&mut self, now: Time) {
         if self.health != Health::Silent {
             self.health = Health::Silent;
@@ -384,6 +389,9 @@ impl Peers {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
         self.load += (load - self.load) / 64.0;
+        if report.refusal == Some(Refusal::NoMajority) {
+            self.log_relief.on_no_majority(now, report.server);
+        }
         let peer = &mut self[report.server];
         (peer.heard_at, peer.probed_at) = (Some(now), None);
         (peer.share, peer.capacity) =
