@@ -17,9 +17,8 @@ still in the writer's own queue. A first version counted bursts and not their sp
 A deaf member is dropped from the transfer, and the writer stops waiting for the lost data to leave its queue. Its server is left out of groups and is the last choice for unicast, for a pause that grows from 2 s to 8 s and that an answer
 to a probe does not end. It is never ruled out, so a wrong verdict cannot leave a writer short of servers. If no member of the group has data, the write starts afresh by unicast, and so do all new writes. One tries a group after 1 s, and that gap doubles up to 8 s ([why](bug-crawling-links-pass-for-deafness.md)).
 
-**Still open with `--transport fanout`, and so on a unicast cluster.** The same rule mended it there in the switch model, on 16 seeds. But with it, the simulator's
-`a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without`, which uses `fanout`, did not clear its backlog. That test is near its limit without the rule too, and it is not
-known whether the rule does real harm. So `fanout` is left exactly as it was.
+The rule holds with `--transport fanout` too, and so on a unicast cluster. At first it did not, because overloaded servers then passed for deaf and
+[a backlog that was slow to clear](bug-backlog-starves-the-voters.md) got slower. The span now [grows with the time that the member takes to answer](bug-crawling-links-pass-for-deafness.md).
 
 Multicast that is only throttled, as by storm control, still delivers some pieces. It is not taken for deafness, and writes stay slow. `status` does not show any of this; `doctor` finds a small MTU.
 
@@ -30,4 +29,4 @@ A write that tries such a server after its pause loses up to about a second in t
 ## Test
 
 `a_writer_turns_to_unicast_while_multicast_loses_large_packets` and `servers_that_hear_offers_but_no_data_are_routed_around_until_they_are_mended` in `crates/transfer/tests/network/deafness.rs`.
-`fanout_routes_around_servers_that_hear_offers_but_no_data` shows the open part, and is expected to fail.
+`fanout_routes_around_servers_that_hear_offers_but_no_data` is the same with `fanout`.

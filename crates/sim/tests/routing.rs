@@ -66,9 +66,7 @@ fn writers_soon_go_back_to_multicast_after_links_have_crawled() {
     }
 }
 
-// Known issue: a member whose data waits at a port that crawls is taken for deaf.
 #[test]
-#[should_panic(expected = "frames were late")]
 fn links_that_crawl_for_less_than_the_deadline_make_few_frames_late() {
     let late = |seed| report(CRAWL, &[&format!("seed={seed}")], Transport::Multicast).frames_lost;
     let late: u64 = (1..=6).map(late).sum();

@@ -308,6 +308,8 @@ pub const FULL_SERVER_PROBE: Duration = ms(8000);
 pub const LATE_KEEPER_AVOIDED: Duration = ms(1000);
 /// A member that answers, but gets none of the data that is sent over this span, is deaf to data.
 pub const MEMBER_DEAF: Duration = ms(250);
+/// The span grows to this if the member's answers are slow, and leaves time before [`WRITE_STALL`].
+pub const SLOW_MEMBER_DEAF: Duration = ms(2000);
 /// How long such a server is left out of groups, and is the last choice for unicast.
 pub const DEAF_SERVER_AVOIDED: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
 /// While multicast does not work, one write tries a group this often.

@@ -289,7 +289,7 @@ impl Leg {
             }
             let since = *member.empty_since.get_or_insert(now);
             let peer = &mut shared.peers[member.server];
-            if self.last_burst_at < since + MEMBER_DEAF
+            if self.last_burst_at < since + peer.longest_wait_for_data()
                 || peer.is_catching_up(self.first_stamp, since)
                 || shared.egress.is_queued(now, self.first_stamp)
             {

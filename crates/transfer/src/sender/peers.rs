@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use chunkcast_wire::timeouts::{
     BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, DEAF_SERVER_AVOIDED, FULL_SERVER_PROBE,
-    LATE_KEEPER_AVOIDED, REPORT_LIFE, SERVER_PROBE,
+    LATE_KEEPER_AVOIDED, MEMBER_DEAF, REPORT_LIFE, SERVER_PROBE, SLOW_MEMBER_DEAF,
 };
 use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
@@ -18,6 +18,9 @@ use crate::from_kb_s;
 
 /// One answer raises a server's own round trip as if it took at most twice the usual, plus this.
 const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
+/// A question overtakes the data at a port, and on average waits only for half of the packet that is
+/// leaving. Data behind a queue of a hundred packets waits this many times as long.
+const DATA_WAIT_PER_QUESTION_WAIT: u32 = 200;
 /// A server is slow if its whole port is under this part of the pace that the best three allow, or
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
@@ -79,6 +82,7 @@ pub struct Peer {
     /// When it last ended a silence. Answers to older questions measure that, not the network.
     back_at: Option<Time>,
     pub round_trip: Duration,
+    least_round_trip: Duration,
     pub questions: QuestionWindow,
     /// Wire bytes a second.
     pub share: f64,
@@ -111,6 +115,7 @@ impl Peer {
             heard_at: None,
             back_at: None,
             round_trip: Duration::ZERO,
+            least_round_trip: Duration::MAX,
             questions: QuestionWindow::default(),
             share: f64::INFINITY,
             capacity: f64::INFINITY,
@@ -176,6 +181,13 @@ impl Peer {
 
     pub fn is_deaf(&self, now: Time) -> bool {
         now < self.deaf_until
+    }
+
+    /// How long data may take to reach it. A link that crawls and a host that is overloaded both slow
+    /// its answers too, and deafness to data does not.
+    pub fn longest_wait_for_data(&self) -> Duration {
+        let question_wait = self.round_trip.saturating_sub(self.least_round_trip);
+        (DATA_WAIT_PER_QUESTION_WAIT * question_wait).clamp(MEMBER_DEAF, SLOW_MEMBER_DEAF)
     }
 
     pub fn on_deaf(&mut self, now: Time) {
@@ -416,6 +428,7 @@ impl Peers {
         } else if peer.health == Health::Silent {
             (peer.back_at, peer.rests_until) = (Some(now), now);
         } else if let Some(took) = took {
+            peer.least_round_trip = peer.least_round_trip.min(took);
             peer.round_trip =
                 (peer.round_trip * 7 + took.min(2 * peer.round_trip + ROUND_TRIP_RISE)) / 8;
         }

@@ -90,9 +90,7 @@ fn servers_that_hear_offers_but_no_data_are_routed_around_until_they_are_mended(
     for_each_seed(|| route_around_deaf_servers(Multicast));
 }
 
-// Known issue: a writer with the fanout transport does not look for members that are deaf to data.
 #[test]
-#[should_panic(expected = "a write took")]
 fn fanout_routes_around_servers_that_hear_offers_but_no_data() {
-    route_around_deaf_servers(Fanout);
+    for_each_seed(|| route_around_deaf_servers(Fanout));
 }
