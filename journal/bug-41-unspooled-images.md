@@ -16,7 +16,7 @@ ZeroMQ has no acknowledgements, so some window must remain. Killed in streams of
 
 The first version of this fix made a slow spool dangerous. Every message that waited 50 ms took a thread to write itself, until none was left to talk to the cluster. With the disk held up,
 1,002 messages were still not stored two minutes after the cluster came back. Now 16 are written at once, and the others go on without the spool until their turn comes.
-A disk that hangs for good can still stop a receiver: at a new series, whose note is written first, when its memory is full, or when many spooled messages are to be read or removed.
+A disk that hangs for good [had to be dealt with too](bug-hung-spool-stops-a-receiver.md), as had [a busy host](bug-starved-receiver-spools-late.md).
 
 ## Cost
 

@@ -1,17 +1,31 @@
-# Open: a spool disk that hangs stops a receiver at the next series
+# A spool disk that hung stopped a receiver
 
 ## How it showed
 
-While no file in the spool can be opened, no message of a new series reaches the cluster, although that is healthy. The receiver stops reading, which leaves only the detector's own buffer.
+While no file in the spool could be opened, no message of a new series reached the cluster, although that was healthy. The receiver also stopped when its memory was full,
+or many spooled messages were to be read or removed. It neither started nor ended beside such a disk, and with one that failed, a killed receiver's series got no verdict.
 
 ## Cause
 
-The thread that reads the detector writes a series' note before its first message goes anywhere (`Tracker::begin`). [Bug 41](bug-41-unspooled-images.md) names other places that wait for the disk, which have no test.
+Whichever thread needed the spool waited for it: the one that reads the detector, the one that gives verdicts, and those that talk to the cluster.
 
 ## Fix
 
-None was tried. The note could be written beside the first message, but a kill in between would then leave the series [with no verdict](bug-42-no-verdict-after-a-kill.md).
+Only the bounded threads of `crates/ingest/src/disk.rs` wait for the disk. A message that waits for the spool also waits for memory or the cluster, and goes on with whichever is first.
+An acknowledged message gives up its memory without waiting for its file to go. A spool that is late or fails at the start is opened when it can be.
+
+A series must still be noted before it is stored, or a kill leaves it [with no verdict](bug-42-no-verdict-after-a-kill.md). If the disk has not synced the note in 50 ms, the cluster takes it,
+as a hidden chunk in the receiver's run. It also takes the notes of all open series once the disk fails or is silent for a second. The next receiver of that run inherits them, with any spool.
+The timers only choose where a note goes: no message is stored without one.
+
+What is already only on a hung disk waits for that disk: spooled messages, and the note of a series whose receiver is killed within about 2 s of the hang.
+
+## Cost
+
+The first messages of a series wait for two fsyncs, or for 50 ms and one small write. An open series costs an fsync each second. A note in the cluster is two small chunks, which stay until the run is retired.
+A receiver that starts beside a running one may repeat its verdicts. Up to 16 acknowledged messages stay in memory, beyond its bound, while their writes hang.
+A message of a retired run is dropped if the spool does not take it in a second. A receiver whose spool never opened exits with 4. Goodput was not measured.
 
 ## Test
 
-`test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster` in `python/tests/test_receiver_faults.py` is expected to fail. It passes if the disk does not hang.
+In `python/tests/test_receiver_faults.py`, `test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster` and the four tests after it.

@@ -1,9 +1,13 @@
 """The receiver, when it is killed, when its peer breaks the protocol, and when a run is retired."""
 
+import os
 import socket
 import stat
 import subprocess
 import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from test_detector import detector, image, message, receiving  # noqa: F401
@@ -79,6 +83,37 @@ def test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner(
     assert modes == {0o700, 0o600}
 
 
+def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    spool, core, sent = tmp_path / "spool", {max(os.sched_getaffinity(0))}, []
+    with (
+        receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver,
+        ExitStack() as rivals,
+    ):
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        for thread in Path(f"/proc/{receiver.process.pid}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), core)
+        for _ in range(30):
+            rival = rivals.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+            rivals.callback(rival.kill)
+            os.sched_setaffinity(rival.pid, core)
+        for index in range(200):
+            push.send(message("image", image_id=index, data=bytes(200_000)))
+            sent.append(time.time())
+            time.sleep(0.01)
+        receiver.await_metric("spooled_total", len(sent))
+    written = sorted(path.stat().st_mtime for path in spool.rglob("*.message"))
+    delays = sorted(end - began for began, end in zip(sent, written, strict=True))
+    # The limit leaves room for a machine that has other load too.
+    assert delays[-10] < 1
+
+
 # The spool renames each message that it has written. This holds that up while a file exists.
 STUCK_DISK = r"""
 #define _GNU_SOURCE
@@ -129,47 +164,216 @@ def test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster(
         assert receiver.process.wait() == 0
 
 
-# This holds up the opening of any file in one folder.
-HUNG_DISK = r"""
+# While a file exists, the calls that it names hang within one folder, or fail if it says "fail".
+BAD_DISK = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-int open64(const char *path, int flags, int mode) {
-    while (strstr(path, getenv("HUNG_FOLDER")) && access(getenv("STUCK_WHILE"), F_OK) == 0)
-        usleep(100000);
-    return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+static int fails(const char *call, const char *path) {
+    while (strstr(path, getenv("BAD_FOLDER"))) {
+        char fault[99] = {0};
+        int file = openat(AT_FDCWD, getenv("FAULT_FILE"), O_RDONLY);
+        if (file < 0) break;
+        read(file, fault, sizeof fault - 1);
+        close(file);
+        if (!strstr(fault, call)) break;
+        if (strstr(fault, "fail")) return errno = EIO;
+        usleep(200000);
+    }
+    return 0;
 }
+
+static int sync_fails(int file) {
+    char link[99], path[4096] = {0};
+    sprintf(link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    return fails("sync", path);
+}
+
+#define REAL(name, ...) ((int (*)(__VA_ARGS__))dlsym(RTLD_NEXT, #name))
+int bad_open(const char *path, int flags, int mode) __asm__("open64");
+int bad_open(const char *path, int flags, int mode) {
+    return fails("open", path) ? -1 : REAL(open64, const char *, int, int)(path, flags, mode);
+}
+int unlink(const char *path) {
+    return fails("unlink", path) ? -1 : REAL(unlink, const char *)(path);
+}
+int fsync(int file) { return sync_fails(file) ? -1 : REAL(fsync, int)(file); }
+int fdatasync(int file) { return sync_fails(file) ? -1 : REAL(fdatasync, int)(file); }
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="the thread that reads the detector writes the note"
-)
+class BadDisk:
+    def __init__(self, folder):
+        self.spool, self._fault = folder / "spool", folder / "fault"
+        line = ["cc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", folder / "bad.so", "-ldl"]
+        subprocess.run(line, input=BAD_DISK, text=True, check=True)
+        self._env = {"LD_PRELOAD": str(folder / "bad.so"), "FAULT_FILE": str(self._fault)}
+        self._env["BAD_FOLDER"] = str(self.spool)
+
+    def suffer(self, fault):
+        self._fault.write_text(fault)
+
+    def receiving(self, cluster, port, run, *options):
+        on_it = SimpleNamespace(binary=cluster.binary, env=cluster.env | self._env)
+        return receiving(on_it, port, run, self.spool, *options)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    return BadDisk(tmp_path)
+
+
+def await_acknowledged(receiver, count, seconds=60):
+    deadline = time.monotonic() + seconds
+    while receiver.metric("acknowledged_total") < count:
+        assert time.monotonic() < deadline, "the cluster is healthy, and gets nothing"
+        time.sleep(0.05)
+
+
 def test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster(
-    own_cluster,
+    cluster,
+    run,
     detector,  # noqa: F811
-    tmp_path,
+    disk,
 ):
     push, port = detector
-    library, stuck, spool = tmp_path / "hung.so", tmp_path / "stuck", tmp_path / "spool"
-    line = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library, "-ldl"]
-    subprocess.run(line, input=HUNG_DISK, text=True, check=True)
-    usual = own_cluster.env
-    hung = {"LD_PRELOAD": str(library), "STUCK_WHILE": str(stuck), "HUNG_FOLDER": str(spool)}
-    own_cluster.env = {**usual, **hung}
-    with receiving(own_cluster, port, "run", spool) as receiver:
-        own_cluster.env = usual
+    with disk.receiving(cluster, port, run, "--series", "2") as receiver:
         receiver.await_log("connected")
-        stuck.touch()
+        disk.suffer("open")
+        send(push, series(1, 3) + series(2, 3))
+        await_acknowledged(receiver, 10, seconds=5)
+        assert receiver.verdict()["complete"] and receiver.verdict()["complete"]
+        assert receiver.process.wait() == 0
+
+
+@pytest.mark.parametrize(
+    ("begins", "fault"),
+    [
+        ("before the receiver", "open"),
+        ("before the series", "open fail"),
+        ("before the series", "sync"),
+        ("in the series", "open"),
+        ("in the series", "sync fail"),
+    ],
+)
+def test_a_series_gets_its_verdict_after_a_kill_although_the_spool_never_comes_back(
+    cluster,
+    client,
+    run,
+    detector,  # noqa: F811
+    disk,
+    fault,
+    begins,
+):
+    push, port = detector
+    other = disk.spool.with_name("other")
+
+    def reach(moment):
+        if moment == begins:
+            disk.suffer(fault)
+
+    reach("before the receiver")
+    with disk.receiving(cluster, port, run) as receiver:
+        receiver.await_log("connected")
+        reach("before the series")
+        send(push, series(1, 4)[:3])
+        await_acknowledged(receiver, 3)
+        reach("in the series")
+        # Only a disk that has taken the note has to be found out first.
+        if begins == "in the series":
+            receiver.await_log("is noted in the cluster")
+
+    with receiving(cluster, port, run, other) as receiver:
+        verdict = receiver.verdict()
+        assert (verdict["series"], verdict["images"]) == (f"{run}/1-X", 2)
+        assert (verdict["complete"], receiver.stop()) == (False, 3)
+    with receiving(cluster, port, run, other, "--series", "1") as receiver:
+        send(push, series(2, 1))
+        assert (receiver.verdict()["series"], receiver.process.wait()) == (f"{run}/2-X", 0)
+    assert len(list(client.list(f"{run}/"))) == 6
+
+
+def test_a_receiver_whose_memory_filled_beside_a_hung_spool_goes_on_when_the_cluster_is_back(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    # More than its memory, which holds 4,096 messages.
+    messages = series(1, 4200)
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        send(push, messages[:1])
+        await_acknowledged(receiver, 1)
+        disk.suffer("open")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages[1:])
+        receiver.await_metric("received_total", 1 + 4097)
+        own_cluster.dev("heal")
+        await_acknowledged(receiver, len(messages), seconds=120)
+        while not receiver.verdict()["complete"]:
+            pass
+        assert receiver.stop() == 0
+
+
+@pytest.mark.parametrize("fault", ["unlink", "open"])
+def test_spooled_messages_that_cannot_be_read_or_removed_hold_up_no_others(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+    fault,
+):
+    push, port = detector
+    # More than the threads that a runtime has.
+    spooled, options = series(1, 1000), ["--host", "writer:0", "--timeout", "1"]
+    with disk.receiving(own_cluster, port, "run", *options) as receiver:
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, spooled)
+        receiver.await_metric("received_total", len(spooled))
+        receiver.await_metric("memory_bytes", 0)
+        disk.suffer(fault)
+        # Time for each to be read again.
+        time.sleep(4)
+        own_cluster.dev("heal")
+        time.sleep(4)
+        send(push, series(2, 3))
+        while receiver.verdict()["series"] != "run/2-X":
+            pass
+        disk.suffer("")
+        receiver.await_metric("spool_messages", 0)
+        assert receiver.stop() == 0
+
+
+def test_a_spool_that_opens_late_is_sent_and_a_wrong_folder_is_refused(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        own_cluster.dev("fault", "partition", "writer:0")
         send(push, series(1, 3))
-        deadline = time.monotonic() + 5
-        while not receiver.metric("acknowledged_total"):
-            if time.monotonic() > deadline:
-                raise TimeoutError("the cluster is healthy, and gets nothing")
-            time.sleep(0.05)
+        receiver.await_metric("spooled_total", 5)
+    own_cluster.dev("heal")
+    disk.suffer("open fail")
+    with disk.receiving(own_cluster, port, "run") as receiver:
+        receiver.await_log("connected")
+        assert receiver.stop() == 4
+    with disk.receiving(own_cluster, port, "run") as receiver:
+        receiver.await_log("connected")
+        disk.suffer("")
+        while not receiver.verdict()["complete"]:
+            pass
+        assert receiver.stop() == 0
+    with receiving(own_cluster, port, "run", disk.spool.with_name("fault")) as receiver:
+        assert receiver.process.wait() == 2
 
 
 def test_the_next_receiver_judges_what_a_killed_one_left(

@@ -82,10 +82,14 @@ impl Ingest {
         }
         receiver.stop()?;
         let checked = receiver.verdicts(|verdict| report.add(verdict));
+        let closed = receiver.close_spool();
         let progress = receiver.progress();
         output::note(describe(progress));
         if is_retired {
             return Err(Error::Retired).context(format!("{} takes no more series", arguments.run));
+        }
+        if let Err(why) = closed {
+            return Err(Error::Unavailable).context(format!("messages may be in the spool: {why}"));
         }
         if progress.in_spool > 0 {
             let advice = match receiver.is_resending() {

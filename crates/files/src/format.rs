@@ -9,7 +9,8 @@ pub const PART_BYTES: usize = 8 << 20;
 /// Every manifest has this size, so a listing can tell from a record that a chunk is none.
 pub const MANIFEST_BYTES: usize = 261;
 
-const INTERNAL_PREFIX: &str = ".chunkcast-part-";
+/// Listings of files leave out every chunk whose name begins with this.
+pub const INTERNAL_PREFIX: &str = ".chunkcast-part-";
 /// A name holds half of a digest. Should two parts ever share one, the second gets `conflict`.
 const NAME_DIGEST_BYTES: usize = 16;
 const LISTED_PART_BYTES: usize = 36;

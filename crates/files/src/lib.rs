@@ -32,8 +32,8 @@ use std::collections::BTreeSet;
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
 use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
 
+pub use self::format::{INTERNAL_PREFIX, PART_BYTES, Part, internal_id, is_internal};
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
-pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
 

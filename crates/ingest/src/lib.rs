@@ -4,13 +4,16 @@
 //! `docs/detector.md` is the guide.
 
 mod delivery;
+mod disk;
 mod message;
 mod metrics;
+mod note;
 mod series;
 mod spool;
 mod stream;
 
 use std::net::TcpListener;
+use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -21,8 +24,11 @@ use chunkcast_client::{Bytes, ChunkId, Client, Run};
 use chunkcast_files::Files;
 use chunkcast_wire::MAX_ID_BYTES;
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use self::delivery::{Delivery, LIVE_MEMORY_BYTES, RESEND_MEMORY_BYTES};
+use self::disk::{Disk, Job};
 use self::message::{Header, MAX_SERIES_NAME_BYTES, short_hash};
 pub use self::metrics::Progress;
 pub use self::series::Verdict;
@@ -40,6 +46,12 @@ const WORKER_THREADS: usize = 4;
 const POLL_EVERY: Duration = Duration::from_millis(50);
 /// A receiver that is stopped goes on reading until the stream pauses, but for no longer than this.
 const READ_ON_FOR: Duration = Duration::from_secs(1);
+/// The detector may be sending already, so a receiver waits only this long for its spool to open.
+const OPEN_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a receiver that is stopping waits for the disk when no message depends on it.
+const TIDY_PATIENCE: Duration = Duration::from_secs(5);
+/// And how long when some are only in the spool.
+const SYNC_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 pub enum IngestError {
@@ -62,12 +74,37 @@ pub struct Config {
 
 /// Reads one detector's stream on a thread of its own, until it is stopped.
 pub struct Receiver {
-    runtime: Runtime,
+    runtime: Threads,
+    _writers: Threads,
+    started_at: Instant,
     files: Files,
     run: Run,
     delivery: Arc<Delivery>,
     is_stopping: Arc<AtomicBool>,
     reader: Option<thread::JoinHandle<zmq::Result<()>>>,
+}
+
+/// A runtime that is dropped without waiting for its threads, which a hung disk may hold for ever.
+struct Threads(Option<Runtime>);
+
+impl Threads {
+    fn start(count: usize) -> io::Result<Threads> {
+        Ok(Threads(Some(Builder::new_multi_thread().worker_threads(count).enable_time().build()?)))
+    }
+}
+
+impl Deref for Threads {
+    type Target = Runtime;
+
+    fn deref(&self) -> &Runtime {
+        self.0.as_ref().expect("it is there until the drop")
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }
 
 impl Receiver {
@@ -76,18 +113,16 @@ impl Receiver {
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
-        let unusable = |error| IngestError::Spool { folder: folder.clone(), error };
-        let (spool, left) = Spool::open(&folder, spool_bytes).map_err(unusable)?;
-        let spool = Arc::new(spool);
-        let tracker = Tracker::new(spool.clone()).map_err(unusable)?;
-        if !left.is_empty() {
-            tracing::info!("sending {} messages that were left in the spool", left.len());
-        }
-        let runtime =
-            Builder::new_multi_thread().worker_threads(WORKER_THREADS).enable_time().build()?;
-        let files = Files::new(client);
-        let delivery =
-            runtime.block_on(async { Delivery::start(files.clone(), spool, tracker, left) });
+        let (runtime, writers) = (Threads::start(1)?, Threads::start(WORKER_THREADS)?);
+        let (files, disk) = (Files::new(client), Disk::new(folder.clone()));
+        let delivery = runtime.block_on(async {
+            let (tracker, writers) = (Tracker::new(run.clone()), writers.handle().clone());
+            Delivery::start(files.clone(), disk, tracker, writers)
+        });
+        let opening = runtime.spawn(delivery.clone().open_spool(spool_bytes));
+        runtime
+            .block_on(await_spool(opening, delivery.clone()))
+            .map_err(|error| IngestError::Spool { folder, error })?;
         if let Some(listener) = metrics {
             let delivery = delivery.clone();
             let serve = move || chunkcast_watch::serve(listener, |path| delivery.respond(path));
@@ -100,7 +135,17 @@ impl Receiver {
             let (run, is_stopping) = (run.clone(), is_stopping.clone());
             move || handle.block_on(read(stream, &run, &delivery, &is_stopping))
         })?;
-        Ok(Receiver { runtime, files, run, delivery, is_stopping, reader: Some(reader) })
+        let (reader, started_at) = (Some(reader), Instant::now());
+        Ok(Receiver {
+            runtime,
+            _writers: writers,
+            started_at,
+            files,
+            run,
+            delivery,
+            is_stopping,
+            reader,
+        })
     }
 
     pub fn progress(&self) -> Progress {
@@ -118,9 +163,10 @@ impl Receiver {
         matches!(located, Err(chunkcast_client::Error::Retired))
     }
 
-    /// Whether some message in the spool has yet to be sent.
+    /// Whether some message in the spool has yet to be sent, or may be in one that is slow to open.
     pub fn is_resending(&self) -> bool {
-        self.delivery.is_resending()
+        let is_opening = self.delivery.disk.spool.get().is_none();
+        (is_opening && self.started_at.elapsed() < TIDY_PATIENCE) || self.delivery.is_resending()
     }
 
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
@@ -145,19 +191,48 @@ impl Receiver {
         }
     }
 
-    /// Leaves the detector, and returns when every message is acknowledged or synced in the spool.
+    /// Leaves the detector, and returns when every message is acknowledged or in the spool.
     pub fn stop(&mut self) -> Result<(), IngestError> {
         self.is_stopping.store(true, Relaxed);
         let read = self.reader.take().map(|reader| reader.join().expect("the reader never panics"));
         while self.delivery.live_bytes() > 0 {
             thread::sleep(POLL_EVERY);
         }
-        let spool = &self.delivery.spool;
-        spool
-            .sync()
-            .map_err(|error| IngestError::Spool { folder: spool.folder().into(), error })?;
         Ok(read.unwrap_or(Ok(()))?)
     }
+
+    /// Follows the last verdicts. It fails if the spool may hold messages that are not synced, or
+    /// was never opened.
+    pub fn close_spool(&self) -> Result<(), IngestError> {
+        let (delivery, disk) = (&self.delivery, &self.delivery.disk);
+        let closed = self.runtime.block_on(async {
+            if timeout(TIDY_PATIENCE, delivery.tidy()).await.is_err() {
+                tracing::warn!("the spool's disk is behind, so the next receiver may repeat work");
+            }
+            if disk.spool.get().is_some() && delivery.only_in_spool() == 0 {
+                return Ok(());
+            }
+            timeout(SYNC_PATIENCE, disk.run(Job::Sync, Spool::sync)).await?
+        });
+        closed.map_err(|error| IngestError::Spool { folder: disk.root.clone(), error })
+    }
+}
+
+/// A wrong folder is refused before any frame is taken. A disk in trouble is not waited for.
+async fn await_spool(
+    mut opening: JoinHandle<io::Result<()>>,
+    delivery: Arc<Delivery>,
+) -> io::Result<()> {
+    if let Ok(opened) = timeout(OPEN_PATIENCE, &mut opening).await {
+        return opened?;
+    }
+    tracing::error!("the spool is not open yet, so until then messages wait only in memory");
+    tokio::spawn(async move {
+        if let Ok(Err(error)) = opening.await {
+            delivery.report_spool_error("open the spool", &error);
+        }
+    });
+    Ok(())
 }
 
 async fn read(

@@ -54,7 +54,7 @@ impl Counters {
             if stalls.is_power_of_two() {
                 tracing::error!(
                     stalls,
-                    "the spool is full, so the detector waits and may drop frames"
+                    "the spool is full or behind, so the detector waits and may drop frames"
                 );
             }
         }
@@ -82,7 +82,7 @@ impl Delivery {
             received: self.counters.received.load(Relaxed),
             acknowledged: self.counters.acknowledged.load(Relaxed),
             acknowledged_bytes: self.counters.acknowledged_bytes.load(Relaxed),
-            in_spool: self.spool.usage().messages,
+            in_spool: self.only_in_spool(),
             malformed: self.counters.malformed.load(Relaxed),
             retired: self.counters.retired.load(Relaxed),
             dropped: self.counters.dropped.load(Relaxed),
@@ -120,7 +120,7 @@ impl Delivery {
         ] {
             sheet.counter(name, help, counter.load(Relaxed));
         }
-        let spool = self.spool.usage();
+        let spool = self.disk.spool.get().map(|spool| spool.usage()).unwrap_or_default();
         sheet.gauge("ingest_spool_messages", "Messages in the spool", spool.messages);
         sheet.gauge("ingest_spool_bytes", "Space that they take", spool.bytes);
         sheet.gauge("ingest_memory_bytes", "Memory of unacknowledged messages", self.live_bytes());

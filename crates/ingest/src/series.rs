@@ -3,19 +3,21 @@
 //! The answer comes from the cluster's listing and never from this receiver's counts. Other
 //! receivers may have got the rest of the series, and a spooled message must not count as stored.
 //!
-//! A series is noted in the spool before its first message goes anywhere, and until its last verdict
-//! has been given. So the next receiver inherits those that this one leaves without a verdict.
+//! A series is noted before its first message goes to the cluster, and until its last verdict has
+//! been given. So the next receiver inherits those that this one leaves without a verdict.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use chunkcast_client::{ChunkId, Error};
+use chunkcast_client::{ChunkId, Client, Error, Run};
 use chunkcast_files::Files;
 use serde::Serialize;
+use tokio::sync::Notify;
 
 use crate::message::{Header, Kind};
+use crate::note::{self, Note};
 use crate::spool::Spool;
 
 /// Follows the name of a message whose own ID held other bytes.
@@ -65,9 +67,12 @@ impl fmt::Display for Verdict {
 
 /// The series of which this receiver has seen a message, and those that it has inherited.
 pub struct Tracker {
+    run: Run,
     all: Mutex<BTreeMap<String, Watched>>,
-    /// Notes are written and removed only with `all` locked.
-    spool: Arc<Spool>,
+    /// The notes in the spool. Only the threads that wait for its disk lock this.
+    spooled_notes: Mutex<BTreeMap<String, Weak<Note>>>,
+    /// Says that [`Tracker::update_notes`] has work.
+    pub notes_changed: Notify,
 }
 
 /// How a receiver knows of a series, from the least direct way to the most.
@@ -79,10 +84,17 @@ pub enum Source {
 }
 
 /// Lives as long as one message is neither acknowledged nor given up.
-pub struct Pending(#[expect(dead_code, reason = "only its clones are counted")] Arc<()>);
+#[derive(Default)]
+pub struct Pending {
+    _count: Arc<()>,
+    /// A malformed message has no series.
+    pub note: Option<Arc<Note>>,
+}
 
-#[derive(Clone)]
 struct Watched {
+    note: Arc<Note>,
+    /// Those that earlier receivers left in the cluster.
+    inherited_notes: Vec<ChunkId>,
     /// Each pending message holds a clone.
     pending: Arc<()>,
     last_message_at: Instant,
@@ -92,58 +104,103 @@ struct Watched {
     last_found: Option<Verdict>,
     last_reported: Option<Verdict>,
     source: Source,
-    /// Failures to write its note, or `None` once it is written.
-    unnoted: Option<u64>,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
 }
 
 impl Watched {
-    fn new(source: Source, now: Instant) -> Watched {
+    fn new(note: Note) -> Watched {
+        let now = Instant::now();
         Watched {
+            note: Arc::new(note),
+            inherited_notes: Vec::new(),
             pending: Arc::default(),
             last_message_at: now,
             changed_at: now,
             check_at: now,
             last_found: None,
             last_reported: None,
-            source,
-            unnoted: (source != Source::Note).then_some(0),
+            source: Source::Note,
             failures: 0,
         }
     }
 }
 
 impl Tracker {
-    pub fn new(spool: Arc<Spool>) -> io::Result<Tracker> {
-        let now = Instant::now();
-        let inherited = spool.noted_series()?.into_iter();
-        let all = inherited.map(|series| (series, Watched::new(Source::Note, now))).collect();
-        Ok(Tracker { all: Mutex::new(all), spool })
+    pub fn new(run: Run) -> Tracker {
+        let (all, spooled_notes, notes_changed) = Default::default();
+        Tracker { run, all, spooled_notes, notes_changed }
     }
 
     pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
         let series = id.as_str().rsplit_once('/').map_or("", |(series, _)| series);
         if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
-            return Pending(Arc::default());
+            return Pending::default();
         }
-        let now = Instant::now();
-        let mut all = self.lock();
-        let watched = all.entry(series.into()).or_insert_with(|| Watched::new(source, now));
-        if let Some(failures) = watched.unnoted {
-            let noted = self.spool.note_series(series);
-            if let (Err(error), 0) = (&noted, failures) {
-                tracing::error!(
-                    "cannot note {series} in the spool, for the next receiver: {error}"
-                );
+        self.watch(series, |watched| {
+            let now = Instant::now();
+            watched.source = watched.source.max(source);
+            watched.last_message_at = now;
+            watched.changed_at = now;
+            watched.check_at = now + FIRST_CHECK_AFTER;
+            Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
+        })
+    }
+
+    fn watch<T>(&self, series: &str, change: impl FnOnce(&mut Watched) -> T) -> T {
+        change(self.lock().entry(series.into()).or_insert_with(|| {
+            self.notes_changed.notify_one();
+            Watched::new(Note::new(&self.run, series))
+        }))
+    }
+
+    /// This waits for the disk.
+    pub fn inherit_from_spool(&self, spool: &Spool) -> io::Result<()> {
+        for series in spool.noted_series()? {
+            let note = self.watch(&series, |watched| Arc::downgrade(&watched.note));
+            lock(&self.spooled_notes).insert(series, note);
+        }
+        Ok(())
+    }
+
+    /// A note that cannot be read holds up no other.
+    pub async fn inherit_from_cluster(&self, client: &Client) -> Result<(), Error> {
+        let mut outcome = Ok(());
+        for id in note::list(client, &self.run).await? {
+            match note::read(client, id.clone()).await {
+                Ok(Some(series)) => self.watch(&series, |watched| {
+                    if !watched.inherited_notes.contains(&id) {
+                        watched.inherited_notes.push(id);
+                    }
+                }),
+                Ok(None) => tracing::warn!("{id} names no series"),
+                Err(error) => outcome = Err(error),
             }
-            watched.unnoted = noted.is_err().then_some(failures + 1);
         }
-        watched.source = watched.source.max(source);
-        watched.last_message_at = now;
-        watched.changed_at = now;
-        watched.check_at = now + FIRST_CHECK_AFTER;
-        Pending(watched.pending.clone())
+        outcome
+    }
+
+    pub fn notes(&self) -> Vec<Arc<Note>> {
+        self.lock().values().map(|watched| watched.note.clone()).collect()
+    }
+
+    /// Writes the notes that the spool lacks, and removes those that nothing holds any more. This
+    /// waits for the disk.
+    pub fn update_notes(&self, spool: &Spool) -> io::Result<()> {
+        let mut spooled = lock(&self.spooled_notes);
+        for note in self.notes() {
+            if !spooled.contains_key(&note.series) {
+                spool.note_series(&note.series)?;
+            }
+            spooled.insert(note.series.clone(), Arc::downgrade(&note));
+            note.set_in_spool();
+        }
+        let mut outcome = Ok(());
+        spooled.retain(|series, note| {
+            note.strong_count() > 0
+                || spool.forget_series(series).map_err(|error| outcome = Err(error)).is_err()
+        });
+        outcome
     }
 
     /// Looks at the series that are due, and reports the verdicts that are new. When the receiver is
@@ -181,15 +238,20 @@ impl Tracker {
                     return Err(error);
                 }
             };
-            if let Some(verdict) = self.judge(&series, last_message_at, found, is_last_look) {
-                report(verdict);
-            }
-            // Only now, so that a kill can repeat a verdict but never lose one.
-            let all = self.lock();
-            if !all.contains_key(&series)
-                && let Err(error) = self.spool.forget_series(&series)
-            {
-                tracing::warn!("cannot remove the note of {series} from the spool: {error}");
+            let Some((verdict, done)) = self.judge(&series, last_message_at, found, is_last_look)
+            else {
+                continue;
+            };
+            verdict.into_iter().for_each(&mut *report);
+            // Only now do its notes go, so that a kill can repeat a verdict but never lose one.
+            if let Some(Watched { note, inherited_notes, .. }) = done {
+                for id in inherited_notes.into_iter().chain(note.sent_as()) {
+                    if let Err(error) = note::withdraw(files.client(), &id, &series).await {
+                        tracing::warn!("the next receiver may judge {series} again: {error}");
+                    }
+                }
+                drop(note);
+                self.notes_changed.notify_one();
             }
         }
         Ok(())
@@ -199,13 +261,14 @@ impl Tracker {
         self.lock().is_empty()
     }
 
+    /// Gives the verdict if it is new, and the series if that is its last.
     fn judge(
         &self,
         series: &str,
         last_message_at: Instant,
         found: Option<Verdict>,
         is_last_look: bool,
-    ) -> Option<Verdict> {
+    ) -> Option<(Option<Verdict>, Option<Watched>)> {
         let now = Instant::now();
         let mut all = self.lock();
         // A message that came during the look makes it out of date.
@@ -224,15 +287,16 @@ impl Tracker {
             return None;
         }
         let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
-        if is_final {
-            all.remove(series);
-        }
-        is_new.then_some(found)
+        Some((is_new.then_some(found), is_final.then(|| all.remove(series)).flatten()))
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Watched>> {
-        self.all.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.all)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// `None` if the series is still going on, in which case it is not listed.

@@ -55,7 +55,7 @@ pub struct Usage {
 }
 
 /// A message in the spool. It stays there until it is given to [`Spool::remove`].
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Entry {
     pub path: PathBuf,
     pub bytes: u64,
@@ -183,10 +183,10 @@ impl Spool {
 
     /// Notes that a series needs a verdict, for the next receiver if this one gives none.
     pub fn note_series(&self, series: &str) -> io::Result<()> {
-        let path = self.note_of(series);
-        create_file(&path)?.write_all(format!("{series}\n").as_bytes())?;
-        self.state().unsynced.push(path);
-        Ok(())
+        let mut file = create_file(&self.note_of(series))?;
+        file.write_all(format!("{series}\n").as_bytes())?;
+        // Only a sync shows that the disk works.
+        file.sync_data().and_then(|()| self.handle.sync_all())
     }
 
     pub fn forget_series(&self, series: &str) -> io::Result<()> {
@@ -207,7 +207,7 @@ impl Spool {
         Ok(all)
     }
 
-    /// Makes every message and note that was added before this call durable.
+    /// Makes every message that was added before this call durable.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.state().unsynced);
         let mut outcome = Ok(());
@@ -228,14 +228,13 @@ impl Spool {
         self.state().usage
     }
 
-    /// Whether it holds more than `count` messages, apart from those of retired runs.
-    pub fn holds_more_than(&self, count: u64) -> bool {
-        let state = self.state();
-        state.usage.messages > state.retired.len() as u64 + count
+    pub fn retired_count(&self) -> u64 {
+        self.state().retired.len() as u64
     }
 
-    pub fn folder(&self) -> &Path {
-        &self.folder
+    /// Asks the disk for something, to learn whether it still answers.
+    pub fn probe(&self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()
     }
 
     fn note_of(&self, series: &str) -> PathBuf {
@@ -357,7 +356,7 @@ mod tests {
         let (spool, left) = Spool::open(root.path(), 0).unwrap();
         let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
         assert_eq!(ids, [id("run/0"), id("run/2")]);
-        assert_eq!(files_in(running.folder(), &[EXTENSION]).unwrap().len(), 1);
+        assert_eq!(files_in(&running.folder, &[EXTENSION]).unwrap().len(), 1);
     }
 
     #[test]
@@ -373,7 +372,7 @@ mod tests {
         let (spool, left) = Spool::open(root.path(), u64::MAX).unwrap();
         let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
         assert_eq!(ids, [id("run/1")]);
-        assert_eq!(fs::read_dir(spool.folder()).unwrap().count(), 1);
+        assert_eq!(fs::read_dir(&spool.folder).unwrap().count(), 1);
     }
 
     #[test]
@@ -383,7 +382,7 @@ mod tests {
         spool.keep_retired(spool.add(&id("run/0"), b"frame").unwrap().unwrap());
         drop(spool);
         let (spool, left) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
-        assert!(left.is_empty() && !spool.holds_more_than(0));
+        assert!(left.is_empty() && spool.usage().messages == 1 && spool.retired_count() == 1);
         assert!(spool.add(&id("next/0"), b"frame").unwrap().is_none());
         assert!(spool.drop_retired().unwrap());
         assert!(spool.add(&id("next/0"), b"frame").unwrap().is_some());

@@ -1,0 +1,118 @@
+//! The note that a series awaits its verdict, which outlasts the receiver that wrote it.
+//!
+//! A note belongs in the spool. If the spool's disk is late or fails, it goes to the cluster too, as
+//! a hidden chunk in the receiver's run. A chunk cannot be removed, so a second one withdraws it.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use chunkcast_client::{ChunkId, Client, Error, Run};
+use chunkcast_files::INTERNAL_PREFIX;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{Instant, sleep_until};
+
+/// How long the first messages of a series wait for the spool to take its note.
+const SPOOL_PATIENCE: Duration = Duration::from_millis(50);
+const WITHDRAWN_MARK: &str = ".withdrawn";
+
+pub struct Note {
+    pub series: String,
+    /// It is random, because a series may go on after a receiver's last verdict on it.
+    id: ChunkId,
+    spool_by: Instant,
+    is_in_spool: watch::Sender<bool>,
+    was_sent: AtomicBool,
+    in_cluster: OnceCell<()>,
+}
+
+impl Note {
+    pub fn new(run: &Run, series: &str) -> Note {
+        let id = format!("{}{:032x}", prefix_in(run), rand::random::<u128>());
+        Note {
+            series: series.into(),
+            id: ChunkId::new(&id).expect("the run's name leaves room for it"),
+            spool_by: Instant::now() + SPOOL_PATIENCE,
+            is_in_spool: watch::Sender::new(false),
+            was_sent: AtomicBool::new(false),
+            in_cluster: OnceCell::new(),
+        }
+    }
+
+    pub fn set_in_spool(&self) {
+        self.is_in_spool.send_replace(true);
+    }
+
+    /// Returns when the spool or the cluster has the note.
+    pub async fn keep(&self, client: &Client) -> Result<(), Error> {
+        let mut is_in_spool = self.is_in_spool.subscribe();
+        let in_cluster = async {
+            if Instant::now() < self.spool_by {
+                sleep_until(self.spool_by).await;
+            }
+            self.keep_in_cluster(client).await
+        };
+        tokio::select! {
+            biased;
+            _ = is_in_spool.wait_for(|&it| it) => Ok(()),
+            outcome = in_cluster => outcome,
+        }
+    }
+
+    pub async fn keep_in_cluster(&self, client: &Client) -> Result<(), Error> {
+        let send = || async {
+            self.was_sent.store(true, Relaxed);
+            put(client, self.id.clone(), &self.series).await?;
+            tracing::info!("{} is noted in the cluster, as the spool's disk is late", self.series);
+            Ok(())
+        };
+        self.in_cluster.get_or_try_init(send).await.copied()
+    }
+
+    /// The ID under which the cluster may have it.
+    pub fn sent_as(&self) -> Option<ChunkId> {
+        self.was_sent.load(Relaxed).then(|| self.id.clone())
+    }
+}
+
+pub async fn withdraw(client: &Client, note: &ChunkId, series: &str) -> Result<(), Error> {
+    put(client, ChunkId::new(&format!("{note}{WITHDRAWN_MARK}"))?, series).await
+}
+
+/// The IDs of the run's notes that are not withdrawn.
+pub async fn list(client: &Client, run: &Run) -> Result<BTreeSet<ChunkId>, Error> {
+    let (prefix, mut notes, mut after) = (prefix_in(run), BTreeSet::new(), None);
+    loop {
+        let page = client.list(&prefix, after).await?;
+        after = page.records.last().map(|record| record.chunk.id.clone());
+        for id in page.records.into_iter().map(|record| record.chunk.id) {
+            // A note sorts before its withdrawal.
+            match id.as_str().strip_suffix(WITHDRAWN_MARK) {
+                Some(note) => notes.remove(&ChunkId::new(note)?),
+                None => notes.insert(id),
+            };
+        }
+        if !page.more {
+            return Ok(notes);
+        }
+    }
+}
+
+/// The series that a note is about. Any writer can store any bytes under a note's name.
+pub async fn read(client: &Client, note: ChunkId) -> Result<Option<String>, Error> {
+    let bytes = client.get(note).await?;
+    let series = str::from_utf8(&bytes).ok();
+    Ok(series.filter(|it| ChunkId::new(&format!("{it}/start")).is_ok()).map(String::from))
+}
+
+fn prefix_in(run: &Run) -> String {
+    format!("{}{INTERNAL_PREFIX}note-", run.prefix())
+}
+
+async fn put(client: &Client, id: ChunkId, series: &str) -> Result<(), Error> {
+    match client.put(id, series.as_bytes().to_vec()).await.map_err(|failed| failed.error) {
+        // No receiver starts on a retired run, so none would look for the note.
+        Ok(_) | Err(Error::Retired) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
