@@ -17,19 +17,18 @@ The names of one shape are a grid, and every hole between its lowest and highest
 names suggest another, the command exits 2 and asks for `--pattern`. Names that match a pattern are checked series by series once an index comes
 twice. Numbers are also pooled across shapes, for a series whose text varies.
 
-One case cannot be told from names. Nine frames of ten channels are the same names as nine rows of ten frames. If the last number spans exactly what
-is expected, and is written with more digits than each earlier one that falls short of that, it is taken for the index, and the command says so. With
-equal digits it asks for `--pattern`. To ask always would refuse every run of a few long sweeps, such as `s1_0001` to `s2_3600`.
+Nine frames of ten channels are the same names as nine rows of ten frames. So it asks whenever another number lies within what is expected and falls short of it, even one that
+does not vary, and it suggests the likeliest pattern. At first the number with more digits was taken for the index, which passed `1_ch01` to `2_ch03` for three frames.
 
 ## Cost
 
 More false alarms: series of different lengths, or a number that is repeated in folder and name, now need `--pattern`. `--expect` can no longer select
-a part of a run.
+a part of a run. With `--expect 1-3600`, whole runs such as `s1_0001` to `s2_3600` or `lyso_1_0001` to `lyso_1_3600` need `--pattern` too.
 
 ## Test
 
 `a_grid_of_any_shape_passes_only_if_it_is_whole` in `crates/cli/src/gaps.rs` compares 5,000 random grids and ways of naming with a plain model.
-`an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked` shows the case that is left, and is expected to fail.
+`an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked` has the ambiguous names.
 
 Reviewed independently: `gaps_are_found_whatever_the_order_and_the_padding` now expects gaps outside `--expect` too, which is stricter. The model excused a
 last series that ended early, and never tried an earlier index with as many digits as the last number. Both hid gaps, and both are now checked.

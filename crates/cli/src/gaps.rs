@@ -24,11 +24,12 @@ const IRREGULAR: &str = "*#*";
 #[derive(clap::Args)]
 pub struct Expectation {
     /// Indices that every series should have, besides all from the lowest to the highest. The
-    /// index is the last number in the names that varies
+    /// index is the last number in the names that varies. If another could be meant, give --pattern
     #[arg(long, requires = "missing", value_name = "FIRST-LAST", value_parser = parse_range)]
     expect: Option<RangeInclusive<u64>>,
     /// Check only the names in the run that match. # is the index and * is any text, as in
-    /// 'img_#_*.cbf'. They are one series, unless an index comes twice
+    /// 'img_#_*.cbf'. They are one series, unless an index comes twice. Then the numbers of the
+    /// series must have no gaps either
     #[arg(long, requires = "missing", value_parser = parse_pattern)]
     pattern: Option<String>,
 }
@@ -66,9 +67,10 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
                 None => format!("no name in {run} has a number, so nothing could be checked"),
             }));
         }
-        if let Some(name) = survey.ambiguous {
+        if let Some((name, likely)) = survey.ambiguous {
             return Err(bad_input(format_args!(
-                "--expect may mean more than one of the numbers in {name}; say which with --pattern"
+                "--expect may mean more than one of the numbers in {name}; say which with --pattern, \
+                 as in --pattern '{likely}'"
             )));
         }
     }
@@ -89,17 +91,15 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         return Err(Error::NotFound).context(format!("{run} has files that cannot be read whole"));
     }
     if !gaps.is_empty() {
-        if survey.series.len() > 1 && expectation.pattern.is_none() {
-            output::note("If the series are meant to differ, say what to check with --pattern.");
+        if survey.series.len() > 1 {
+            output::note("If the series are meant to differ, give a --pattern that matches one.");
         }
         return Err(Error::NotFound).context(format!("{run} has gaps"));
     }
     if expectation.expect.is_none() {
         output::note("No gaps. Only --expect can show that the first or last frames are missing.");
-    } else if survey.series.len() > 1 && expectation.pattern.is_none() {
-        output::note(
-            "No gaps, if the last number that varies is the index. If not, use --pattern.",
-        );
+    } else if survey.series.len() > 1 {
+        output::note("No gaps. Names cannot show that the first or last series is missing.");
     }
     printed
 }
@@ -111,8 +111,8 @@ struct Survey {
     /// Numbers of several shapes together, in case those are one series whose text varies. They
     /// would repeat the gaps of the series, so they count only if those have none.
     pools: BTreeMap<(String, usize), Indices>,
-    /// A name of a shape to which `--expect` could not be applied.
-    ambiguous: Option<String>,
+    /// A name of a shape to which `--expect` could not be applied, and its likeliest pattern.
+    ambiguous: Option<(String, String)>,
 }
 
 struct Series {
@@ -126,6 +126,24 @@ impl Survey {
         let series = series.or_insert(Series { indices: Indices::default(), expected });
         series.indices.add(index);
         series.expected = widen(&series.expected, &(index..=index));
+    }
+
+    fn add_to_pools(&mut self, name: &Name, positions: impl Iterator<Item = usize>) {
+        let shape = name.shape();
+        for position in positions {
+            let before: Vec<_> = shape.split('\0').take(position + 1).collect();
+            let pool = (format!("{}#*", before.join("*")), 0);
+            self.pools.entry(pool).or_default().add(name.numbers[position].value);
+        }
+    }
+
+    /// Checks the numbers other than the index, which finds the series that lack every frame.
+    fn add_other_sides(&mut self, name: &Name, grid: &Grid, index: usize) {
+        for other in (0..name.numbers.len()).filter(|&it| it != index && grid.varies(it)) {
+            let pattern = name.pattern(other, |it| it == index || (it > other && grid.varies(it)));
+            let span = grid.sides[other].span.clone();
+            self.add(pattern, &name.shape(), name.numbers[other].value, span);
+        }
     }
 }
 
@@ -166,6 +184,12 @@ impl Grid {
         self.sides[position].values.count > 1
     }
 
+    /// The numbers that could be an index.
+    fn positions(&self, name: &Name) -> Vec<usize> {
+        let counts = |&position: &usize| self.varies(position) || !name.is_in_extension(position);
+        (0..self.sides.len()).filter(counts).collect()
+    }
+
     /// Whether `expect` may as well be meant for the number at `other`, with another verdict.
     fn is_rival(&self, other: usize, index: usize, expect: &RangeInclusive<u64>) -> bool {
         let (is_later, varies) = (other > index, self.varies(other));
@@ -174,9 +198,10 @@ impl Grid {
         if !varies && !expect.contains(rival.span.start()) {
             false
         } else if index.span == *expect {
+            // Nine frames of ten channels have the same names as nine rows of ten frames.
+            let is_within = widen(&rival.span, expect) == *expect;
             // Programs leave the most room for the number that counts frames.
-            let has_room = rival.digits > index.digits || (varies && rival.digits == index.digits);
-            !covers(rival) && (is_later || has_room)
+            !covers(rival) && (is_within || is_later || rival.digits >= index.digits)
         } else if covers(index) {
             !covers(rival)
         } else {
@@ -213,14 +238,9 @@ fn find_series(
 /// Adds a name to one series for each side of its grid.
 fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInclusive<u64>>) {
     let (shape, values) = (name.shape(), name.values());
-    let counts = |&position: &usize| grid.varies(position) || !name.is_in_extension(position);
-    let positions = Vec::from_iter((0..values.len()).filter(counts));
+    let positions = grid.positions(name);
     let Some(&last) = positions.iter().max_by_key(|&&it| grid.varies(it)) else { return };
-    for &position in &positions {
-        let before: Vec<_> = shape.split('\0').take(position + 1).collect();
-        let pool = (format!("{}#*", before.join("*")), 0);
-        survey.pools.entry(pool).or_default().add(values[position]);
-    }
+    survey.add_to_pools(name, positions.iter().copied());
     if !grid.varies(last) && expect.is_none() {
         for &position in &positions {
             survey.pools.entry((IRREGULAR.into(), position)).or_default().add(values[position]);
@@ -232,7 +252,7 @@ fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInc
         positions.iter().any(|&other| other != last && grid.is_rival(other, last, expect))
     });
     if is_ambiguous && survey.ambiguous.is_none() {
-        survey.ambiguous = Some(name.text.into());
+        survey.ambiguous = Some((name.text.into(), name.pattern(last, |it| grid.varies(it))));
     }
     // Without `--expect`, the choice of the index decides little but how the gaps are written.
     let most_values = positions.iter().copied().max_by_key(|&it| grid.sides[it].values.count);
@@ -243,11 +263,7 @@ fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInc
         _ => span.clone(),
     };
     survey.add(name.pattern(index, |_| false), &shape, values[index], expected);
-    // These find the series that lack every frame.
-    for other in positions.into_iter().filter(|&it| it != index && grid.varies(it)) {
-        let pattern = name.pattern(other, |it| it == index || (it > other && grid.varies(it)));
-        survey.add(pattern, &shape, values[other], grid.sides[other].span.clone());
-    }
+    survey.add_other_sides(name, grid, index);
 }
 
 fn find_by_pattern(
@@ -264,7 +280,9 @@ fn find_by_pattern(
         })
     };
     let (mut all, mut matched) = (Survey::default(), 0);
-    for_each_match(&mut |_, _, value| {
+    let mut grids = BTreeMap::<String, Grid>::new();
+    for_each_match(&mut |name, _, value| {
+        grids.entry(name.shape()).or_default().add(name);
         all.add(pattern.into(), "", value, expect.clone().unwrap_or(value..=value));
         matched += 1;
     })?;
@@ -275,6 +293,10 @@ fn find_by_pattern(
     let mut apart = Survey::default();
     for_each_match(&mut |name, index, value| {
         apart.add(name.pattern(index, |_| false), &name.shape(), value, pooled.expected.clone());
+        if let Some(grid) = grids.get(&name.shape()) {
+            apart.add_other_sides(name, grid, index);
+            apart.add_to_pools(name, grid.positions(name).into_iter().filter(|&it| it != index));
+        }
     })?;
     Ok(apart)
 }
@@ -426,6 +448,8 @@ fn parse_pattern(text: &str) -> Result<String, &'static str> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
@@ -506,21 +530,21 @@ mod tests {
         );
     }
 
-    // Known issue: these are also the names of two whole series of three frames, which must pass.
     #[test]
-    #[should_panic(expected = "frame 3 is missing")]
     fn an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked() {
         let names = "1_ch01 1_ch02 1_ch03 2_ch01 2_ch02 2_ch03";
         assert_ne!(gaps(names, Some(1..=3), None), "", "frame 3 is missing");
+        assert_eq!(gaps("1_ch01 1_ch02 1_ch03", Some(1..=3), None), ASKS);
+        assert_eq!(gaps(names, Some(1..=3), Some("*_ch#")), "");
     }
 
-    // Known issue: with a pattern only the index is checked, and not the numbers of the series.
     #[test]
-    #[should_panic(expected = "series 2 is missing")]
     fn a_pattern_does_not_hide_a_series_that_lacks_every_frame() {
         let names = "s1/001 s1/002 s3/001 s3/002";
         assert_eq!(gaps(names, Some(1..=2), None), "s#/* 2-2");
-        assert_ne!(gaps(names, Some(1..=2), Some("s*/#")), "", "series 2 is missing");
+        assert_eq!(gaps(names, Some(1..=2), Some("s*/#")), "s#/* 2-2");
+        assert_eq!(gaps(names, Some(1..=2), Some("s3/#")), "");
+        assert_eq!(gaps("s1a/1 s1a/2 s3b/1 s3b/2", None, Some("*/#")), "s#* 2-2");
     }
 
     /// The model is a full grid of random sides and names, from which it takes frames away.
@@ -532,13 +556,8 @@ mod tests {
                 let first = [0, 0, 1, 8][rng.random_range(0..4)];
                 first..=first + rng.random_range(1..=5)
             }));
-            // The index is the last number, or else is written with no fewer digits than the others.
             let (index, last) = (rng.random_range(0..sides.len()), sides.len() - 1);
-            let index_digits = [2, 5][rng.random_range(0..2)];
-            let digits = Vec::from_iter((0..sides.len()).map(|side| match index {
-                _ if index == last => rng.random_range(1..=4),
-                _ => [2, index_digits][usize::from(side == index)],
-            }));
+            let digits = Vec::from_iter(sides.iter().map(|_| rng.random_range(1..=5)));
             let words = ["/", "_", "-row", ".", "/img_", "_ch"];
             let words = Vec::from_iter(sides.iter().map(|_| words[rng.random_range(0..6)]));
             let end = ["", ".cbf", ".h5", "/data.bz2"][rng.random_range(0..4)];
@@ -565,11 +584,14 @@ mod tests {
             let whole = cells_of(&sides);
             assert_eq!(check(&whole, None, None).0, "", "seed {seed}");
             assert_eq!(check(&whole, expect.clone(), Some(&pattern)).0, "", "seed {seed}");
-            if index == last && digits[..last].iter().all(|&it| it.max(2) < digits[last]) {
-                assert_eq!(check(&whole, expect.clone(), None).0, "", "seed {seed}");
-            } else if index == last && digits.iter().all(|&it| it.max(2) <= digits[last]) {
+            // If a number is a part of what is expected, it may be an index that lacks the rest.
+            let expected = &sides[index];
+            let is_part = |it: &_| it != expected && widen(it, expected) == *expected;
+            if index == last {
+                let is_widest = digits[..last].iter().all(|&it| it.max(2) < digits[last]);
+                let may_ask = !is_widest || sides.iter().any(is_part);
                 let found = check(&whole, expect.clone(), None).0;
-                assert!(found.is_empty() || found == ASKS, "seed {seed}: {found}");
+                assert!(found.is_empty() || (may_ask && found == ASKS), "seed {seed}: {found}");
             }
 
             // A few frames go, or a line or a slice of the grid.
@@ -591,8 +613,14 @@ mod tests {
 
             seen[index] = sides[index].clone();
             let lacks = lacks_any(&seen);
-            let found = check(&left, expect, None).0;
+            let found = check(&left, expect.clone(), None).0;
             assert!(!lacks || !found.is_empty(), "seed {seed} hides a gap in {names}");
+            // With a pattern, names in which no index comes twice are one series.
+            let indices = BTreeSet::from_iter(left.iter().map(|cell| cell[index]));
+            if indices.len() < left.len() {
+                let found = check(&left, expect, Some(&pattern)).0;
+                assert_eq!(lacks, !found.is_empty(), "seed {seed}: {found} in {names}");
+            }
         }
     }
 }
