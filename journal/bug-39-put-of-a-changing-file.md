@@ -12,8 +12,7 @@ Nothing looked at the file again.
 ## Fix
 
 Before the commit, a plain file is read again, and must have the same hash, size and time as before. The time alone would miss writes through a memory
-map. A folder is listed again at the end, and `put` exits 2 if it differs. A file whose writer pauses for the whole upload cannot be told from a
-finished one.
+map. A folder is listed again at the end, and `put` exits 2 if it differs. A file whose writer pauses for the whole upload is [another bug](bug-paused-writer.md).
 
 ## Cost
 

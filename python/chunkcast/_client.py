@@ -90,7 +90,8 @@ class Client:
         """Writes a file of any size, from a path or an open binary file, in bounded memory.
 
         Nobody can read it until all of it is durable. `timeout` is for each part. A file that
-        changes while it is read raises `BadInput`, and leaves the ID free.
+        changes while it is read, or is open for writing other than as `source`, raises `BadInput`
+        and leaves the ID free.
         """
         if isinstance(source, str | os.PathLike):
             with open(source, "rb") as file:

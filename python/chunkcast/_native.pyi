@@ -11,6 +11,7 @@ __all__ = [
     "Follower",
     "Writer",
     "__version__",
+    "is_still_written",
 ]
 __version__: str
 
@@ -73,3 +74,5 @@ class Writer:
     def failures(self) -> tuple[int, int]: ...
     def first_open(self) -> str | None: ...
     def progress(self) -> tuple[int, int, int, int]: ...
+
+def is_still_written(descriptor: int, modified: int) -> bool: ...

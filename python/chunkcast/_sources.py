@@ -9,12 +9,13 @@ from collections.abc import Iterator
 from typing import BinaryIO
 
 from ._errors import BadInput
+from ._native import is_still_written
 
 _READ_BYTES = 8 << 20
 
 
 def read_steadily(source: BinaryIO) -> Iterator[bytes]:
-    """Gives the rest of `source`, and then raises if it is a plain file that changed meanwhile."""
+    """Gives the rest of `source`, and then raises if it is a plain file that is not finished."""
     pieces = iter(lambda: source.read(_READ_BYTES), b"")
     stamp = _stamp(source)
     if stamp is None:
@@ -25,6 +26,8 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
     for data in pieces:
         first.update(data)
         yield data
+    # First, or a writer could add its end and close the file between the two checks.
+    is_open = is_still_written(source.fileno(), stamp[1])
     # A write through a memory map need not change the file's time, so it is read again.
     if start is not None:
         end = source.tell()
@@ -33,6 +36,8 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
             second.update(data)
     if _stamp(source) != stamp or (start is not None and first.digest() != second.digest()):
         raise BadInput("the file changed while it was read; upload it when it is finished")
+    if is_open:
+        raise BadInput("the file is open for writing; close it, or upload the object that wrote it")
 
 
 def _stamp(source: BinaryIO) -> tuple[int, int] | None:

@@ -4,6 +4,8 @@
 //! if the call succeeds. A file can then never go on with a piece missing. They are boxed because a
 //! hasher needs a stricter alignment than Python gives its objects.
 
+use std::time::{Duration, SystemTime};
+
 use chunkcast_files::{Reader, Writer};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -11,6 +13,13 @@ use pyo3::types::PyBytes;
 use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
 use crate::link::Link;
+
+/// `modified` is in nanoseconds since 1970.
+#[pyfunction]
+pub fn is_still_written(py: Python<'_>, descriptor: i32, modified: i128) -> bool {
+    let modified = SystemTime::UNIX_EPOCH + Duration::from_nanos(modified.try_into().unwrap_or(0));
+    py.detach(|| chunkcast_sys::is_still_written(&descriptor, modified))
+}
 
 fn take<T>(slot: &mut Option<T>) -> PyResult<T> {
     slot.take().ok_or_else(|| Closed::new_err("this transfer has ended or failed; begin it again"))

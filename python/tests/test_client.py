@@ -192,6 +192,25 @@ def test_a_file_that_changes_while_it_is_read_is_refused(client, run, tmp_path, 
     assert client.get(f"{run}/movie") == path.read_bytes()
 
 
+def test_a_file_whose_writer_only_pauses_is_refused(client, run, tmp_path):
+    path = tmp_path / "movie"
+    with open(path, "wb", buffering=0) as writer:
+        writer.write(b"half")
+        with pytest.raises(chunkcast.BadInput, match="open for writing"):
+            client.upload(f"{run}/movie", path)
+        writer.write(b", and the rest")
+    client.upload(f"{run}/movie", path)
+    assert client.get(f"{run}/movie") == b"half, and the rest"
+
+
+# Known issue: until its next write, this file cannot be told from a finished one.
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no writer can be seen")
+def test_a_file_whose_writer_closes_it_between_writes_is_refused(client, run, tmp_path):
+    (tmp_path / "movie").write_bytes(b"half")
+    with pytest.raises(chunkcast.BadInput):
+        client.upload(f"{run}/movie", tmp_path / "movie")
+
+
 def test_an_open_file_is_uploaded_from_where_it_stands(client, run, tmp_path):
     with open(tmp_path / "frame", "w+b") as file:
         file.write(b"head, frame")

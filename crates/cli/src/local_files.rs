@@ -25,7 +25,8 @@ pub fn open(path: &Path) -> Result<File> {
     file.map_err(|error| bad_input(format_args!("cannot read {name}: {error}; check the path")))
 }
 
-/// Stores the rest of `input`. A plain file that changes meanwhile is refused, and its ID stays free.
+/// Stores the rest of `input`. A plain file that changes meanwhile or is still open for writing is
+/// refused, and its ID stays free.
 pub fn upload(files: &Files, id: ChunkId, mut input: File) -> Result<Written> {
     let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
     let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
@@ -41,10 +42,17 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File) -> Result<Written> {
         }
         run_tasks(writer.write(&buffer))?;
     }
-    if watch.map(|it| it.saw_change(&mut input)).transpose().map_err(unreadable)? == Some(true) {
-        return Err(bad_input(
-            "the file changed while it was read, and was not stored; put it when it is finished",
-        ));
+    if let Some(watch) = watch {
+        let modified = input.metadata().and_then(|it| it.modified()).map_err(unreadable)?;
+        // First, or a writer could add its end and close the file between the two checks.
+        let is_open = chunkcast_sys::is_still_written(&input, modified);
+        let has_changed = watch.saw_change(&mut input).map_err(unreadable)?;
+        if has_changed || is_open {
+            let why = if has_changed { "changed while it was read" } else { "is open for writing" };
+            return Err(bad_input(format_args!(
+                "the file {why}, and was not stored; put it when it is finished and closed"
+            )));
+        }
     }
     Ok(run_tasks(writer.finish())?)
 }

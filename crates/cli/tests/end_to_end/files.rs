@@ -133,7 +133,12 @@ fn a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored() {
     put_while(&lab, "put run/movie in/movie", rewrite).fails(2, "changed while it was read");
     let grow = || file.set_len(LARGE as u64 + 1).unwrap();
     put_while(&lab, "put run in", grow).fails(2, "changed while it was read");
+    // Its writer only pauses.
+    for put in ["put run/movie in/movie --timeout 60", "put run in --timeout 60"] {
+        lab.run(put).fails(2, "is open for writing");
+    }
     lab.run("locate run/movie --timeout 60").fails(3, "not-found");
+    drop(file);
 
     let add = || fs::write(lab.dir().join("in/late"), b"frame").unwrap();
     put_while(&lab, "put run in", add).fails(2, "in changed while it was read");
