@@ -14,15 +14,15 @@ were unknown checksum algorithms and many fields of a form, and a part with no u
 The list is now of what a write may say (`crates/s3/src/asked.rs`). A parameter that does not belong to the operation is refused. The `x-amz-`
 parameters of a URL and fields of a form become headers, and each header is heeded or refused.
 
-One thing is left: a form's `tagging` field is still accepted and dropped. Refusing it works, but fails `test_post_object_tags_authenticated_request`,
-which is in our pinned list of ceph/s3-tests.
+A form's `tagging` field cannot be refused, since `test_post_object_tags_authenticated_request` is in our pinned list of ceph/s3-tests. So its tags are kept in a hidden chunk beside the object
+(`crates/s3/src/tags.rs`), and `GetObjectTagging` gives them back.
 
 ## Cost
 
 A client that adds a harmless `x-amz-` header which the list lacks gets 501, with the header's name. So do storage classes other than `STANDARD`, and
-`x-amz-expected-bucket-owner`.
+`x-amz-expected-bucket-owner`. A form with tags takes one more write. If that fails it gets 503, and the object has no tags until the form is sent again.
 
 ## Test
 
 `test_a_write_that_is_not_carried_out_is_refused_and_binds_no_key` and `test_a_forms_fields_are_heeded_or_refused_like_headers` in
-`python/tests/test_s3.py`. `test_a_form_with_tags_is_refused` is expected to fail.
+`python/tests/test_s3.py`. So is `test_a_forms_tags_are_kept_or_refused`.

@@ -362,10 +362,30 @@ def test_a_form_is_not_stored_under_the_name_of_a_variable(s3, run):
     assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 0
 
 
-# Known issue: ceph/s3-tests requires that this form is accepted, so its tags are dropped.
-@pytest.mark.xfail(strict=True, reason="a form's tagging field is accepted and dropped")
-def test_a_form_with_tags_is_refused(s3, run):
+def test_a_forms_tags_are_kept_or_refused(s3, run):
+    def post(key, *tags, body=b"frame"):
+        xml = "".join(f"<Tag><Key>{name}</Key><Value>{value}</Value></Tag>" for name, value in tags)
+        fields = {"tagging": f"<Tagging><TagSet>{xml}</TagSet></Tagging>"}
+        return post_form(s3, run, key, body, fields)
+
+    def tags_of(key):
+        tags = s3.get_object_tagging(Bucket=run, Key=key)["TagSet"]
+        return {it["Key"]: it["Value"] for it in tags}
+
     assert post_form(s3, run, "0", b"frame", {"tagging": "<Tagging/>"}) == 501
+    assert post("0", ("a", "1"), ("a", "2")) == 400
+    assert post("d" * 200 + "/0", ("a", "1")) == 400
+    assert refusal(s3.get_object_tagging, Bucket=run, Key="0")[0] == 404
+
+    assert post("0", ("b", "x &amp; é"), ("a", "")) == 204
+    assert post("0", ("a", ""), ("b", "x &amp; é")) == 204
+    assert post("0", ("a", "other")) == 412
+    assert tags_of("0") == {"a": "", "b": "x & é"}
+
+    assert post("1") == 204
+    assert post("1", ("a", "1"), body=b"other") == 412
+    assert tags_of("1") == {}
+    assert s3.list_objects_v2(Bucket=run)["KeyCount"] == 2
 
 
 def test_a_forms_fields_are_heeded_or_refused_like_headers(s3, run):

@@ -15,10 +15,12 @@ use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::checksum::TYPE_HEADER;
 use crate::errors::{id_of, refuse_if, to_s3};
+use crate::forms::Fields;
 use crate::listing::{list, url_encode};
 use crate::memory::Pool;
 use crate::metrics::Counters;
 use crate::reads::{Selection, list_parts};
+use crate::tags::Tags;
 use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
 
 const MAX_KEYS: i32 = 1000;
@@ -132,6 +134,7 @@ impl Gateway {
 #[async_trait::async_trait]
 impl S3 for Gateway {
     async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
+        let fields = request.extensions.get::<Fields>().cloned();
         asked::gather(&mut request)?;
         refuse_unsupported(&request.headers)?;
         let is_template =
@@ -157,7 +160,11 @@ impl S3 for Gateway {
         let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let if_present = if_present(&request.headers, rand::random())?;
+        let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields, &id))?;
         let (digest, checksums) = self.store(id, body, if_present).await?;
+        if let Some(tags) = tags {
+            tags.save(&self.files).await?;
+        }
         let output = PutObjectOutput { e_tag: tag(digest), ..Default::default() };
         Ok(S3Response::with_headers(output, checksums))
     }
@@ -249,6 +256,17 @@ impl S3 for Gateway {
             last_modified: date(file.record.committed_at),
             ..Default::default()
         }))
+    }
+
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> Answer<GetObjectTaggingOutput> {
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let file = self.locate(&input.bucket, &input.key).await?;
+        let tag_set = Tags::load(&self.files, file.id()).await?;
+        Ok(S3Response::new(GetObjectTaggingOutput { tag_set, ..Default::default() }))
     }
 
     async fn delete_object(

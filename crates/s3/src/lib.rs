@@ -19,6 +19,7 @@ mod metrics;
 mod objects;
 mod reads;
 mod signatures;
+mod tags;
 mod uploads;
 
 use std::io;
