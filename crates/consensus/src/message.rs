@@ -34,13 +34,13 @@ pub(crate) enum Body {
     Appended {
         epoch: u64,
         index: u64,
-        commit: u64,
+        commit: LogId,
     },
     AppendRefused {
         epoch: u64,
         index: u64,
         hint: LogId,
-        commit: u64,
+        commit: LogId,
     },
     /// `commit` rests on what boot `to_boot` acknowledged, and means nothing to another.
     Heartbeat {
@@ -52,7 +52,7 @@ pub(crate) enum Body {
     },
     HeartbeatReply {
         round: u64,
-        commit: u64,
+        commit: LogId,
         whole: bool,
         /// The sender's clock.
         sent_ns: u64,
@@ -106,6 +106,11 @@ pub(crate) enum Body {
     /// From the leader, with each heartbeat while a seat is far behind: it needs the log after this.
     Keep {
         after: u64,
+    },
+    /// A leader lacked an entry that its follower had committed, and these two were they. That takes
+    /// more old disks than the rule survives. Neither can follow the other.
+    Diverged {
+        to_boot: Boot,
     },
 }
 

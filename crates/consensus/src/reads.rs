@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 
 use chunkcast_wire::{SeatId, Time};
 
+use crate::Position;
+use crate::log::LogId;
 use crate::message::Boot;
 use crate::timing::Timing;
 
@@ -32,7 +34,8 @@ struct Batch {
     number: u64,
     tokens: Vec<u64>,
     deadline: Time,
-    index: Option<u64>,
+    /// The leader's last commit, which is of its own term.
+    index: Option<LogId>,
 }
 
 impl Reads {
@@ -68,13 +71,15 @@ impl Reads {
         self.batches.back().filter(|batch| batch.index.is_none()).map(|batch| batch.number)
     }
 
-    pub fn on_index(&mut self, number: u64, index: u64) {
+    pub fn on_index(&mut self, number: u64, index: LogId) {
         let open = self.batches.iter_mut().rev().take_while(|batch| batch.index.is_none());
         open.filter(|batch| batch.number <= number).for_each(|batch| batch.index = Some(index));
     }
 
-    pub fn next_ready(&mut self, applied: u64) -> Option<Vec<u64>> {
-        self.pop_if(|batch| batch.index.is_some_and(|index| index <= applied))
+    /// The index alone would not do, since a voter of another history may have applied as much.
+    pub fn next_ready(&mut self, applied: &Position) -> Option<Vec<u64>> {
+        let is_applied = |id: LogId| id.index <= applied.index && id.term <= applied.term;
+        self.pop_if(|batch| batch.index.is_some_and(is_applied))
     }
 
     pub fn next_expired(&mut self, now: Time) -> Option<Vec<u64>> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::progress::Hindrance;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
 /// entries or snapshots, however slow the link is.

@@ -149,6 +149,7 @@ impl Replica {
         let (index, commit) = (sent.index, sent.commit);
         let named = LogId { term: sent.log_term, index };
         let committed = LogId { term: sent.commit_term, index: commit };
+        let own_commit = self.log().id(commit).unwrap_or_default();
         let ask = |kind| Body::AskVote { kind, last: named, commit: committed };
         let vote = |pre| Body::Vote { pre, granted: !sent.reject, commit: committed };
         Some(match sent.msg_type {
@@ -160,9 +161,9 @@ impl Replica {
             },
             MessageType::MsgAppendResponse if sent.reject => {
                 let hint = LogId { term: sent.log_term, index: sent.reject_hint };
-                Body::AppendRefused { epoch, index, hint, commit }
+                Body::AppendRefused { epoch, index, hint, commit: own_commit }
             }
-            MessageType::MsgAppendResponse => Body::Appended { epoch, index, commit },
+            MessageType::MsgAppendResponse => Body::Appended { epoch, index, commit: own_commit },
             MessageType::MsgHeartbeat => Body::Heartbeat {
                 round: self.leading.as_ref()?.rounds.current(),
                 commit,
@@ -171,7 +172,7 @@ impl Replica {
             },
             MessageType::MsgHeartbeatResponse => {
                 let (whole, sent_ns) = (!self.is_recovering(), self.clock.real().0);
-                Body::HeartbeatReply { round, commit, whole, sent_ns }
+                Body::HeartbeatReply { round, commit: own_commit, whole, sent_ns }
             }
             MessageType::MsgRequestPreVote => ask(VoteKind::Pre),
             MessageType::MsgRequestVote if sent.context.is_empty() => ask(VoteKind::Real),

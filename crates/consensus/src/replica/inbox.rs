@@ -7,6 +7,7 @@ use super::engine::{Echo, raft_message};
 use super::recovery::Standing;
 use super::{Contact, Replica};
 use crate::Output;
+use crate::log::LogId;
 use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::Question;
 
@@ -40,6 +41,13 @@ impl Replica {
         match (message.body, &self.standing) {
             (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
             (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
+            (Body::Diverged { to_boot }, _) if to_boot == self.boot => {
+                self.on_diverged(sender.seat)
+            }
+            (Body::Diverged { .. }, _) => {}
+            _ if self.contacts[&sender.seat].has_diverged => {
+                self.send(sender.seat, Body::Diverged { to_boot: sender.boot });
+            }
             // A joiner, or a very old disk, may know of no present voter but this one.
             (Body::Heartbeat { .. } | Body::AskVote { .. }, Standing::Asking(survey)) => {
                 self.send(sender.seat, survey.question());
@@ -57,9 +65,19 @@ impl Replica {
             self.contacts.retain(|seat, _| self.seats.server(*seat).is_some());
         }
         self.epochs += 1;
-        let contact = Contact { server, boot: sender.boot, epoch: self.epochs };
+        let contact =
+            Contact { server, boot: sender.boot, epoch: self.epochs, has_diverged: false };
         self.contacts.insert(sender.seat, contact);
         self.forget_progress(sender.seat);
+    }
+
+    /// The seat is heard no more, so the side that has a majority goes on, and replaces the other.
+    pub(super) fn on_diverged(&mut self, seat: SeatId) {
+        let Some(contact) = self.contacts.get_mut(&seat) else { return };
+        if !std::mem::replace(&mut contact.has_diverged, true) {
+            let server = contact.server;
+            tracing::error!(%server, "that voter has other commits; was an old disk trusted?");
+        }
     }
 
     fn dispatch(&mut self, from: Sender, body: Body) {
@@ -108,7 +126,7 @@ impl Replica {
                 }
             }
             Body::ReadAt { to_boot, batch, index } if to_boot == self.boot => {
-                self.reads.on_index(batch, index);
+                self.reads.on_index(batch, LogId { term: from.term, index });
             }
             _ => {}
         }

@@ -10,7 +10,7 @@ use raft::{Progress, StateRole};
 use super::Replica;
 use super::engine::{Echo, MAX_APPEND_BYTES, MAX_APPENDS_IN_FLIGHT, raft_message};
 use super::inbox::Sender;
-use crate::log::Entry;
+use crate::log::{Entry, LogId};
 use crate::message::Body;
 use crate::proof::{Answered, MajorityProof};
 use crate::reads::Rounds;
@@ -323,7 +323,7 @@ impl Replica {
         {
             let (to_boot, batch) = (asked.boot, asked.batch);
             match asked.from == self.me {
-                true => self.reads.on_index(batch, index),
+                true => self.reads.on_index(batch, LogId { term: self.raft.term, index }),
                 false => self.send(asked.from, Body::ReadAt { to_boot, batch, index }),
             }
         }
@@ -350,12 +350,20 @@ impl Replica {
         }
         let expected = self.contacts.get(&from.seat).map(|contact| contact.epoch);
         match body {
+            // raft-rs lets a follower acknowledge all that it has committed, without comparing it.
+            Body::HeartbeatReply { commit, .. }
+            | Body::Appended { commit, .. }
+            | Body::AppendRefused { commit, .. }
+                if commit.index >= self.log().base().index && !self.log().holds(commit) =>
+            {
+                return self.on_diverged(from.seat);
+            }
             Body::HeartbeatReply { round, commit, whole, sent_ns } => {
                 self.note_answer(from.seat, Time(sent_ns));
-                return self.on_heartbeat_reply(from, round, commit, whole);
+                return self.on_heartbeat_reply(from, round, commit.index, whole);
             }
             Body::Appended { epoch, index, commit } if Some(epoch) == expected => {
-                (reply.index, reply.commit) = (index, commit);
+                (reply.index, reply.commit) = (index, commit.index);
                 let far = self.log().bytes_after(index) > CATCH_UP_BYTES;
                 let window = if far { CATCH_UP_APPENDS } else { MAX_APPENDS_IN_FLIGHT };
                 self.raft.adjust_max_inflight_msgs(from.seat.0, window);
@@ -365,7 +373,7 @@ impl Replica {
                 }
             }
             Body::AppendRefused { epoch, index, hint, commit } if Some(epoch) == expected => {
-                (reply.index, reply.commit, reply.reject) = (index, commit, true);
+                (reply.index, reply.commit, reply.reject) = (index, commit.index, true);
                 (reply.reject_hint, reply.log_term) = (hint.index, hint.term);
             }
             _ => return,

@@ -71,6 +71,8 @@ struct Contact {
     boot: Boot,
     /// Drawn anew whenever `boot` changes. A boot that has ended cannot have seen it.
     epoch: u64,
+    /// See [`Body::Diverged`].
+    has_diverged: bool,
 }
 
 impl Replica {
@@ -222,7 +224,7 @@ impl Replica {
 
     pub fn next_output(&mut self) -> Option<Output> {
         while !self.stopped
-            && let Some(tokens) = self.reads.next_ready(self.taken.index)
+            && let Some(tokens) = self.reads.next_ready(&self.taken)
         {
             self.outputs.extend(tokens.into_iter().map(Output::ReadReady));
         }

@@ -9,6 +9,9 @@ use crate::log::LogId;
 use crate::message::{Body, Report};
 use crate::survey::{Finding, Survey};
 
+/// How many terms a trusted voter skips. A history that had as many elections is far off.
+const TERMS_SKIPPED: std::ops::Range<u64> = 1 << 20..1 << 32;
+
 pub(super) enum Standing {
     /// Takes no part, but answers the surveys of others.
     Asking(Survey),
@@ -46,6 +49,14 @@ impl Replica {
     /// Whether this start went on by an operator's word, or by that of voters which had not recovered.
     pub fn rests_on_trust(&self) -> bool {
         self.rests_on_trust
+    }
+
+    /// For a voter that starts on an operator's word. If that is wrong, it has forgotten terms, and a
+    /// second leader of one would give other entries the same names. So it moves to a random term.
+    pub fn skip_forgotten_terms(&mut self) {
+        let term = self.raft.term + self.rng.random_range(TERMS_SKIPPED);
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.settle();
     }
 
     /// While the note is withheld, a restart counts as one after a power cut.

@@ -212,6 +212,85 @@ fn voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log() {
     }
 }
 
+/// Forty chunks are committed, of which two voters miss the last twenty. Then the other three are
+/// trusted on disks from before them all. Returns the two, which are down.
+fn trust_three_old_disks(cluster: &mut Cluster, lost_commits_rest_on_trust: bool) -> [u16; 2] {
+    let leader = cluster.leader();
+    let [a, b, c, d] = [1, 2, 3, 4].map(|n| (leader + n) % 5);
+    let backup = back_up(cluster, &[leader, a, b]);
+    let deaf = std::mem::take(&mut cluster.deaf);
+    if lost_commits_rest_on_trust {
+        cluster.stop_voter(leader);
+    }
+    cluster.restart_voter(leader, lost_commits_rest_on_trust);
+    cluster.run(SECOND * 2);
+    cluster.deaf = deaf;
+    for number in 0..40 {
+        if number == 20 {
+            [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
+        }
+        cluster.write(number..number + 1, &[6, 7, 8]);
+    }
+    restore(cluster, backup);
+    [leader, a, b].into_iter().for_each(|voter| cluster.restart_voter(voter, true));
+    [c, d]
+}
+
+/// No server has heard of the lost commits, so the log opens, and takes chunks that the two lack.
+#[test]
+fn voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are_replaced() {
+    for seed in 30..38 {
+        let mut cluster = Cluster::start(9, seed);
+        cluster.run(SECOND);
+        let position = cluster.guests[&0].position;
+        cluster.deaf.extend(0..9);
+        let away = trust_three_old_disks(&mut cluster, seed % 2 == 1);
+        cluster.guests.values_mut().for_each(|guest| guest.position = position);
+        cluster.deaf.clear();
+        cluster.write(100..101, &[6, 7, 8]);
+        away.into_iter().for_each(|voter| cluster.open_voter(voter));
+        for _ in 0..30 {
+            cluster.run(SECOND / 10);
+            for voter in 0..5 {
+                let request = Request::Locate(chunk(100).id);
+                let asked = cluster.say(0, voter, Message::Request { number: 1, request });
+                let denial = Message::Reply { number: 1, reply: Reply::Located(None) };
+                assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}, voter {voter}");
+            }
+        }
+        cluster.until_status("five voters agree", |status| {
+            status.absent_voters.is_empty()
+                && status.seats.iter().filter(|seat| seat.joining.is_none()).count() == 5
+        });
+        cluster.write(101..102, &[6, 7, 8]);
+        for seat in cluster.status().seats {
+            assert_eq!(cluster.list(seat.server.0).len(), 2, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return() {
+    for seed in 40..46 {
+        let mut cluster = Cluster::start_with(9, seed, HOUR);
+        cluster.run(SECOND);
+        let away = trust_three_old_disks(&mut cluster, false);
+        cluster.until_status("it notices", |status| status.custody.history.went_back);
+        // The closed log grows past the end of theirs.
+        for number in 50..150 {
+            cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+            cluster.run(SECOND / 100);
+        }
+        for voter in away {
+            cluster.open_voter(voter);
+            for _ in 0..3 {
+                let reply = cluster.ask(voter, Request::Locate(chunk(39).id));
+                assert_ne!(reply, Reply::Located(None), "seed {seed}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
     let mut cluster = Cluster::start_with(10, 4, HOUR);
