@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::io::ErrorKind::{NotFound, UnexpectedEof};
 use std::sync::{Arc, Mutex};
 
 use chunkcast_disk::{Access, Disk, File};
@@ -72,6 +73,8 @@ struct Segments {
     tail: Option<(Arc<dyn File>, u64)>,
     /// The headers of the last two records, the newest first.
     newest: [NoteBytes; 2],
+    /// Where the newest starts, in the newest file.
+    newest_at: u64,
     note: Option<Arc<dyn BootNote>>,
 }
 
@@ -84,6 +87,18 @@ impl LogWriter {
         Worked(result.map_err(|error| {
             format!("the voter's log cannot be written ({error}); check its disk, then restart")
         }))
+    }
+
+    /// Makes the next start doubt the disk. No write may follow.
+    pub fn void_note(&self) -> Worked {
+        let segments = self.0.lock().expect("no write panics");
+        Worked(segments.write_note(false).map_err(|error| error.to_string()))
+    }
+
+    /// Fails if the folder has been put back under the running voter. Each write checks that too, so
+    /// this is for an idle log, and waits for none.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        self.0.try_lock().map_or(Ok(()), |segments| segments.check_in_place())
     }
 
     /// Keeps `note` from now on, and returns whether it shows that the log has forgotten nothing.
@@ -120,6 +135,7 @@ impl LogWriter {
                 None => disk.remove(name)?,
             }
         }
+        let newest_at = newest.as_ref().map_or(0, |(_, offset, _)| *offset as u64);
         // The newest record may be only in the page cache, and after a failed fsync only writing
         // it again gets it to the disk.
         if let Some((file, offset, record)) = newest {
@@ -129,14 +145,38 @@ impl LogWriter {
         disk.sync_names()?;
         let next_number = replay.next_number.unwrap_or(0);
         let (tail, newest, note) = (None, replay.newest, None);
-        let segments =
-            Segments { disk, salt, segment_bytes, next_number, files, tail, newest, note };
+        let segments = Segments {
+            disk,
+            salt,
+            segment_bytes,
+            next_number,
+            files,
+            tail,
+            newest,
+            newest_at,
+            note,
+        };
         Ok((LogWriter(Arc::new(Mutex::new(segments))), replay.state, replay.log))
     }
 }
 
 impl Segments {
+    /// A voter that went on would keep its promises only until its next start, and its old disk would
+    /// count as a good one for all that time.
+    fn check_in_place(&self) -> io::Result<()> {
+        let Some((name, _)) = self.files.back() else { return Ok(()) };
+        let mut header = BLANK_NOTE;
+        let file = self.disk.open_read_only(name, Access::Buffered);
+        match file.and_then(|file| file.read_at(self.newest_at, &mut header)) {
+            Ok(()) if header == self.newest[0] => Ok(()),
+            Err(error) if chunkcast_disk::is_shortage(&error) => Ok(()),
+            Err(error) if !matches!(error.kind(), NotFound | UnexpectedEof) => Err(error),
+            _ => Err(io::Error::other("its newest record is gone, as if the folder was put back")),
+        }
+    }
+
     fn append(&mut self, record: &Record) -> io::Result<()> {
+        self.check_in_place()?;
         let (file, size) = match self.tail.take() {
             Some((file, size)) if size < self.segment_bytes => (file, size),
             _ => {
@@ -159,7 +199,7 @@ impl Segments {
             self.disk.sync_names()?;
         }
         self.next_number += 1;
-        self.newest = [header, self.newest[0]];
+        (self.newest, self.newest_at) = ([header, self.newest[0]], size);
         self.tail = Some((file, end));
         let (_, highest) = self.files.back_mut().expect("the tail is listed");
         *highest = record.last().index.max(*highest);
@@ -383,6 +423,22 @@ mod tests {
         assert!(run_noted(&disk, &note, 0..0));
         disk.restore(&old);
         assert!(!run_noted(&disk, &note, 0..0));
+    }
+
+    #[test]
+    fn a_log_that_is_put_back_under_its_writer_takes_no_more_records() {
+        let put_back: [fn(&dyn Disk) -> io::Result<()>; 2] = [
+            |disk| disk.remove(FIRST),
+            |disk| disk.open(FIRST, Access::Buffered)?.write_at(10_000, &[&[0; 15_000]]),
+        ];
+        for put_back in put_back {
+            let disk = SimDisk::new(1);
+            let (writer, ..) = open(&disk).unwrap();
+            assert!(append(&writer, 1, 0) && append(&writer, 2, 0));
+            writer.check_in_place().unwrap();
+            put_back(&disk).unwrap();
+            assert!(writer.check_in_place().is_err() && !append(&writer, 3, 0));
+        }
     }
 
     #[test]

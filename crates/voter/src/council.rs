@@ -8,6 +8,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::counts::Count;
 use crate::progress::Hindrance;
 
 const VERSION: u8 = 4;
@@ -93,6 +94,10 @@ pub(crate) enum Council {
     Sessions(Vec<(ServerId, Option<Session>)>),
     /// To the leader, on each tick for as long as it is worth telling.
     Hindered(Hindrance),
+    /// After `Belongs`, and again whenever it has risen.
+    Count(Count),
+    /// Answers a `Count` that is behind, on its stream. Nothing more is heard on that.
+    WentBack,
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do

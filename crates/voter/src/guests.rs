@@ -27,6 +27,8 @@ struct Guest {
     active: bool,
     /// Of a voter, once it has said.
     allegiance: Option<Allegiance>,
+    /// A voter that has gone back.
+    is_behind: bool,
     /// What a server has said of itself since it last became active.
     shown: Option<Shown>,
 }
@@ -77,6 +79,7 @@ impl Guests {
                     founding: None,
                     active: false,
                     allegiance: None,
+                    is_behind: false,
                     shown: None,
                 },
             );
@@ -110,6 +113,14 @@ impl Guests {
 
     pub fn set_allegiance(&mut self, stream: StreamId, allegiance: Allegiance) {
         self.streams.entry(stream).and_modify(|guest| guest.allegiance = Some(allegiance));
+    }
+
+    pub fn is_behind(&self, stream: StreamId) -> bool {
+        self.streams.get(&stream).is_some_and(|guest| guest.is_behind)
+    }
+
+    pub fn set_behind(&mut self, stream: StreamId) {
+        self.streams.entry(stream).and_modify(|guest| guest.is_behind = true);
     }
 
     pub fn attach(

@@ -9,6 +9,7 @@
 //! single records, which the table mostly answers from memory.
 
 mod council;
+mod counts;
 mod deferral;
 mod folder;
 mod gauge;
@@ -72,6 +73,9 @@ pub enum VoterInput {
     /// The most that the voter's folder may take, if a setting limits that. The voter is short of
     /// space when it passes that, just as when its file system fills.
     Quota(Option<u64>),
+    /// The hypervisor says that this machine was loaded from a snapshot. It must come before the next
+    /// poll.
+    Resumed,
 }
 
 #[derive(Debug)]
@@ -83,7 +87,8 @@ pub enum VoterEffect {
     Space { used_bytes: u64, reserve_bytes: u64 },
     /// The seat was removed, and its folder can go. The core does nothing more.
     Unseated,
-    /// The disk failed. The core does nothing more.
+    /// The disk failed, or the voter has gone back. The core does nothing more, and is to be opened
+    /// again once its work is done.
     Failed(String),
 }
 

@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::council::{Allegiance, Council, Lane};
+use crate::counts::Count;
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
@@ -26,13 +27,16 @@ struct Link {
     used_at: Time,
 }
 
-struct Stream {
+pub(crate) struct Stream {
     id: StreamId,
     opened_at: Time,
     up: bool,
     told: Option<Allegiance>,
-    /// When each unanswered probe was sent. The stream is given up before many gather.
-    probes: VecDeque<Time>,
+    /// The last that was said on it.
+    round_trips: Option<u64>,
+    /// When each unanswered probe was sent, and after which count. The stream is given up before many
+    /// gather.
+    probes: VecDeque<(Time, Option<u64>)>,
     bytes_since_probe: usize,
     detector: FailureDetector,
 }
@@ -40,7 +44,7 @@ struct Stream {
 impl Stream {
     fn probe(&mut self, now: Time, net: &mut NetOut) {
         net.send(self.id, Council::Probe.message());
-        self.probes.push_back(now);
+        self.probes.push_back((now, self.round_trips));
         self.bytes_since_probe = 0;
         self.detector.expect(now);
     }
@@ -55,6 +59,9 @@ impl Stream {
 
 pub(crate) struct Peers {
     me: ServerId,
+    boot: u64,
+    /// See [`Count`]. They outlast the links, as the peers' memory of them does.
+    round_trips: BTreeMap<(ServerId, Lane), u64>,
     pub allegiance: Option<Allegiance>,
     links: BTreeMap<(ServerId, Lane), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
@@ -71,6 +78,8 @@ impl Peers {
     pub fn new(me: ServerId, seed: u64) -> Peers {
         Peers {
             me,
+            boot: seed,
+            round_trips: BTreeMap::new(),
             allegiance: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -149,6 +158,7 @@ impl Peers {
                 opened_at: now,
                 up: false,
                 told: None,
+                round_trips: None,
                 probes: VecDeque::new(),
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
@@ -158,6 +168,17 @@ impl Peers {
         if let Some(allegiance) = self.allegiance.filter(|&it| stream.told.replace(it) != Some(it))
         {
             net.send(stream.id, Council::Belongs(allegiance).message());
+        }
+        self.say_count(to, lane, net)
+    }
+
+    /// Says the count on the lane's stream, unless it has been said there.
+    pub fn say_count(&mut self, to: ServerId, lane: Lane, net: &mut NetOut) -> Option<&mut Stream> {
+        let stream = self.links.get_mut(&(to, lane))?.stream.as_mut()?;
+        let round_trips = self.round_trips.get(&(to, lane)).copied().unwrap_or(0);
+        if stream.round_trips.replace(round_trips) != Some(round_trips) {
+            let count = Count { boot: self.boot, lane, round_trips };
+            net.send(stream.id, Council::Count(count).message());
         }
         Some(stream)
     }
@@ -184,7 +205,9 @@ impl Peers {
     pub fn on_echo(&mut self, now: Time, server: ServerId, lane: Lane, can_vote: bool) {
         let stream = self.links.get_mut(&(server, lane)).and_then(|link| link.stream.as_mut());
         let Some(stream) = stream else { return };
-        let Some(sent_at) = stream.probes.pop_front() else { return };
+        let Some((sent_at, said)) = stream.probes.pop_front() else { return };
+        let round_trips = self.round_trips.entry((server, lane)).or_default();
+        *round_trips += u64::from(said == Some(*round_trips));
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
             stream.detector.expect(now);

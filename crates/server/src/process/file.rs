@@ -52,6 +52,9 @@ pub struct ServerFile {
     pub scrub_mb_s: Option<u64>,
     /// Where to answer `/metrics`, `/live` and `/ready`, in plain HTTP. Nowhere by default.
     pub metrics: Option<SocketAddr>,
+    /// The device by which a hypervisor says that the machine was loaded from a snapshot.
+    /// `/dev/vmclock0` by default.
+    pub vmclock: Option<PathBuf>,
     /// An operator's word that the voter folder is not an old copy, for when too few voters are left
     /// to confirm it. It is never read from the file, so that it lasts for one start only.
     #[serde(skip)]
@@ -78,6 +81,7 @@ impl ServerFile {
             heal_mb_s: None,
             scrub_mb_s: None,
             metrics: None,
+            vmclock: None,
             trust_disk: false,
             note_folder: None,
         }
@@ -90,7 +94,8 @@ impl ServerFile {
         let mut file = ServerFile::parse(&text).map_err(wrong)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let paths = [&mut file.cluster, &mut file.data].into_iter().chain(&mut file.more_data);
-        for path in paths.chain(&mut file.voter_data).chain(&mut file.key) {
+        for path in paths.chain(&mut file.voter_data).chain(&mut file.key).chain(&mut file.vmclock)
+        {
             *path = folder.join(&*path);
         }
         Ok(file)

@@ -4,6 +4,7 @@
 //! come and go. The calling thread touches no disk, so it can always stop.
 
 mod file;
+mod generation;
 mod monitor;
 mod mounts;
 mod note;
@@ -236,6 +237,7 @@ fn start(
         events: events.clone(),
         trust_disk: file.trust_disk,
         note: NotePlace::new(file.note_folder(), cluster.id, file.id),
+        vmclock: file.vmclock.clone().unwrap_or(generation::USUAL_DEVICE.into()),
         seat: None,
         is_unread: false,
         voter: None,

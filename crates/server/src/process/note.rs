@@ -24,21 +24,28 @@ const MAX_BYTES: u64 = 8 << 10;
 pub struct NoteFile(File);
 
 /// Where one server of one cluster keeps its note. There is one, whichever folder it runs on.
+#[derive(Clone)]
 pub struct NotePlace {
     folder: PathBuf,
     /// Names go on with a random part, so that another user cannot take them first.
     prefix: String,
+    generation: Option<u64>,
 }
 
 impl NotePlace {
     pub fn new(folder: PathBuf, cluster: ClusterId, server: ServerId) -> NotePlace {
-        NotePlace { folder, prefix: format!("{PREFIX}{cluster}-{}-", server.0) }
+        NotePlace { folder, prefix: format!("{PREFIX}{cluster}-{}-", server.0), generation: None }
+    }
+
+    /// A snapshot brings the note back, but in another of the hypervisor's generations.
+    pub fn in_generation(self, generation: Option<u64>) -> NotePlace {
+        NotePlace { generation, ..self }
     }
 
     /// The note of the voter in `voter_folder`, which is blank unless it was written for that.
     pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
         let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
-        let wanted = unless_short(subject(&seat))?;
+        let wanted = unless_short(subject(&seat, self.generation))?;
         let mut found = None;
         for (path, file, bytes) in self.notes()? {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
@@ -64,7 +71,7 @@ impl NotePlace {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
         rustix::fs::utimensat(CWD, seat, &times, AtFlags::empty())?;
-        let bytes = [&BLANK_NOTE[..], &subject(seat)?].concat();
+        let bytes = [&BLANK_NOTE[..], &subject(seat, self.generation)?].concat();
         let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
         let file =
             File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
@@ -116,10 +123,10 @@ pub fn read_private(path: &Path) -> io::Result<(File, Vec<u8>)> {
 }
 
 /// A file that is copied, restored or founded anew has another inode or another time of change.
-fn subject(seat: &Path) -> io::Result<Vec<u8>> {
+fn subject(seat: &Path, generation: Option<u64>) -> io::Result<Vec<u8>> {
     let (boot, about) = (fs::read_to_string(BOOT_ID)?, fs::metadata(seat)?);
-    let line =
-        format!("{} {} {}.{}\n", boot.trim(), about.ino(), about.ctime(), about.ctime_nsec());
+    let boot = generation.map_or(boot.trim().into(), |it| format!("{}/{it}", boot.trim()));
+    let line = format!("{boot} {} {}.{}\n", about.ino(), about.ctime(), about.ctime_nsec());
     Ok([line.as_bytes(), seat.as_os_str().as_bytes()].concat())
 }
 
@@ -215,6 +222,14 @@ mod tests {
         let file = File::options().write(true).open(&paths(&notes)[0]).unwrap();
         file.write_all_at(b"x", SAID.len() as u64).unwrap();
         assert_eq!(says(&notes, &voter), BLANK_NOTE);
+    }
+
+    #[test]
+    fn a_note_of_another_generation_says_nothing() {
+        let (notes, voter) = noted();
+        let open = |it| place(&notes, 1).in_generation(Some(it)).open(voter.path()).unwrap();
+        open(1).write(SAID).unwrap();
+        assert_eq!([1, 2].map(|generation| open(generation).read()), [SAID, BLANK_NOTE]);
     }
 
     #[test]

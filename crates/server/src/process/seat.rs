@@ -15,6 +15,7 @@ use chunkcast_voter::{
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
+use super::generation::{Generation, Watched};
 use super::note::NotePlace;
 use super::{Event, OpenDisk, ServerError, VOTER_FOLDER, exists, spawn};
 
@@ -37,6 +38,7 @@ pub struct SeatHost {
     pub events: mpsc::Sender<Event>,
     pub trust_disk: bool,
     pub note: NotePlace,
+    pub vmclock: PathBuf,
     pub seat: Option<SeatId>,
     /// A shortage has kept the folder from being read, so it may hold any seat.
     pub is_unread: bool,
@@ -198,8 +200,8 @@ impl SeatHost {
     }
 
     /// A shortage passes, and is not worth the note.
-    fn open_note(&self) -> Result<Option<Arc<dyn BootNote>>, ServerError> {
-        match self.note.open(&self.folder) {
+    fn open_note(&self, generation: Option<u64>) -> Result<Option<Arc<dyn BootNote>>, ServerError> {
+        match self.note.clone().in_generation(generation).open(&self.folder) {
             Ok(note) => Ok(Some(Arc::new(note))),
             Err(error) if is_shortage(&error) => {
                 Err(ServerError::Folder { path: self.folder.clone(), error })
@@ -215,6 +217,10 @@ impl SeatHost {
     }
 
     fn start(&self, disk: Arc<dyn Disk>, seat: SeatId) -> Result<Voter, ServerError> {
+        let generation = Generation::open(&self.vmclock)
+            .map_err(|error| ServerError::Folder { path: self.vmclock.clone(), error })?;
+        // A snapshot brings back this thread's random numbers too.
+        let _ = rand::rng().reseed();
         let config = VoterConfig {
             cluster: self.cluster.id,
             me: self.location.server,
@@ -224,7 +230,7 @@ impl SeatHost {
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
             trust_disk: self.trust_disk,
-            note: self.open_note()?,
+            note: self.open_note(generation.as_ref().map(|it| it.counter))?,
         };
         let (core, voter_disk) = VoterCore::open(disk, config, chunkcast_net::now())?;
         let (listen, rack) = (Some(self.location.voter_addr()), Some(self.location.rack));
@@ -263,7 +269,7 @@ impl SeatHost {
                 );
             }
             let tell = |event| drop(events.send(event));
-            let result = driver.run(core, |effect| match effect {
+            let result = driver.run(Watched(core, generation), |effect| match effect {
                 VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {
                     space.set(used_bytes, reserve_bytes);

@@ -18,7 +18,7 @@ use crate::queries::Asker;
 const REMINDERS_PER_PING: usize = 64;
 
 impl VoterCore {
-    /// On a stream that this voter opened. Only echoes come back on those.
+    /// On a stream that this voter opened. Only answers to its probes and counts come back on those.
     pub(super) fn on_peer_event(
         &mut self,
         now: Time,
@@ -34,12 +34,17 @@ impl VoterCore {
                 self.peers.on_closed(now, server, lane);
             }
             StreamEvent::Up { .. } => self.peers.on_up(now, server, lane),
-            StreamEvent::Message(Message::Council(bytes)) => {
-                if let Some(Council::Echo { floor }) = Council::decode(&bytes) {
+            StreamEvent::Message(Message::Council(bytes)) => match Council::decode(&bytes) {
+                Some(Council::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     self.peers.on_echo(now, server, lane, can_vote);
+                    self.peers.say_count(server, lane, net);
                 }
-            }
+                Some(Council::WentBack) if self.is_voter(server) => {
+                    self.went_back_says = Some(server.to_string());
+                }
+                _ => {}
+            },
             StreamEvent::Closed { .. } => {
                 if self.peers.on_closed(now, server, lane) && lane == Lane::Control {
                     self.replica.on_peer_lost(now, server);
@@ -274,7 +279,13 @@ impl VoterCore {
         let seated = leads || self.replica.seats().all().any(|(_, server)| server == from);
         match council {
             Council::Belongs(allegiance) => self.guests.set_allegiance(stream, allegiance),
-            _ if self.is_of_another_log(stream, &council) => {}
+            _ if self.is_of_another_log(stream, &council) || self.guests.is_behind(stream) => {}
+            Council::Count(count) => {
+                if self.counts.is_behind(now, from, count) {
+                    self.guests.set_behind(stream);
+                    net.send(stream, Council::WentBack.message());
+                }
+            }
             Council::Hello(addr, lane) => {
                 self.peers.on_hello(from, addr);
                 if lane == Lane::Control {

@@ -1,0 +1,94 @@
+//! Voters that are resumed from a snapshot of their memory and disk.
+
+use super::*;
+
+/// A cluster and its voters, the leader first. Runs are repeatable, so a second one with the same
+/// seed holds a snapshot of each voter.
+fn settled(seed: u64) -> (Cluster, [u16; 5]) {
+    let mut cluster = Cluster::start_with(9, seed, SECOND * 3600);
+    cluster.run(SECOND);
+    let leader = cluster.leader();
+    (cluster, [0, 1, 2, 3, 4].map(|n| (leader + n) % 5))
+}
+
+/// Chunk 0 is committed by the leader, `a` and `old`, of which `old` then goes back, and the other two
+/// are cut off. `meanwhile` runs after the snapshot, and `on_resuming` after the return to it.
+fn lose_a_vote(seed: u64, meanwhile: fn(&mut Cluster, u16), on_resuming: fn(&mut Cluster, u16)) {
+    let ((mut cluster, [leader, a, old, b, c]), (mut twin, _)) = (settled(seed), settled(seed));
+    meanwhile(&mut cluster, old);
+    cluster.cut.extend([b, c]);
+    cluster.write(0..1, &[6, 7, 8]);
+    cluster.drop_what_is_cut_off();
+    cluster.paused.extend([6, 7, 8]);
+    cluster.cut = [leader, a].into();
+    cluster.resume_voter(old, &mut twin, seed.is_multiple_of(2));
+    on_resuming(&mut cluster, old);
+    cluster.run(SECOND * 15);
+    let reply = cluster.ask(b, Request::Locate(chunk(0).id));
+    assert!(matches!(reply, Reply::Refused(_)), "seed {seed}: {reply:?}");
+
+    cluster.cut.clear();
+    cluster.paused.clear();
+    cluster.run(SECOND * 5);
+    assert_all_list(&mut cluster, 1);
+}
+
+fn assert_all_list(cluster: &mut Cluster, chunks: usize) {
+    for voter in 0..5 {
+        let listed = cluster.list(voter).into_iter().map(|record| record.chunk);
+        assert_eq!(Vec::from_iter(listed), Vec::from_iter((0..chunks).map(chunk)), "at {voter}");
+    }
+    assert_eq!(cluster.status().absent_voters, []);
+}
+
+#[test]
+fn voters_that_have_heard_a_voter_since_its_snapshot_elect_no_leader_with_it() {
+    (0..4).for_each(|seed| lose_a_vote(seed, |cluster, _| cluster.run(SECOND / 4), |_, _| {}));
+}
+
+#[test]
+fn a_snapshot_of_an_earlier_process_is_noticed_too() {
+    let restart = |cluster: &mut Cluster, old| {
+        cluster.restart_voter(old, false);
+        cluster.run(SECOND);
+    };
+    (0..4).for_each(|seed| lose_a_vote(seed, restart, |_, _| {}));
+}
+
+#[test]
+fn the_hypervisors_word_is_enough_when_no_voter_in_reach_can_know() {
+    (0..4).for_each(|seed| lose_a_vote(seed, |_, _| {}, Cluster::tell_resumed));
+}
+
+/// It would put other entries in the places of those that it has forgotten, in the same term.
+#[test]
+fn a_resumed_leader_or_follower_forgets_no_chunk_and_catches_up() {
+    for seed in 0..4 {
+        let ((mut cluster, voters), (mut twin, _)) = (settled(seed), settled(seed));
+        (0..5).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+        cluster.run(SECOND / 4);
+        cluster.resume_voter(voters[seed as usize / 2], &mut twin, seed.is_multiple_of(2));
+        (5..20).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+        cluster.run(SECOND * 15);
+        assert_all_list(&mut cluster, 20);
+    }
+}
+
+/// The rig fails if a voter stops.
+#[test]
+fn pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots() {
+    let (mut cluster, [a, b, c, d, e]) = settled(5);
+    [d, e].into_iter().for_each(|voter| cluster.stop_voter(voter));
+    for (round, voter) in [a, b, c].into_iter().cycle().take(12).enumerate() {
+        let away = if round % 2 == 0 { &mut cluster.paused } else { &mut cluster.cut };
+        away.insert(voter);
+        for _ in 0..round % 4 {
+            cluster.restart_voter(if voter == a { b } else { a }, false);
+            cluster.run(SECOND / 10);
+        }
+        cluster.run(SECOND * round as u32);
+        cluster.paused.clear();
+        cluster.cut.clear();
+        cluster.write(round..round + 1, &[6, 7, 8]);
+    }
+}
