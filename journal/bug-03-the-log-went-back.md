@@ -29,7 +29,7 @@ Servers kept no position of the log, and obeyed `Surplus` without looking at the
 - If at most two servers know of the lost commits and both are silent, the log opens, and closes only when one returns. That needs a holder's disk to be rolled back or emptied as well, or all holders to be servers
   that the restored log has fenced or never knew. It looks exactly like a power cut with two servers dead, after which the log must open by itself
   (`a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent`, which is expected to fail).
-- Voters that are resumed from snapshots of their memory have no doubt. Three servers then have to notice, and can only if the leader has changed or the log has not yet grown past them.
+- Voters that are resumed from snapshots of their memory [unnoticed](bug-resumed-voter.md) have no doubt. Three servers then have to notice, and can only if the leader has changed or the log has not yet grown past them.
 
 ## Test
 

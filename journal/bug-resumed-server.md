@@ -19,8 +19,8 @@ One message for each change of route. Not measured.
 
 ## What remains
 
-It goes unnoticed if the server has stored and claimed as much between its resumption and its next attachment as it had lost. A voter on such a machine keeps its standing, and so can break its promises;
-if the log loses a commit by that, the [servers notice](bug-03-the-log-went-back.md). No real virtual machine was tried.
+It goes unnoticed if the server has stored and claimed as much between its resumption and its next attachment as it had lost. A voter on such a machine has [signs of its own](bug-resumed-voter.md).
+No real virtual machine was tried.
 
 ## Test
 

@@ -1,17 +1,45 @@
-# Open: a voter that is resumed from a snapshot of its memory can lose a commit
+# A voter that went back without starting lost commits
 
 ## How it showed
 
 An entry is committed on three of five voters. One of them goes back to an earlier snapshot of its memory and disk, and the other two are cut off. It elects a leader with the two that never had the entry, and the entry changes.
+And a voter whose log files were put back under its paused process went on as if nothing had happened, so old disks could gather unseen until the next power cut.
 
 ## Cause
 
-A voter doubts its disk only when it starts, and a resumed one does not start. To itself it has only been paused. The [servers may notice](bug-03-the-log-went-back.md) afterwards.
+A voter doubted its disk only when it started. To itself, a resumed one has only been paused.
 
 ## Fix
 
-None was tried. The voter needs a sign from outside its memory and disk, such as the hypervisor's generation ID.
+Three signs now stop the voter, and it starts again a second later as after a power cut. A pause, a cut or a delay gives none of them.
+
+- **Its peers' counts** (`voter/src/counts.rs`). Each stream between voters begins with the number of round trips that this boot has had with that peer. Only the peer's echo raises it, five times a second.
+  A peer that has heard a higher number, or a later boot, hears nothing more on the stream and says so.
+- **The hypervisor's count** (`server/src/process/generation.rs`). The voter reads the generation counter of `/dev/vmclock0` before each turn, and its note holds for one generation. Linux does not show the older VM generation ID to processes.
+- **Its own files.** Before each write, and twice a second, it reads its newest record back by name.
+
+## Cost
+
+One message of about 15 bytes for each echo, and one `open` and `read` for each fsync of the log. Not measured. Messages between voters have a new version.
+
+## What stays open
+
+Without the hypervisor's counter, a voter that has heard nothing from the resumed one since its snapshot cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
+which B and C are cut off and the snapshot of A is then taken:
+
+1. A is paused at that moment. D and E die, and A goes on beside B and C.
+2. A commits an entry with D and E. They are cut off, and A is resumed from the snapshot beside B and C.
+
+A, B and C have the same memory and disks in both, and find the same streams broken. In the first they must take writes, so they do in the second. Only a commit by four voters would tell the two apart, and that stops when two are dead.
+Asking the servers would not, since D, E and A may be the holders. [Three that know do close the log](bug-03-the-log-went-back.md) afterwards.
+
+The counts live in memory, which leaves two more gaps without the hypervisor's counter: a peer that has restarted since has forgotten them, and a resumed process that restarts before it has reached a peer has a new boot and its old note.
+Keeping them on disk would take a write for each echo, and was not tried.
 
 ## Test
 
-`a_voter_that_is_resumed_from_a_snapshot_of_its_memory_loses_no_commit` in `crates/consensus/tests/simulation/scenarios.rs` is expected to fail. The same run passes if the voter does not go back. No real virtual machine was tried.
+In the voter's `tests/resumed.rs`, `voters_that_have_heard_a_voter_since_its_snapshot_elect_no_leader_with_it`, `a_snapshot_of_an_earlier_process_is_noticed_too`, `the_hypervisors_word_is_enough_when_no_voter_in_reach_can_know`, and
+against false alarms `pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots`. On real processes, `voters_whose_folders_are_put_back_while_they_are_paused_lose_no_chunk` and
+`a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk`, in which a file stands in for the device. No real virtual machine was tried.
+
+`a_voter_that_is_resumed_from_a_snapshot_of_its_memory_loses_no_commit` in `crates/consensus/tests/simulation/scenarios.rs` is the second history, and is expected to fail. The test before it is the first.

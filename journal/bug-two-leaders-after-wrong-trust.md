@@ -15,15 +15,18 @@ very entries that closed the log, and applied the later ones to an open ledger.
 A voter whose log is in doubt adds its position to what it says about the log. An epoch's name is random, so a voter that has applied another entry at that index can tell, and drops the message.
 It then has no leader, and confirms and commits nothing.
 
+That was not enough. Such a voter noticed only once it had applied its entries up to that position, so it said `not-found` in the moment of its return. And if no server knew of a lost commit, the log was not in doubt,
+and the voter denied chunks that the new leader had since committed. So the cause is now mended in the log itself:
+
+- A voter that starts on an operator's word skips a random number of terms, up to 2^32. No term gets a second leader, so a term and an index name one entry again.
+- A follower's answers name its last commit. A leader that lacks that entry tells it so, and the two hear each other no more. The side with the majority goes on, and replaces the others' seats.
+- A read is ready only when the voter has applied an entry of the term of the leader that vouched for it.
+
 ## Cost
 
-The messages of a log in doubt are some 30 bytes longer. Others have not changed.
-
-## What remains
-
-Such a voter notices only once it has applied its entries up to that position, so it may answer a read in the moment of its return. It does not notice at all if no server knew of a lost commit, since
-the log is then not in doubt. Neither was seen.
+The messages of a log in doubt are some 30 bytes longer, and a follower's answers have a term more. After `--trust-disk`, terms are large numbers, and a leader that was there must be elected again. Messages between voters have a new version.
 
 ## Test
 
-`voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log` in the voter's `tests/history.rs`, seen to fail without the fix. On real processes, four of five runs showed the bug, and none of six with the fix.
+In the voter's `tests/history.rs`, each seen to fail without its fix: `voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log`, `voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return` and
+`voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are_replaced`. On real processes, four of five runs showed the first bug, and none of six with the first fix. The other two were seen only in the voter's tests.

@@ -280,11 +280,9 @@ impl VoterCore {
         match council {
             Council::Belongs(allegiance) => self.guests.set_allegiance(stream, allegiance),
             _ if self.is_of_another_log(stream, &council) || self.guests.is_behind(stream) => {}
-            Council::Count(count) => {
-                if self.counts.is_behind(now, from, count) {
-                    self.guests.set_behind(stream);
-                    net.send(stream, Council::WentBack.message());
-                }
+            Council::Count(count) if self.counts.is_behind(now, from, count) => {
+                self.guests.set_behind(stream);
+                net.send(stream, Council::WentBack.message());
             }
             Council::Hello(addr, lane) => {
                 self.peers.on_hello(from, addr);
