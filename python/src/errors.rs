@@ -17,8 +17,10 @@ pub fn of_call(error: Error) -> PyErr {
             BadInput::new_err(words)
         }
         Error::NotFound => NotFound::new_err(words),
-        Error::Unavailable => Unavailable::new_err(words),
-        Error::NoMajority | Error::AwaitingVoters => NoMajority::new_err(words),
+        Error::Unavailable | Error::Waiting(_) => Unavailable::new_err(words),
+        Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
+            NoMajority::new_err(words)
+        }
         Error::Busy => Busy::new_err(words),
         Error::NoSpace => NoSpace::new_err(words),
         Error::Conflict => Conflict::new_err(words),

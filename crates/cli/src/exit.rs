@@ -66,8 +66,8 @@ fn of_call(error: &Error) -> u8 {
     match error {
         Error::BadChunk(_) | Error::UnknownServer | Error::CursorInFuture { .. } => BAD_INPUT,
         Error::NotFound => NOT_FOUND,
-        Error::Unavailable => UNAVAILABLE,
-        Error::NoMajority | Error::AwaitingVoters => NO_MAJORITY,
+        Error::Unavailable | Error::Waiting(_) => UNAVAILABLE,
+        Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => NO_MAJORITY,
         Error::Busy | Error::NoSpace => BUSY,
         Error::Conflict => CONFLICT,
         Error::Denied => DENIED,

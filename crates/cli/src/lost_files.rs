@@ -36,7 +36,7 @@ pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
                 match search.is_whole(record).await {
                     Ok(true) | Err(Error::Retired) => {}
                     Ok(false) => found.lost.push(id),
-                    Err(Error::Unavailable) => found.unchecked.push(id),
+                    Err(Error::Unavailable | Error::Waiting(_)) => found.unchecked.push(id),
                     Err(error) => return Err(error),
                 }
             }

@@ -1,11 +1,11 @@
 use bytes::Bytes;
-use chunkcast_wire::BadChunk;
+use chunkcast_wire::{BadChunk, Wait};
 
 /// Why a call failed.
 ///
-/// After [`Unavailable`](Error::Unavailable), [`NoMajority`](Error::NoMajority),
-/// [`AwaitingVoters`](Error::AwaitingVoters), [`Busy`](Error::Busy) or [`NoSpace`](Error::NoSpace)
-/// a write may still take effect. Writing the same bytes under the same ID again settles it.
+/// After [`Unavailable`](Error::Unavailable), and any other error that
+/// [is transient](Error::is_transient), a write may still take effect. Writing the same bytes
+/// under the same ID again settles it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -15,6 +15,9 @@ pub enum Error {
     NotFound,
     #[error("unavailable: the servers that are needed did not answer; try again, and see `status`")]
     Unavailable,
+    /// A kind of [`Unavailable`](Error::Unavailable) that may need an operator.
+    #[error("unavailable: {0}")]
+    Waiting(Wait),
     #[error("no-majority: most voters are out of reach; check the network, then try again")]
     NoMajority,
     /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
@@ -25,6 +28,13 @@ pub enum Error {
          `chunkcast server FILE --trust-disk`"
     )]
     AwaitingVoters,
+    /// Another such kind.
+    #[error(
+        "no-majority: the log is being recovered, and most servers or most of the old voters have \
+         yet to join it, so the old log may be live. Start or reconnect those that `status` names, \
+         or name any that are gone for good in `chunkcast recover --lost`"
+    )]
+    RecoveryInMinority,
     #[error("busy: the cluster has more writes than it can take; slow down and try again")]
     Busy,
     #[error(
@@ -60,7 +70,9 @@ impl Error {
             self,
             Error::Unavailable
                 | Error::NoMajority
+                | Error::Waiting(_)
                 | Error::AwaitingVoters
+                | Error::RecoveryInMinority
                 | Error::Busy
                 | Error::NoSpace
         )

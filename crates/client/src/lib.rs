@@ -32,7 +32,7 @@ pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{SenderCounters, Transport};
 pub use chunkcast_wire::{
     ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, Run, RunPage,
-    RunSummary, ServerId,
+    RunSummary, ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

@@ -11,9 +11,11 @@ pub fn to_s3(error: Error) -> S3Error {
         Error::NotFound => S3ErrorCode::NoSuchKey,
         Error::Conflict => S3ErrorCode::PreconditionFailed,
         Error::Busy | Error::NoSpace => S3ErrorCode::SlowDown,
-        Error::Unavailable | Error::NoMajority | Error::AwaitingVoters => {
-            S3ErrorCode::ServiceUnavailable
-        }
+        Error::Unavailable
+        | Error::Waiting(_)
+        | Error::NoMajority
+        | Error::AwaitingVoters
+        | Error::RecoveryInMinority => S3ErrorCode::ServiceUnavailable,
         Error::Denied => S3ErrorCode::AccessDenied,
         Error::Retired => S3ErrorCode::Custom("Retired".into()),
         Error::BadChunk(BadChunk::TooLarge) => S3ErrorCode::EntityTooLarge,

@@ -184,7 +184,10 @@ impl World {
         }
         match (client.puts.remove(&token), &result) {
             (Some(chunk), Ok(Answer::Placed(placement))) => self.audit_ack(&chunk, placement),
-            (Some(chunk), Err(Error::NoMajority | Error::AwaitingVoters)) => self.pry(host, chunk),
+            (
+                Some(chunk),
+                Err(Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority),
+            ) => self.pry(host, chunk),
             _ => {}
         }
         let outcome = match self.client(host).retirements.remove(&token) {
@@ -238,8 +241,10 @@ impl World {
             Ok(Answer::Fetched(fetched)) => Outcome::Read(lab::content_of(&fetched.unchecked())),
             Ok(Answer::Reply(reply)) => Outcome::Failed(format!("{reply:?}")),
             Err(Error::NotFound) => Outcome::NotFound,
-            Err(Error::Unavailable) => Outcome::Unavailable,
-            Err(Error::NoMajority | Error::AwaitingVoters) => Outcome::NoMajority,
+            Err(Error::Unavailable | Error::Waiting(_)) => Outcome::Unavailable,
+            Err(Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority) => {
+                Outcome::NoMajority
+            }
             Err(Error::Busy | Error::NoSpace) => Outcome::Busy,
             Err(Error::Conflict) => Outcome::Conflict,
             Err(Error::Retired) => Outcome::Retired,

@@ -224,8 +224,10 @@ pub(crate) async fn get(client: &Client, id: ChunkId) -> Outcome {
 fn refusal(error: Error) -> Outcome {
     match error {
         Error::NotFound => Outcome::NotFound,
-        Error::Unavailable => Outcome::Unavailable,
-        Error::NoMajority | Error::AwaitingVoters => Outcome::NoMajority,
+        Error::Unavailable | Error::Waiting(_) => Outcome::Unavailable,
+        Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
+            Outcome::NoMajority
+        }
         Error::Busy | Error::NoSpace => Outcome::Busy,
         Error::Conflict => Outcome::Conflict,
         Error::Retired => Outcome::Retired,

@@ -132,6 +132,45 @@ pub struct LeaderStatus {
     pub shut: bool,
     /// The log is a shut successor, and lacks a majority of the servers or of the former voters.
     pub in_minority: bool,
+    /// Why the log calls no ID `not-found`, and why it is `shut` if it is.
+    pub wait: Option<Wait>,
+    /// Servers that the log awaited at its founding, and that have come with disks of another. A
+    /// writer asks them about each ID. With a third, the log is shut.
+    pub foreign: [Option<ServerId>; 2],
+}
+
+/// What a log that has a leader waits for, and how an operator ends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Wait {
+    #[error(
+        "a new log cannot know that it is the first until all but two of its servers have started. \
+         Start those that `status` names, or name any that are gone for good in \
+         `chunkcast recover --lost`"
+    )]
+    Founding,
+    #[error(
+        "the log restarted on disks that could be old, and waits until all but two of the servers \
+         confirm it. Start those that `status` names, or name any that are gone for good in \
+         `chunkcast recover --lost`"
+    )]
+    RollCall,
+    #[error(
+        "the log is being recovered, and waits for every server and disk to report. Start those \
+         that `status` names and run `chunkcast recover` again, or name any that are gone for good \
+         in `chunkcast recover --lost`"
+    )]
+    Recovery,
+    #[error(
+        "the log lacks commits that servers know of, as when voters' folders were put back. Run \
+         `chunkcast recover`"
+    )]
+    WentBack,
+    #[error(
+        "servers that `status` names hold chunks from before a second `init`, and may have this \
+         one. Follow the runbook on `foreign-servers`, or give their chunks up: stop them, and \
+         name them in `chunkcast recover --lost`"
+    )]
+    Foreign,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -179,7 +179,9 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
     lab.run("get run/99 --timeout 2").exits(4);
-    lab.feed("put run/98 - --timeout 60", b"frame").fails(5, "no-majority");
+    // A refusal that took longer than this would be `unavailable` or `busy`.
+    lab.feed("put run/98 - --timeout 2", b"frame").fails(5, "no-majority");
+    assert_names_the_command(lab, &["put run/98 -"], 5, "is being recovered", LOST);
     // The old log still confirms its own placements.
     assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
 
@@ -192,6 +194,44 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
         let old_folder = lab.data(&format!("server:{number}")).join("voter.removed");
         eventually("the old voter is set aside", || old_folder.exists());
     }
+}
+
+const LOST: &str = "chunkcast recover --lost";
+
+/// A client that is too slow to have heard from the log cannot say why it waits, so it may try again.
+#[track_caller]
+pub fn assert_names_the_command(lab: &Lab, lines: &[&str], code: i32, why: &str, command: &str) {
+    for line in lines {
+        eventually(&format!("`{line}` says `{why}` and names `{command}`"), || {
+            let ran = lab.feed(&format!("{line} --timeout 1"), b"other bytes");
+            assert!((4..=6).contains(&ran.code), "{line}: {}", ran.code);
+            ran.code == code && ran.stderr.contains(why) && ran.stderr.contains(command)
+        });
+    }
+    assert!(lab.run("status").text().contains(command));
+}
+
+const CALLS: &[&str] = &["put new/0 -", "get new/0", "ls new/"];
+
+#[test]
+fn each_wait_for_servers_names_the_command_that_ends_it() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    lab.put("run/0", b"frame");
+    lab.run("dev fault . power_loss all").ok();
+    start_together(lab, 0..5);
+    assert_names_the_command(lab, CALLS, 4, "disks that could be old", LOST);
+
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
+    start_together(lab, 0..5);
+    assert_names_the_command(lab, CALLS, 4, "cannot know that it is the first", LOST);
+
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..7);
+    lab.run("recover --yes --timeout 3").exits(4);
+    assert_names_the_command(lab, CALLS, 4, "is being recovered", LOST);
+    lab.run("recover --yes --timeout 3 --lost server:7").ok();
+    lab.put("new/0", b"other bytes");
 }
 
 /// Writes until a chunk's holders are as wanted, and returns its ID. Each chunk's bytes are its ID.
@@ -490,16 +530,50 @@ fn a_disk_that_is_only_not_mounted_is_waited_for() {
     assert!(!was_denied, "{id} was denied or changed");
 }
 
-// Known issue: a log that `init` made takes new IDs with one or two servers unheard or foreign.
-#[test]
-#[should_panic(expected = "was denied or changed")]
-fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
-    let lab = &Lab::up("--servers 7 --repair-after 600");
+/// The voters are emptied and founded anew. Returns a chunk that is left on the last two servers, which
+/// are off.
+fn init_again(lab: &Lab) -> String {
     let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).len() == 2);
     lab.run(&format!("dev fault . kill {}", names(5..7))).ok();
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
     start_together(lab, 0..5);
+    id
+}
+
+#[test]
+fn after_a_second_init_only_the_ids_that_a_foreign_server_holds_are_refused() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let id = init_again(lab);
+    let (put, why) = (format!("put {id} -"), "from before a second `init`");
+    let assert_refused = |line: &str| {
+        eventually("the write is refused for that reason", || {
+            let ran = lab.feed(&format!("{line} --timeout 2"), b"other bytes");
+            assert_ne!(ran.code, 0, "{line} was taken");
+            ran.code == 4 && ran.stderr.contains(why) && ran.stderr.contains(LOST)
+        });
+    };
+    for count in 1..=2 {
+        start_together(lab, 4 + count..5 + count);
+        let has_count = |it: &Value| it.as_array().unwrap().len() == usize::from(count);
+        lab.await_status("they are foreign", |status| {
+            has_count(&status["custody"]["foreign_servers"])
+        });
+        lab.put(&format!("run/new-{count}"), b"frame");
+        assert_refused(&put);
+    }
+    lab.run(&format!("dev fault . kill {}", names(5..7))).ok();
+    assert_refused(&put);
+    lab.run(&format!("recover --yes --timeout 3 --lost {}", names(5..7))).ok();
+    lab.put("run/last", b"frame");
+}
+
+// Known issue: while the two are off, this looks exactly like a first start that they are late for.
+#[test]
+#[should_panic(expected = "was denied or changed")]
+fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let id = init_again(lab);
     let put = lab.feed(&format!("put {id} - --timeout 60"), b"other bytes");
     assert_ne!(put.code, 0, "{id} was denied or changed");
 }

@@ -2,6 +2,7 @@
 
 mod call;
 mod fallback;
+mod foreign;
 mod fullness;
 mod log_check;
 mod put;
@@ -24,6 +25,7 @@ use rand::rngs::SmallRng;
 
 pub use self::call::*;
 use self::fallback::{FallbackLookup, Looked};
+use self::foreign::ForeignServers;
 use self::fullness::Fullness;
 use self::log_check::LogCheck;
 use self::put::Put;
@@ -50,6 +52,7 @@ pub struct ClientCore {
     fetcher: Fetcher,
     fallback: FallbackLookup,
     log_check: LogCheck,
+    foreign: ForeignServers,
     fullness: Fullness,
     retired_runs: RetiredRuns,
     /// The calls to which the voter owes a reply.
@@ -103,6 +106,7 @@ struct Means<'a> {
     fetcher: &'a mut Fetcher,
     fallback: &'a mut FallbackLookup,
     log_check: &'a mut LogCheck,
+    foreign: &'a mut ForeignServers,
     asked_of_voter: &'a mut BTreeSet<u64>,
     rng: &'a mut SmallRng,
     net: &'a mut NetOut,
@@ -112,6 +116,11 @@ enum Ending {
     Now(Result<Answer, Error>),
     /// Advance the task again at this time, or when something happens to it.
     NotBefore(Time),
+}
+
+/// The error for a call that the log has refused.
+fn unavailable(attachment: &Attachment) -> Error {
+    attachment.status().wait.map_or(Error::Unavailable, Error::Waiting)
 }
 
 impl Means<'_> {
@@ -146,6 +155,7 @@ impl ClientCore {
             fetcher: Fetcher::new(seed),
             fallback: FallbackLookup::new(seed),
             log_check: LogCheck::default(),
+            foreign: ForeignServers::default(),
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
@@ -291,7 +301,9 @@ impl ClientCore {
 
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         if self.waiting.remove(&token).is_some() {
-            let (result, counters) = (Err(Error::Busy), self.counters());
+            let is_shut = self.attachment.status().shut;
+            let error = if is_shut { unavailable(&self.attachment) } else { Error::Busy };
+            let (result, counters) = (Err(error), self.counters());
             return out.effects.push(Finished { token, result, counters });
         }
         let Some(open) = self.calls.get_mut(&token) else { return };
@@ -313,6 +325,7 @@ impl ClientCore {
             fetcher,
             fallback: &mut self.fallback,
             log_check: &mut self.log_check,
+            foreign: &mut self.foreign,
             asked_of_voter: &mut self.asked_of_voter,
             rng: &mut self.rng,
             net,
@@ -333,6 +346,9 @@ impl ClientCore {
                 let result = result.map_err(|error| match error {
                     Error::NoMajority if self.attachment.awaiting_voter(now).is_some() => {
                         Error::AwaitingVoters
+                    }
+                    Error::NoMajority if self.attachment.status().in_minority => {
+                        Error::RecoveryInMinority
                     }
                     error => error,
                 });
@@ -355,6 +371,7 @@ impl ClientCore {
             Task::Put(_) => {
                 self.open_writes -= 1;
                 self.log_check.finish(token);
+                self.foreign.finish(token);
                 self.sender.finish(now, token, net);
             }
             Task::Read(read) => {
@@ -425,6 +442,10 @@ impl Core for ClientCore {
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
         };
+        if self.foreign.owns(stream) {
+            let answered = self.foreign.on_stream(now, stream, event, &mut out.net);
+            return answered.into_iter().for_each(|token| _ = self.stir(token));
+        }
         let Some(event) = self.fetcher.on_stream(now, stream, event) else { return };
         let event = match self.fallback.on_stream(now, stream, event) {
             Looked::Found(server, records) => return self.on_found(server, records),
@@ -468,6 +489,7 @@ impl Core for ClientCore {
             self.sender.set_map(map);
             self.retired_runs.set_founding(map.founding);
         }
+        self.foreign.follow(now, &self.attachment, &mut out.net);
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();
         if has_leader && !self.had_leader {
@@ -501,6 +523,7 @@ impl Core for ClientCore {
             self.advance(now, token, out);
         }
         self.log_check.poll(&self.attachment, &mut out.net);
+        self.foreign.poll(now, &self.attachment, &mut out.net);
         if !was_waiting && self.awaits_voter() {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }

@@ -5,7 +5,7 @@ use chunkcast_wire::{
     timeouts,
 };
 
-use super::{Answer, Ending, Means, Turn};
+use super::{Answer, Ending, Means, Turn, unavailable};
 use crate::Error;
 
 /// A request to a voter. A voter answers every request, so it is repeated only after a refusal or a
@@ -143,8 +143,11 @@ impl Errand {
             None if turn.now < self.not_before => Ending::NotBefore(self.not_before),
             None if turn.now >= turn.deadline => {
                 let is_for_log = self.server.is_none() && self.addr.is_none();
-                let busy = is_for_log && means.attachment.awaits_election(turn.now);
-                Ending::Now(Err(if busy { Error::Busy } else { Error::Unavailable }))
+                Ending::Now(Err(match is_for_log {
+                    true if means.attachment.awaits_election(turn.now) => Error::Busy,
+                    true => unavailable(means.attachment),
+                    false => Error::Unavailable,
+                }))
             }
             None => match (self.addr, self.server) {
                 (Some(addr), _) => self.ask_at(addr, turn, means),

@@ -18,7 +18,7 @@ use chunkcast_wire::{
 
 use super::fallback::SearchId;
 use super::question::Question;
-use super::{Answer, Ending, Located, Means, Turn, Unverified};
+use super::{Answer, Ending, Located, Means, Turn, Unverified, unavailable};
 use crate::Error;
 
 /// Without a majority, a read gives up on a placement after this many fetches from all its holders.
@@ -190,6 +190,8 @@ impl Read {
                 } || means.fetcher.awaits_live_holder(turn.now, turn.token);
                 self.give_up(if busy && !turn.majority_lost {
                     Error::Busy
+                } else if self.located.is_none() {
+                    unavailable(means.attachment)
                 } else {
                     Error::Unavailable
                 })

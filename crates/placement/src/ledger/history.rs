@@ -83,6 +83,10 @@ impl History {
         self.ahead.contains(&server)
     }
 
+    pub(super) fn went_back(&self) -> bool {
+        self.went_back
+    }
+
     pub(super) fn is_disputed(&self) -> bool {
         !self.ahead.is_empty()
     }

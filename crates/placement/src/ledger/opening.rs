@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_wire::{DiskNumber, Founding, REPLICAS, RecoveryStage, ServerId};
+use chunkcast_wire::{DiskNumber, Founding, REPLICAS, RecoveryStage, ServerId, Wait};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -40,6 +40,25 @@ impl Ledger {
         self.recovery_stage() == RecoveryStage::Complete
             && !self.may_not_be_first()
             && !self.is_in_doubt()
+    }
+
+    /// Why it calls no ID `not-found`, if it does not. A reason to refuse new IDs comes first.
+    pub fn wait(&self) -> Option<Wait> {
+        let reasons = [
+            (self.history.went_back(), Wait::WentBack),
+            (self.is_in_doubt(), Wait::RollCall),
+            (self.recovery_stage() != RecoveryStage::Complete, Wait::Recovery),
+            (!self.awaited_at_founding().is_empty(), Wait::Founding),
+            (!self.custody.foreign.is_empty(), Wait::Foreign),
+            (self.history.is_disputed(), Wait::WentBack),
+        ];
+        reasons.into_iter().find_map(|(holds, wait)| holds.then_some(wait))
+    }
+
+    /// The foreign servers whose IDs writers must leave alone. One that has ever registered here is
+    /// not among them, so the key of a server in service gives a thief no say in which IDs are free.
+    pub fn foreign_since_founding(&self) -> impl Iterator<Item = ServerId> {
+        self.opening.iter().flat_map(|it| it.unheard.intersection(&self.custody.foreign)).copied()
     }
 
     fn may_not_be_first(&self) -> bool {

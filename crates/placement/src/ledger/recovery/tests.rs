@@ -326,6 +326,18 @@ fn a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have
 }
 
 #[test]
+fn only_a_foreign_server_that_never_registered_has_a_say_in_which_ids_are_free() {
+    let (mut log, late) = (Log::first(Command::FoundAnew), ServerId(SERVERS - 1));
+    let asked = |log: &Log| Vec::from_iter(log.ledger.foreign_since_founding());
+    (0..SERVERS - 1).for_each(|server| log.register(server));
+    [ServerId(0), late].into_iter().for_each(|server| drop(log.apply(Command::Foreign(server))));
+    assert!(log.ledger.takes_new_ids() && asked(&log) == [late]);
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(vec![late])));
+    log.apply(Command::Foreign(late));
+    assert_eq!(asked(&log), [], "the operator's word lasts");
+}
+
+#[test]
 fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
     let mut log = Log::first(Command::FoundAnew);
     (0..SERVERS - 3).for_each(|server| log.register(server));
