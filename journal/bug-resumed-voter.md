@@ -20,11 +20,11 @@ Three signs now stop the voter, and it starts again a second later as after a po
 
 ## Cost
 
-One message of about 15 bytes for each echo, and one `open` and `read` for each fsync of the log. Not measured. Messages between voters have a new version.
+About 13 bytes in each probe, and one `open` and `read` for each fsync of the log. Not measured. Messages between voters have a new version.
 
 ## What stays open
 
-Without the hypervisor's counter, a voter that has heard nothing from the resumed one since its snapshot cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
+Without the hypervisor's counter, a voter that has heard nothing from the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
 which B and C are cut off and the snapshot of A is then taken:
 
 1. A is paused at that moment. D and E die, and A goes on beside B and C.

@@ -26,7 +26,7 @@ pub(crate) enum Council {
     /// First on each stream: where to answer, for a voter whose map is too old to say.
     Hello(Addr, Lane),
     /// Answered by `Echo` on the same stream, to tell a quiet stream from a stuck one.
-    Probe,
+    Probe(Count),
     Echo {
         /// The oldest log for which the sender may vote, once it has learnt that.
         floor: Option<LogId>,
@@ -82,7 +82,7 @@ pub(crate) enum Council {
     /// `Retire`, for a retirement that an earlier log committed.
     Inherit(Retirement),
     /// After `Hello`, and again before anything else whenever it has changed.
-    Belongs(Allegiance),
+    Belongs(Allegiance, Count),
     /// On each tick for as long as it is true: the sender cannot recover while these are silent.
     Awaiting(Vec<ServerId>),
 
@@ -94,9 +94,7 @@ pub(crate) enum Council {
     Sessions(Vec<(ServerId, Option<Session>)>),
     /// To the leader, on each tick for as long as it is worth telling.
     Hindered(Hindrance),
-    /// After `Belongs`, and again whenever it has risen.
-    Count(Count),
-    /// Answers a `Count` that is behind, on its stream. Nothing more is heard on that.
+    /// Answers a [`Count`] that is behind, on its stream. Nothing more is heard on that.
     WentBack,
 }
 

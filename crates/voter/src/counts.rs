@@ -1,7 +1,7 @@
 //! Noticing that another voter was resumed from a snapshot of its memory, which it cannot notice itself.
 //!
 //! A voter counts its round trips to each peer on each lane, and says the count first on each stream
-//! and whenever it rises. Only that peer's echo raises it. So a resumed voter cannot make up for what
+//! and in each probe. Only that peer's echo raises it. So a resumed voter cannot make up for what
 //! it has forgotten, and since a lane is in order, no delay makes a sound voter's count fall.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -27,24 +27,23 @@ struct Link {
     used_at: Time,
 }
 
-pub(crate) struct Stream {
+struct Stream {
     id: StreamId,
     opened_at: Time,
     up: bool,
     told: Option<Allegiance>,
-    /// The last that was said on it.
-    round_trips: Option<u64>,
-    /// When each unanswered probe was sent, and after which count. The stream is given up before many
+    count: Count,
+    /// When each unanswered probe was sent, and with which count. The stream is given up before many
     /// gather.
-    probes: VecDeque<(Time, Option<u64>)>,
+    probes: VecDeque<(Time, u64)>,
     bytes_since_probe: usize,
     detector: FailureDetector,
 }
 
 impl Stream {
     fn probe(&mut self, now: Time, net: &mut NetOut) {
-        net.send(self.id, Council::Probe.message());
-        self.probes.push_back((now, self.round_trips));
+        net.send(self.id, Council::Probe(self.count).message());
+        self.probes.push_back((now, self.count.round_trips));
         self.bytes_since_probe = 0;
         self.detector.expect(now);
     }
@@ -60,7 +59,7 @@ impl Stream {
 pub(crate) struct Peers {
     me: ServerId,
     boot: u64,
-    /// See [`Count`]. They outlast the links, as the peers' memory of them does.
+    /// See [`Count`]. Each outlasts its streams, as the peers' memory of them does.
     round_trips: BTreeMap<(ServerId, Lane), u64>,
     pub allegiance: Option<Allegiance>,
     links: BTreeMap<(ServerId, Lane), Link>,
@@ -153,12 +152,13 @@ impl Peers {
             if let Some(mine) = map.location(self.me) {
                 net.send(id, Council::Hello(mine.voter_addr(), lane).message());
             }
+            let round_trips = self.round_trips.get(&(to, lane)).copied().unwrap_or(0);
             link.stream = Some(Stream {
                 id,
                 opened_at: now,
                 up: false,
                 told: None,
-                round_trips: None,
+                count: Count { boot: self.boot, lane, round_trips },
                 probes: VecDeque::new(),
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
@@ -167,18 +167,7 @@ impl Peers {
         let stream = link.stream.as_mut()?;
         if let Some(allegiance) = self.allegiance.filter(|&it| stream.told.replace(it) != Some(it))
         {
-            net.send(stream.id, Council::Belongs(allegiance).message());
-        }
-        self.say_count(to, lane, net)
-    }
-
-    /// Says the count on the lane's stream, unless it has been said there.
-    pub fn say_count(&mut self, to: ServerId, lane: Lane, net: &mut NetOut) -> Option<&mut Stream> {
-        let stream = self.links.get_mut(&(to, lane))?.stream.as_mut()?;
-        let round_trips = self.round_trips.get(&(to, lane)).copied().unwrap_or(0);
-        if stream.round_trips.replace(round_trips) != Some(round_trips) {
-            let count = Count { boot: self.boot, lane, round_trips };
-            net.send(stream.id, Council::Count(count).message());
+            net.send(stream.id, Council::Belongs(allegiance, stream.count).message());
         }
         Some(stream)
     }
@@ -206,8 +195,8 @@ impl Peers {
         let stream = self.links.get_mut(&(server, lane)).and_then(|link| link.stream.as_mut());
         let Some(stream) = stream else { return };
         let Some((sent_at, said)) = stream.probes.pop_front() else { return };
-        let round_trips = self.round_trips.entry((server, lane)).or_default();
-        *round_trips += u64::from(said == Some(*round_trips));
+        stream.count.round_trips = stream.count.round_trips.max(said + 1);
+        self.round_trips.insert((server, lane), stream.count.round_trips);
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
             stream.detector.expect(now);

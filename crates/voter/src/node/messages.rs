@@ -38,7 +38,6 @@ impl VoterCore {
                 Some(Council::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     self.peers.on_echo(now, server, lane, can_vote);
-                    self.peers.say_count(server, lane, net);
                 }
                 Some(Council::WentBack) if self.is_voter(server) => {
                     self.went_back_says = Some(server.to_string());
@@ -277,10 +276,14 @@ impl VoterCore {
     ) {
         let leads = self.replica.leader() == Some(from);
         let seated = leads || self.replica.seats().all().any(|(_, server)| server == from);
+        if let Council::Belongs(allegiance, _) = council {
+            self.guests.set_allegiance(stream, allegiance);
+        }
         match council {
-            Council::Belongs(allegiance) => self.guests.set_allegiance(stream, allegiance),
             _ if self.is_of_another_log(stream, &council) || self.guests.is_behind(stream) => {}
-            Council::Count(count) if self.counts.is_behind(now, from, count) => {
+            Council::Belongs(_, count) | Council::Probe(count)
+                if self.counts.is_behind(now, from, count) =>
+            {
                 self.guests.set_behind(stream);
                 net.send(stream, Council::WentBack.message());
             }
@@ -290,7 +293,7 @@ impl VoterCore {
                     net.prioritize(stream);
                 }
             }
-            Council::Probe => {
+            Council::Probe(_) => {
                 net.send(stream, Council::Echo { floor: self.replica.floor() }.message());
             }
             // The replica checks the seat itself, and tells a removed one that it was.

@@ -43,7 +43,7 @@ fn assert_all_list(cluster: &mut Cluster, chunks: usize) {
 
 #[test]
 fn voters_that_have_heard_a_voter_since_its_snapshot_elect_no_leader_with_it() {
-    (0..4).for_each(|seed| lose_a_vote(seed, |cluster, _| cluster.run(SECOND / 4), |_, _| {}));
+    (0..4).for_each(|seed| lose_a_vote(seed, |cluster, _| cluster.run(SECOND / 2), |_, _| {}));
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_resumed_leader_or_follower_forgets_no_chunk_and_catches_up() {
     for seed in 0..4 {
         let ((mut cluster, voters), (mut twin, _)) = (settled(seed), settled(seed));
         (0..5).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
-        cluster.run(SECOND / 4);
+        cluster.run(SECOND / 2);
         cluster.resume_voter(voters[seed as usize / 2], &mut twin, seed.is_multiple_of(2));
         (5..20).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
         cluster.run(SECOND * 15);
