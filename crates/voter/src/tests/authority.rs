@@ -6,7 +6,10 @@ use chunkcast_wire::*;
 use super::SECOND;
 use super::cluster::{CLUSTER, Cluster, chunk, location};
 use super::upkeep::has_five_seats_without;
-use crate::council::Council;
+use crate::council::{Council, Lane};
+use crate::counts::Count;
+
+const PROBE: Council = Council::Probe(Count { boot: 0, lane: Lane::Bulk, round_trips: 0 });
 
 fn signed(name: &str) -> Retirement {
     SimulatedAdmin.retire(CLUSTER, Retirable::from_name(name).unwrap())
@@ -60,10 +63,10 @@ fn a_server_that_never_had_a_seat_is_not_heard_in_council() {
     let own =
         SimulatedKey(CLUSTER, Role::Server(ServerId(THIEF))).warrant(founding, ServerId(THIEF));
     // Every kind of message passes the same check, and this one would be answered.
-    for council in [Council::Probe, Council::Warrants(founding, vec![own]), Council::Probe] {
+    for council in [PROBE, Council::Warrants(founding, vec![own]), PROBE] {
         assert_eq!(cluster.say(THIEF, 0, council.message()), StreamEvent::Closed { denied: false });
     }
-    assert!(matches!(cluster.say(1, 0, Council::Probe.message()), StreamEvent::Message(_)));
+    assert!(matches!(cluster.say(1, 0, PROBE.message()), StreamEvent::Message(_)));
 }
 
 /// The first founder sleeps while each of the others is replaced, and then its own seat.
@@ -92,10 +95,10 @@ fn a_voter_hears_those_that_were_all_seated_after_its_time() {
     let leader = cluster.leader();
     let map = cluster.voters[&leader].core.ledger().map().clone();
     let mut answer = |council: Council| cluster.say(leader, 0, council.message());
-    assert_eq!(answer(Council::Probe), StreamEvent::Closed { denied: false });
+    assert_eq!(answer(PROBE), StreamEvent::Closed { denied: false });
     let shown = Council::Warrants(map.founding.unwrap(), map.warrants).message();
     cluster.guest(leader).say_aside(location(0).voter_addr(), shown);
-    assert!(matches!(cluster.say(leader, 0, Council::Probe.message()), StreamEvent::Message(_)));
+    assert!(matches!(cluster.say(leader, 0, PROBE.message()), StreamEvent::Message(_)));
 }
 
 const SUSPECTS: Suspects = Suspects([Some(ServerId(5)), None, None], Suspicion(1));
