@@ -13,6 +13,7 @@ use chunkcast_wire::relay::Place;
 
 use super::Settings;
 use super::clients::Effort;
+use super::device::DeviceMeter;
 use super::space::SpaceMeter;
 use crate::process::Usage;
 use crate::{Clock, Cluster, FabricKind, lab_disk, status};
@@ -46,6 +47,7 @@ pub struct Meter {
     bridge_before: BridgeTotals,
     status_before: Option<ClusterStatus>,
     space: Option<SpaceMeter>,
+    device: Option<DeviceMeter>,
     measured: Measured,
     peaks: Vec<Peak>,
 }
@@ -69,6 +71,7 @@ impl Meter {
             }
         }
         std::thread::sleep(clock.until(0));
+        meter.device = DeviceMeter::start(&cluster.data(0));
         Ok(meter)
     }
 
@@ -91,6 +94,7 @@ impl Meter {
     /// Takes the readings at the end of the load.
     pub fn stop(&mut self, cluster: &Cluster, workload: &Workload) -> Result<()> {
         self.sample(cluster, &cluster.servers());
+        self.measured.notes.extend(self.device.take().into_iter().flat_map(DeviceMeter::stop));
         self.measured.disk_used_bytes_max = self.space.take().and_then(SpaceMeter::stop);
         std::thread::sleep(2 * lab_disk::METER_LAG);
         self.measured.disk_bytes = Some(disk_bytes(cluster).saturating_sub(self.disk_bytes_before));
