@@ -17,7 +17,7 @@ Writing on into the hidden folder would confirm chunks that the next start canno
 failed, and a voter there stops, until a restart. What was written before the mount stays beneath it, and is rebuilt from other servers if they have it.
 
 Chunks that were written beneath a mount point were hidden by the next restart. So a server now founds no store beneath a known mount point that has nothing mounted on it. It waits for the mount as for a hung disk:
-for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data` and in `/dev/shm`.
+for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data`, in the unit's `StateDirectory` and in `/dev/shm`.
 A new disk is mounted where the old one was, so replacing a disk is as before.
 
 ## Cost
@@ -26,7 +26,7 @@ One `stat` for each write; not measured. Moving the folder of a running server n
 
 ## Still open
 
-After a reboot, nothing on a machine remembers the mount point if `/etc/fstab` does not list it and none of the server's disks is mounted. A chunk whose three copies all went beneath such mounts cannot be read
+After a reboot, nothing on a machine remembers the mount point if `/etc/fstab` does not list it, the server runs without the shipped unit, and none of the server's disks is mounted. A chunk whose three copies all went beneath such mounts cannot be read
 once those servers have restarted, and `status` says `chunks-unavailable`. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail. The log could remember each disk's mount point, at the price of a change to
 registration and to the map. That was not tried. A folder beneath that has a store already is used as before.
 

@@ -3,7 +3,7 @@
 //! Both leave an empty folder, but a new disk is mounted where the old one was. So no store is founded
 //! beneath a known mount point that has nothing mounted on it. Mount points are known from
 //! `/etc/fstab`, and from a list of those that the server has used. That list is kept on each of its
-//! disks, and in memory until the machine reboots.
+//! disks, in the folder that systemd gives it for its state, and in memory until the machine reboots.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -38,11 +38,13 @@ pub struct Mounts {
 
 impl Mounts {
     pub fn of(file: &ServerFile, cluster: ClusterId) -> Mounts {
-        let in_memory =
-            file.note_folder().join(format!("chunkcast-mounts-{cluster}-{}", file.id.0));
+        let name = format!("chunkcast-mounts-{cluster}-{}", file.id.0);
+        let state = std::env::var_os("STATE_DIRECTORY").unwrap_or_default();
+        let state = std::env::split_paths(&state).find(|folder| folder.is_absolute());
+        let off_the_disks = state.into_iter().chain([file.note_folder()]).map(|it| it.join(&name));
         let folders = [&file.data].into_iter().chain(&file.more_data).chain(&file.voter_data);
         Mounts {
-            lists: folders.map(|folder| folder.join(LIST_FILE)).chain([in_memory]).collect(),
+            lists: folders.map(|folder| folder.join(LIST_FILE)).chain(off_the_disks).collect(),
             cluster_file: file.cluster.clone(),
             fstab: "/etc/fstab".into(),
             mounted: "/proc/self/mounts".into(),
