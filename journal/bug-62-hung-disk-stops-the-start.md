@@ -19,12 +19,15 @@ answer lookups of names, held up the start, and any hung disk held up a stop for
 Now one thread of its own does all that touches the voter's folder. The server waits 3 s for it and goes on, and the voter starts whenever its disk answers. Each disk's space is measured on its own thread.
 The thread that takes SIGTERM touches no disk: it leaves at once during the start, and otherwise after 13 s at most.
 
+The kernel keeps a process, with its ports and locks, while one of its threads waits in a drive's driver or in a frozen file system. The next server then ended as if its folder were in use, and systemd did not start it again.
+So a server that stops gives up its ports and its sound disks itself. The next takes a folder that an ended process still locks for a hung disk, and waits for it in the same way.
+
 ## Cost
 
 A start with a hung disk of chunks takes 60 s. `doctor` says that a voter cannot run while it is still opening its folder. The sizes in `/metrics` are up to 1 s old. No format changed.
 
-The kernel keeps a process, with its ports and locks, while one of its threads waits in a drive's driver or in a frozen file system. No program can end that, so a new server cannot start until the drive answers or is taken offline.
+After SIGKILL a server can give up nothing. Its ports stay taken until the drive answers or is taken offline, and no program can change that. A server that is stopped while it still waits for such a disk at its start keeps its other disks locked for as long.
 
 ## Test
 
-`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, the script, `scripts/repro/hung-voter-disk-stops-the-start`, and `scripts/repro/disk-answers-no-lookups`, which runs in CI.
+`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, the script, `scripts/repro/hung-voter-disk-stops-the-start`, `scripts/repro/restart-beside-a-hung-disk`, and `scripts/repro/disk-answers-no-lookups`, which runs in CI.

@@ -5,6 +5,7 @@
 
 mod file;
 mod generation;
+mod locks;
 mod monitor;
 mod mounts;
 mod note;
@@ -12,6 +13,7 @@ mod opening;
 mod seat;
 
 use std::io;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::RecvTimeoutError;
@@ -127,6 +129,7 @@ enum Phase {
 
 struct Running {
     core: Handle<JobDone>,
+    metrics: Option<TcpListener>,
     events: mpsc::Sender<Event>,
     /// Each closes when its thread has ended.
     seat_ended: mpsc::Receiver<()>,
@@ -145,6 +148,10 @@ impl Running {
         };
         if [self.seat_ended, self.core_ended].iter().any(hangs) {
             tracing::error!("stopping without a disk that does not answer");
+            // The kernel keeps the process, and all that it has open, until that disk answers.
+            if let Some(listener) = self.metrics {
+                let _ = rustix::net::shutdown(listener, rustix::net::Shutdown::Both);
+            }
         }
     }
 }
@@ -251,10 +258,12 @@ fn start(
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
-    let core = Monitored::start(file, core, driver.handle(), state)?;
+    let metrics = file.metrics.map(monitor::bind).transpose()?;
+    let (metrics, listener) = metrics.unzip();
+    let core = Monitored::start(file, listener, core, driver.handle(), state)?;
     let core_ended = serve(driver, core, stores, events.clone(), phases.clone())?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
-    Ok(Running { core: handle, events, seat_ended, core_ended })
+    Ok(Running { core: handle, metrics, events, seat_ended, core_ended })
 }
 
 /// Starts the one thread that looks at the voter's folder, and waits a little for the voter to run.
@@ -340,7 +349,8 @@ fn open_stores(
         (config.pulse.clone(), move || {
             mounts.wait_for(&path)?;
             make_private(&path);
-            let disk = open_disk(&path).map_err(|error| ServerError::Folder { path, error })?;
+            let disk = locks::outwait_ended_holder(&path, || open_disk(&path));
+            let disk = disk.map_err(|error| ServerError::Folder { path, error })?;
             Ok(Store::open(disk, config)?)
         })
     };
@@ -430,6 +440,12 @@ fn serve(
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
         });
         drop(phases.send(Phase::Ending(result.map(drop).map_err(ServerError::Net))));
+        // Side by side, so that a disk that hangs keeps no other locked.
+        std::thread::scope(|scope| {
+            for workers in workers {
+                drop(std::thread::Builder::new().spawn_scoped(scope, || drop(workers)));
+            }
+        });
     })
 }
 

@@ -27,6 +27,12 @@ type Board = Arc<Mutex<(Time, Vitals)>>;
 /// The free bytes and the size of a file system, unless it cannot be measured.
 type Measured = Arc<Mutex<Option<(u64, u64)>>>;
 
+/// Two handles of one listener: to shut it down with, and to serve from.
+pub fn bind(addr: SocketAddr) -> Result<(TcpListener, TcpListener), ServerError> {
+    let bound = TcpListener::bind(addr).and_then(|it| Ok((it.try_clone()?, it)));
+    bound.map_err(|error| ServerError::Metrics(addr, error))
+}
+
 /// The core, pinning up its vitals.
 pub struct Monitored {
     core: ServerCore,
@@ -36,19 +42,20 @@ pub struct Monitored {
 }
 
 impl Monitored {
-    /// Starts the HTTP thread, if the server's file asks for it.
+    /// Starts the HTTP thread, if there is a listener.
     pub fn start(
         file: &ServerFile,
+        listener: Option<TcpListener>,
         core: ServerCore,
         driver: Handle<JobDone>,
         voter: SharedVoterState,
     ) -> Result<Monitored, ServerError> {
         let now = chunkcast_net::now();
         let board = Arc::new(Mutex::new((now, core.vitals(now))));
-        if let Some(addr) = file.metrics {
+        if let Some(listener) = listener {
             let folders = [&file.data].into_iter().chain(&file.more_data).cloned();
             let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
-            Monitor { board: board.clone(), driver, disks }.listen(addr)?;
+            Monitor { board: board.clone(), driver, disks }.listen(listener)?;
         }
         Ok(Monitored { core, board, pin_at: now, voter })
     }
@@ -122,8 +129,7 @@ fn watch_space(folder: PathBuf) -> Result<Measured, ServerError> {
 }
 
 impl Monitor {
-    fn listen(self, addr: SocketAddr) -> Result<(), ServerError> {
-        let listener = TcpListener::bind(addr).map_err(|it| ServerError::Metrics(addr, it))?;
+    fn listen(self, listener: TcpListener) -> Result<(), ServerError> {
         spawn("metrics", move || chunkcast_watch::serve(listener, |path| self.respond(path)))?;
         Ok(())
     }

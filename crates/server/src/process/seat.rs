@@ -16,6 +16,7 @@ use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::generation::{Generation, Watched};
+use super::locks::outwait_ended_holder;
 use super::note::NotePlace;
 use super::{Event, OpenDisk, ServerError, VOTER_FOLDER, exists, spawn};
 
@@ -184,7 +185,7 @@ impl SeatHost {
     fn open(&self) -> Result<Arc<dyn Disk>, ServerError> {
         let open = || {
             self.parent()?;
-            let disk = (self.open_disk)(&self.folder)?;
+            let disk = outwait_ended_holder(&self.folder, || (self.open_disk)(&self.folder))?;
             self.parent().and(Ok(disk))
         };
         open().map_err(|error| ServerError::Folder { path: self.folder.clone(), error })
