@@ -21,6 +21,22 @@ cluster.servers = 8
 processors = { cores = 1, nodes_per_machine = 0 }
 writers = { count = 4, in_flight = 16, stop_after_gb = 1, sizes = [[100000, 1]] }"#;
 
+/// Dozens of writers offer four starved servers a second's burst that takes them several to store.
+const CROWD: &str = r#"
+duration_s = 4
+drain_s = 16
+cluster.servers = 4
+fabric = { delay_us = 100, loss = 0.01, mtu = 1500 }
+disk.write_mb_s = 100
+processors = { cores = 2, nodes_per_machine = 3, slowdown = 10 }
+
+[writers]
+count = 64
+chunks_per_s = 2500
+on_ms = 1000
+off_ms = 4000
+sizes = [[3000, 0.65], [20000, 0.31], [150000, 0.04]]"#;
+
 fn report(text: &str, settings: &[String]) -> Report {
     run(&Workload::parse(text, settings).unwrap(), Transport::Fanout).unwrap().0
 }
@@ -42,6 +58,16 @@ fn the_backlog_of_an_outage_clears() {
         let report = report(OUTAGE, &[format!("seed={seed}")]);
         assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
         assert!(report.longest_stall_ms < 4000.0, "{report}");
+    }
+}
+
+#[test]
+fn the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes() {
+    for (seed, transport) in [(1, Transport::Multicast), (2, Transport::Fanout)] {
+        let workload = Workload::parse(CROWD, &[format!("seed={seed}")]).unwrap();
+        let report = run(&workload, transport).unwrap().0;
+        assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
+        assert!(report.messages_per_decision.unwrap() < 60.0, "{report}");
     }
 }
 

@@ -1,12 +1,14 @@
 //! The simulator replays, the system passes it, and it catches flaws that are planted for it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
 
 use chunkcast_check::{Call, Outcome, Rule, SECOND};
 use chunkcast_lab::Workload;
 use chunkcast_sim::{
-    Hazards, Transport, draw, draw_hazards, run, run_with, transport_of, try_seed, try_seeds,
+    FIRST_HEAVY_SEED, Hazards, Transport, draw, draw_hazards, run, run_with, transport_of,
+    try_seed, try_seeds,
 };
 use chunkcast_wire::plant::{Flaw, plant};
 
@@ -16,16 +18,37 @@ fn workload(name: &str, settings: &[&str]) -> Workload {
     Workload::load(path.as_ref(), &settings).unwrap()
 }
 
-#[test]
-fn drawn_seeds_keep_every_promise() {
+fn assert_seeds_pass(seeds: Range<u64>) {
     let failures = Mutex::new(Vec::new());
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    try_seeds(0..200, threads, |seed, result| match result {
+    try_seeds(seeds, threads, |seed, result| match result {
         Ok(report) if report.violations == 0 => {}
         Ok(report) => failures.lock().unwrap().push((seed, report.first_violations[0].to_string())),
         Err(crash) => failures.lock().unwrap().push((seed, crash)),
     });
     assert_eq!(failures.into_inner().unwrap(), [], "see one with `chunkcast sim --seed N`");
+}
+
+#[test]
+fn drawn_seeds_keep_every_promise() {
+    assert_seeds_pass(0..200);
+}
+
+#[test]
+fn heavy_seeds_keep_every_promise() {
+    assert_seeds_pass(FIRST_HEAVY_SEED..FIRST_HEAVY_SEED + 40);
+}
+
+/// Only one heavy seed in a hundred draws both.
+#[test]
+fn heavy_seeds_with_overload_and_dozens_of_writers_keep_every_promise() {
+    let has_both = |&seed: &u64| {
+        let workload = draw(seed);
+        workload.processors.slowdown > 1.0 && workload.writers.count >= 24
+    };
+    for seed in (FIRST_HEAVY_SEED..).filter(has_both).take(4) {
+        assert_eq!(try_seed(seed).unwrap().first_violations, [], "seed {seed}");
+    }
 }
 
 /// Drawn chunks are too small to be written while they arrive, so here some are made larger.

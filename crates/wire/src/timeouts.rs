@@ -264,6 +264,9 @@ pub const BUSY_SERVER_PROBE: BackoffPolicy = BackoffPolicy::new(ms(5), ms(20));
 /// A writer with fewer than three usable servers repeats an unanswered probe after this long.
 pub const BLOCKED_PROBE_REPEAT: Duration = ms(50);
 
+/// A server whose answers take longer than this is asked one question at a time.
+pub const SLOW_ANSWER: Duration = ms(50);
+
 /// The longest pause between polls of a server that has a whole window of questions to answer. If
 /// they were lost, this is how late the writer learns that the server is back.
 pub const FULL_WINDOW_POLL_MAX: Duration = ms(100);

@@ -123,18 +123,6 @@ fn unavailable(attachment: &Attachment) -> Error {
     attachment.status().wait.map_or(Error::Unavailable, Error::Waiting)
 }
 
-impl Means<'_> {
-    fn ask(&mut self, now: Time, server: ServerId, id: &ChunkId) {
-        self.send(now, server, Control::Ask(id.clone()));
-    }
-
-    fn send(&mut self, now: Time, server: ServerId, control: Control) {
-        if let Some(location) = self.attachment.map().location(server) {
-            self.sender.send_control(now, location.addr, control, self.net);
-        }
-    }
-}
-
 impl Task {
     fn id(&self) -> Option<&ChunkId> {
         match self {

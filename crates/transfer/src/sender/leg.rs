@@ -320,7 +320,12 @@ impl Leg {
             let Some(question) = member.question.filter(|q| q.tries >= LEAST_TRIES) else {
                 continue;
             };
-            let patience = shared.timing.patience() + 2 * shared.peers[member.server].round_trip;
+            let patience = shared.patience_with(member.server);
+            let peer = &shared.peers[member.server];
+            // A slow server is asked one question at a time, so this one may never have left.
+            if peer.questions.is_slow() && peer.report_age(now) < patience {
+                continue;
+            }
             // Unless others answer meanwhile, it is as likely that we are the ones cut off.
             if shared.peers.heard_at > question.since + patience {
                 (member.silent, fell_silent) = (true, true);
@@ -532,10 +537,10 @@ impl Leg {
     }
 
     /// Notes that this transfer is part of a poll, and returns the servers of the poll that it is
-    /// waiting for.
+    /// waiting for. One that still makes offers is only kept alive by the poll, and expects no answer.
     pub fn join_poll(&mut self, now: Time, polled: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
         if !self.only_awaits_news() {
-            return Vec::new();
+            return self.members.iter().map(|it| it.server).filter(|&it| polled(it)).collect();
         }
         let members = self.members.iter_mut().filter(|it| it.is_polled() && polled(it.server));
         let ask = |member: &mut Member| {

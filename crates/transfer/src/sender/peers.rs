@@ -419,7 +419,8 @@ impl Peers {
         let took = echo.map(Duration::from_micros);
         if let Some(took) = took {
             // A stamp is in whole microseconds.
-            peer.questions.on_answer(Time((now.0 + 1000).saturating_sub(took.as_nanos() as u64)));
+            peer.questions
+                .on_answer(now, Time((now.0 + 1000).saturating_sub(took.as_nanos() as u64)));
         }
         let took = took.filter(|&took| peer.back_at.is_none_or(|at| took <= now - at));
         if peer.health == Health::Silent && peer.questions.longest_wait(now) > patience {

@@ -8,12 +8,15 @@
 //! So polls and repeated offers are clocked by the server's answers, as TCP's segments are by
 //! acknowledgements. When the window is full, only a poll goes now and then, in case the questions or
 //! their answers were lost. Offers that carry news are not held back, as the window of writes bounds them.
+//!
+//! Dozens of full windows would still be seconds of a slow link, so a server that answers slowly has a
+//! window of one question.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::Time;
-use chunkcast_wire::timeouts::FULL_WINDOW_POLL_MAX;
+use chunkcast_wire::timeouts::{FULL_WINDOW_POLL_MAX, SERVER_PROBE, SLOW_ANSWER};
 
 /// About sixteen offers of one chunk each, or three of the largest. It also bounds the queue below.
 const WINDOW_BYTES: usize = 4096;
@@ -24,11 +27,22 @@ pub struct QuestionWindow {
     unanswered: VecDeque<(Time, usize)>,
     bytes: usize,
     asked_at: Time,
+    /// How long the latest answer took.
+    took: Duration,
 }
 
 impl QuestionWindow {
     pub fn is_full(&self) -> bool {
-        self.bytes >= WINDOW_BYTES
+        self.bytes >= if self.is_slow() { 1 } else { WINDOW_BYTES }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.took > SLOW_ANSWER
+    }
+
+    /// How long the latest answer took, within a bound, as it may have waited out a freeze.
+    pub fn answer_time(&self) -> Duration {
+        self.took.min(SERVER_PROBE.longest)
     }
 
     /// How long the oldest question has been unanswered.
@@ -36,14 +50,20 @@ impl QuestionWindow {
         self.unanswered.front().map_or(Duration::ZERO, |&(asked_at, _)| now - asked_at)
     }
 
-    /// While the window is full, the gap between polls is a quarter of the wait so far.
+    /// While the window is full, the gap between polls is a quarter of the wait so far, and no less
+    /// than an answer has lately taken.
     pub fn may_poll(&self, now: Time) -> bool {
         let gap = (self.longest_wait(now) / 4).min(FULL_WINDOW_POLL_MAX);
-        !self.is_full() || now - self.asked_at > gap
+        !self.is_full() || now - self.asked_at > gap.max(self.answer_time())
     }
 
     pub fn on_asked(&mut self, now: Time, wire_bytes: usize) {
         self.asked_at = now;
+        self.count(now, wire_bytes);
+    }
+
+    /// For a question with no stamp. Only the answer to a later poll takes it out of the window.
+    pub fn count(&mut self, now: Time, wire_bytes: usize) {
         if !self.is_full() {
             self.unanswered.push_back((now, wire_bytes));
             self.bytes += wire_bytes;
@@ -51,7 +71,8 @@ impl QuestionWindow {
     }
 
     /// The server has answered a question that left at `asked_at`. No earlier one is still on its way.
-    pub fn on_answer(&mut self, asked_at: Time) {
+    pub fn on_answer(&mut self, now: Time, asked_at: Time) {
+        self.took = now - asked_at;
         while let Some((_, bytes)) = self.unanswered.pop_front_if(|(at, _)| *at <= asked_at) {
             self.bytes -= bytes;
         }
