@@ -14,13 +14,13 @@ Before it reads the file again, `put` asks for a read lease, which the kernel gr
 A caller that hands over the very descriptor with which it wrote is believed.
 
 The kernel does not tell for another user's file, or over NFS. To refuse those would refuse most uploads at a beamline, so they are stored, once they have been left alone for 2 s.
-A longer pause then looks like the end, as it does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
+At first a time in the future counted as old, so a file server whose clock was ahead got no such wait. A longer pause then looks like the end, as it does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
 ## Cost
 
-A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. A fresh file whose writers cannot be seen takes up to 2 s longer. NFS and SMB were not tried.
+A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. A fresh file whose writers cannot be seen takes up to 2 s longer, and so does each such file that is dated in the future. NFS and SMB were not tried.
 
 ## Test
 
 `a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `test_a_file_whose_writer_only_pauses_is_refused` in `python/tests/test_client.py`,
-and `a_fresh_file_whose_writers_cannot_be_seen_is_given_time_to_change`. `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.
+and the two in `crates/sys/src/writers.rs`. `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -29,7 +29,8 @@ pub fn is_still_written(file: &impl AsRawFd, modified: SystemTime) -> bool {
             Some(true) if began.elapsed() < PATIENCE => thread::sleep(POLL_EVERY),
             Some(answer) => return answer,
             None => {
-                thread::sleep(PATIENCE.saturating_sub(modified.elapsed().unwrap_or(PATIENCE)));
+                // A file server's clock may be ahead, so a time in the future is fresh too.
+                thread::sleep(PATIENCE.saturating_sub(modified.elapsed().unwrap_or_default()));
                 return false;
             }
         }
@@ -73,5 +74,12 @@ mod tests {
         let (no_leases, began) = (File::open("/dev/null").unwrap(), SystemTime::now());
         assert!(!is_still_written(&no_leases, began));
         assert!(began.elapsed().unwrap() >= PATIENCE / 2);
+    }
+
+    #[test]
+    fn a_file_from_a_server_whose_clock_is_ahead_is_given_that_time_too() {
+        let (no_leases, began) = (File::open("/dev/null").unwrap(), Instant::now());
+        assert!(!is_still_written(&no_leases, SystemTime::now() + Duration::from_secs(60)));
+        assert!(began.elapsed() >= PATIENCE);
     }
 }
