@@ -33,6 +33,8 @@ impl Tags {
     pub fn of_form(fields: &Fields, id: &ChunkId) -> S3Result<Option<Tags>> {
         let mut given = fields.0.iter().filter(|(name, xml)| name == "tagging" && !xml.is_empty());
         let Some((_, xml)) = given.next() else { return Ok(None) };
+        // `s3s` would skip the text in it.
+        refuse_if(xml.contains("<![CDATA["), "CDATA in a tagging field")?;
         let tagging = parse(xml.as_bytes()).filter(|_| given.next().is_none());
         refuse_if(tagging.is_none(), "tagging field other than one TagSet")?;
         let Some(mut tagging) = tagging.filter(|it| !it.tag_set.is_empty()) else {
