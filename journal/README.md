@@ -186,7 +186,10 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](bug-get-of-a-run.md)
 - [`status` said `healthy` while no write or read could succeed](bug-healthy-behind-closed-ports.md)
 - [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
-- [Open: a spool disk that hangs stops a receiver at the next series](bug-hung-spool-stops-a-receiver.md)
+- [A spool disk that hung stopped a receiver](bug-hung-spool-stops-a-receiver.md)
+- [A log that hung stopped a receiver](bug-hung-log-stops-a-receiver.md)
+- [A receiver gave up messages that its spool had failed to sync](bug-spool-that-fails-to-sync.md)
+- [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)

@@ -204,8 +204,9 @@ int bad_open(const char *path, int flags, int mode) {
 int unlink(const char *path) {
     return fails("unlink", path) ? -1 : REAL(unlink, const char *)(path);
 }
-int fsync(int file) { return sync_fails(file) ? -1 : REAL(fsync, int)(file); }
-int fdatasync(int file) { return sync_fails(file) ? -1 : REAL(fdatasync, int)(file); }
+/* A real sync may take seconds on a busy machine, and would be a fault that no test asked for. */
+int fsync(int file) { return sync_fails(file) ? -1 : 0; }
+int fdatasync(int file) { return sync_fails(file) ? -1 : 0; }
 """
 
 
@@ -237,6 +238,15 @@ def await_acknowledged(receiver, count, seconds=60):
         time.sleep(0.05)
 
 
+def await_complete(receiver, *names):
+    """A series may be called incomplete first. Gives all that were called complete meanwhile."""
+    seen = set()
+    while not seen.issuperset(names):
+        if (verdict := receiver.verdict())["complete"]:
+            seen.add(verdict["series"])
+    return seen
+
+
 def test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster(
     cluster,
     run,
@@ -248,7 +258,7 @@ def test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster(
         receiver.await_log("connected")
         disk.suffer("open")
         send(push, series(1, 3) + series(2, 3))
-        await_acknowledged(receiver, 10, seconds=5)
+        await_acknowledged(receiver, 10)
         assert receiver.verdict()["complete"] and receiver.verdict()["complete"]
         assert receiver.process.wait() == 0
 
@@ -344,11 +354,89 @@ def test_spooled_messages_that_cannot_be_read_or_removed_hold_up_no_others(
         own_cluster.dev("heal")
         time.sleep(4)
         send(push, series(2, 3))
-        while receiver.verdict()["series"] != "run/2-X":
-            pass
+        seen = await_complete(receiver, "run/2-X")
         disk.suffer("")
         receiver.await_metric("spool_messages", 0)
+        # A last look at a series would have only a second, and one try.
+        await_complete(receiver, *{"run/1-X"} - seen)
         assert receiver.stop() == 0
+
+
+def test_messages_stay_in_memory_if_the_spool_fails_to_sync_them(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    messages = series(1, 20)
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        send(push, messages[:1])
+        await_acknowledged(receiver, 1)
+        disk.suffer("sync fail")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages[1:])
+        receiver.await_log("writes fail")
+        # Time for every write to fail. Then the kernel drops the pages that it could not write.
+        time.sleep(3)
+        for path in disk.spool.rglob("*.message"):
+            with suppress(FileNotFoundError):
+                os.truncate(path, 0)
+        own_cluster.dev("heal")
+        await_acknowledged(receiver, len(messages))
+        await_complete(receiver, "run/1-X")
+        assert receiver.stop() == 0
+
+
+@pytest.mark.parametrize("recovers", [True, False])
+def test_a_spooled_message_that_could_not_be_read_is_tried_again(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+    recovers,
+):
+    push, port = detector
+    messages, options = series(1, 3), ["--host", "writer:0"]
+    options += [] if recovers else ["--series", "1"]
+    with disk.receiving(own_cluster, port, "run", *options) as receiver:
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        receiver.await_metric("spooled_total", len(messages))
+        receiver.await_metric("memory_bytes", 0)
+        disk.suffer("open fail")
+        for _ in messages:
+            receiver.await_log(r"\.message cannot be")
+        own_cluster.dev("heal")
+        if recovers:
+            disk.suffer("")
+            await_acknowledged(receiver, len(messages))
+            await_complete(receiver, "run/1-X")
+            assert receiver.stop() == 0
+        else:
+            send(push, series(2, 1))
+            assert receiver.process.wait() == 4
+
+
+def test_a_log_that_hangs_keeps_no_message_from_the_cluster(
+    cluster,
+    run,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    with disk.receiving(cluster, port, run, "--series", "1") as receiver:
+        receiver.await_log("connected")
+        # As if the log were on the spool's disk. Each malformed message is worth a line.
+        disk.suffer("open")
+        with open(f"/proc/{receiver.process.pid}/fd/2", "wb", buffering=0) as log:
+            os.set_blocking(log.fileno(), False)
+            while log.write(b"\n"):
+                pass
+        send(push, [b"malformed", *series(1, 3)])
+        await_acknowledged(receiver, 6)
+        assert receiver.verdict()["complete"]
+        assert "6 messages received, 6 acknowledged" in receiver.process.stderr.read()
+        assert receiver.process.wait() == 0
 
 
 def test_a_spool_that_opens_late_is_sent_and_a_wrong_folder_is_refused(

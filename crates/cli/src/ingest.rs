@@ -16,7 +16,7 @@ use indicatif::DecimalBytes;
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
 use crate::nodes::stop_on_signal;
-use crate::output;
+use crate::{log, output};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
@@ -62,6 +62,7 @@ pub struct Dectris {
 impl Ingest {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let Ingest::Dectris(arguments) = self;
+        log::write_in_background()?;
         let stop = stop_on_signal()?;
         let mut receiver = arguments.start(connection)?;
         let mut report = Report::new(json);
@@ -94,7 +95,7 @@ impl Ingest {
         if progress.in_spool > 0 {
             let advice = match receiver.is_resending() {
                 true => "start a receiver again to send them",
-                false => "they are damaged or were refused, so copy what you need and remove them",
+                false => "they are damaged, were refused or cannot be read, and the log says which",
             };
             return Err(Error::Unavailable).context(format!(
                 "{} messages are only in the spool; {advice}",

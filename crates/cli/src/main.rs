@@ -14,6 +14,7 @@ mod follow;
 mod gaps;
 mod ingest;
 mod local_files;
+mod log;
 mod lost_files;
 mod nodes;
 mod output;
@@ -151,7 +152,12 @@ fn main() -> ExitCode {
     let quiet = if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
-    exit::report(run(arguments))
+    let outcome = run(arguments);
+    // First, so that the last words find room.
+    log::drain();
+    let code = exit::report(outcome);
+    log::drain();
+    code
 }
 
 fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
@@ -193,7 +199,7 @@ fn start_logging(usual: &str, json: bool) {
     let filter = EnvFilter::try_from_env("CHUNKCAST_LOG").unwrap_or_else(|_| EnvFilter::new(usual));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(|| log::Log)
         .with_ansi(std::io::stderr().is_terminal())
         .log_internal_errors(false);
     if json { logger.json().flatten_event(true).init() } else { logger.init() }

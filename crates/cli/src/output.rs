@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use serde::Serialize;
 
+use crate::log::Log;
+
 /// Whoever read the results has stopped, as `head` does. That is no failure.
 #[derive(Debug)]
 pub struct ReaderGone;
@@ -36,7 +38,7 @@ pub fn json(value: &impl Serialize) -> Result<()> {
 
 /// Progress, advice and errors.
 pub fn note(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = Log.write_all(format!("{text}\n").as_bytes());
 }
 
 /// Rows under a heading, in columns as wide as they need.

@@ -1,9 +1,9 @@
 //! Getting each message into the cluster, by way of the spool if need be.
 //!
-//! A message leaves memory only when it is acknowledged or in the spool, and leaves the spool only
-//! when it is acknowledged. If both are full the receiver stops reading, which leaves the detector's
-//! own buffer as the last reserve. The one exception is a message whose run was retired. It can
-//! never be stored, so it is kept only while the spool has room that no other message needs.
+//! A message gives up its place in memory only when it is acknowledged or synced in the spool, and
+//! leaves the spool only when it is acknowledged. If both are full the receiver stops reading, which
+//! leaves the detector's own buffer as the last reserve. The one exception is a message whose run was
+//! retired. It can never be stored, so it is kept only while the spool has room that no other needs.
 //!
 //! Nothing that a message needs on its way from the detector to the cluster waits for the disk.
 
@@ -63,6 +63,8 @@ pub struct Delivery {
     resend: mpsc::UnboundedSender<Spooled>,
     /// Each [`Unsent`] holds a clone.
     unsent: Arc<()>,
+    /// Each [`Unsent`] whose last read failed holds a clone.
+    unreadable: Arc<()>,
     /// Each task that has yet to remove or rename a file holds a clone. Files bound these too.
     tidying: Arc<()>,
 }
@@ -71,6 +73,7 @@ pub struct Delivery {
 struct Unsent {
     entry: Entry,
     _count: Arc<()>,
+    unreadable: Option<Arc<()>>,
 }
 
 struct Spooled {
@@ -105,6 +108,7 @@ impl Delivery {
             is_cluster_silent: AtomicBool::new(false),
             resend,
             unsent: Arc::default(),
+            unreadable: Arc::default(),
             tidying: Arc::default(),
         });
         delivery.writers.spawn(delivery.clone().resend_all(queue));
@@ -188,9 +192,10 @@ impl Delivery {
         (LIVE_MEMORY_BYTES as usize - self.live_memory.available_permits()) as u64
     }
 
-    /// Whether some message in the spool has yet to be sent. Those that were set aside have not.
+    /// Whether some message in the spool has yet to be sent. Those that were set aside have not, and
+    /// those that cannot be read may never be.
     pub fn is_resending(&self) -> bool {
-        Arc::strong_count(&self.unsent) > 1
+        Arc::strong_count(&self.unsent) > Arc::strong_count(&self.unreadable)
     }
 
     /// How many messages the spool holds, apart from those that were acknowledged.
@@ -210,6 +215,7 @@ impl Delivery {
 
     async fn send_live(self: Arc<Self>, mut live: Live, _room: Option<OwnedSemaphorePermit>) {
         let late_at = Instant::now() + LATE_AFTER;
+        let (mut unsynced, mut is_counted) = (None, false);
         for failures in 0.. {
             let mut write = self.writers.spawn({
                 let (delivery, note) = (self.clone(), live.pending.note.clone());
@@ -223,12 +229,13 @@ impl Delivery {
             });
             let (outcome, file) = tokio::select! {
                 biased;
-                outcome = &mut write => (outcome, None),
-                file = self.spool(&mut live, SPOOL_AFTER) => {
+                outcome = &mut write => (outcome, unsynced.take()),
+                file = self.spool(&mut live, SPOOL_AFTER), if unsynced.is_none() => {
                     self.is_cluster_silent.store(true, Relaxed);
                     let early = timeout_at(late_at, &mut write).await.ok();
                     if !matches!(early, Some(Ok(Ok(()) | Err(Error::Retired)))) {
-                        self.counters.spooled.fetch_add(1, Relaxed);
+                        let is_new = !std::mem::replace(&mut is_counted, true);
+                        self.counters.spooled.fetch_add(is_new.into(), Relaxed);
                     }
                     (if let Some(outcome) = early { outcome } else { write.await }, Some(file))
                 }
@@ -244,9 +251,15 @@ impl Delivery {
                     self.keep_retired(&live.id, file.ok().flatten());
                     return self.call_off(live);
                 }
-                (Err(_), Some(file)) => {
-                    return self.enqueue(Spooled { file, pending: Some(live.pending), failures });
-                }
+                (Err(_), Some(file)) => match file.entry.sync_outcome() {
+                    Some(true) => {
+                        let pending = Some(live.pending);
+                        return self.enqueue(Spooled { file, pending, failures });
+                    }
+                    // The kernel never writes those pages again, so it takes a new file.
+                    Some(false) => self.remove(ready(Some(file.entry))),
+                    None => unsynced = Some(file),
+                },
                 (Err(_), None) => {}
             }
         }
@@ -302,12 +315,26 @@ impl Delivery {
         }
     }
 
-    async fn resend_one(self: &Arc<Self>, Spooled { file, pending, failures }: Spooled) {
+    async fn resend_one(self: &Arc<Self>, Spooled { mut file, pending, failures }: Spooled) {
         let entry = file.entry.clone();
         let (id, message) = match self.disk.run(Job::Read, move |spool| spool.read(&entry)).await {
             Ok(read) => read,
-            Err(error) => return self.set_aside(&file.entry, &error),
+            Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
+                return self.set_aside(&file.entry, &error);
+            }
+            Err(error) => {
+                self.report_spool_error("read a message", &error);
+                if file.unreadable.replace(self.unreadable.clone()).is_none() {
+                    let path = file.entry.path.display();
+                    tracing::error!("{path} cannot be read, and will be tried again: {error}");
+                }
+                // The disk may never give it back, so its series' verdict does not wait for it.
+                drop(pending);
+                sleep(FAILED_POLL).await;
+                return self.enqueue(Spooled { file, pending: None, failures });
+            }
         };
+        file.unreadable = None;
         let pending = pending.unwrap_or_else(|| self.tracker.begin(&id, Source::Spool));
         match self.write(&id, &message, pending.note.as_deref()).await {
             Ok(()) => self.remove(ready(Some(file.entry))),
@@ -369,7 +396,7 @@ impl Delivery {
     }
 
     fn unsent(&self, entry: Entry) -> Unsent {
-        Unsent { entry, _count: self.unsent.clone() }
+        Unsent { entry, _count: self.unsent.clone(), unreadable: None }
     }
 
     /// With no `file`, the spool did not take the message.
@@ -379,7 +406,7 @@ impl Delivery {
                 let (delivery, tidying) = (self.clone(), self.tidying.clone());
                 tokio::spawn(async move {
                     let mark = move |spool: &Spool| {
-                        let (Unsent { entry, _count }, _tidying) = (file, tidying);
+                        let (Unsent { entry, _count, .. }, _tidying) = (file, tidying);
                         spool.keep_retired(entry);
                     };
                     delivery.disk.begin(Job::Remove, mark).await;

@@ -11,7 +11,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::SystemTime;
 
 use chunkcast_client::{Bytes, ChunkId};
@@ -42,7 +42,7 @@ pub struct Spool {
 #[derive(Default)]
 struct State {
     usage: Usage,
-    unsynced: Vec<PathBuf>,
+    unsynced: Vec<Entry>,
     /// Messages that can never be sent, oldest first. They count in `usage`.
     retired: VecDeque<Entry>,
     retired_bytes: u64,
@@ -59,6 +59,18 @@ pub struct Usage {
 pub struct Entry {
     pub path: PathBuf,
     pub bytes: u64,
+    is_synced: Arc<OnceLock<bool>>,
+}
+
+impl Entry {
+    fn new(path: PathBuf, bytes: u64) -> Entry {
+        Entry { path, bytes, is_synced: Arc::default() }
+    }
+
+    /// Whether its first sync succeeded, if that has ended. A later one would not repeat an error.
+    pub fn sync_outcome(&self) -> Option<bool> {
+        self.is_synced.get().copied()
+    }
 }
 
 impl Spool {
@@ -92,6 +104,7 @@ impl Spool {
         }
         // A receiver that was killed may not have synced them.
         let unsynced = files_in(&folder, &[EXTENSION, NOTE_EXTENSION])?;
+        let unsynced = unsynced.into_iter().map(|path| Entry::new(path, 0)).collect();
         let mut state = State { unsynced, ..State::default() };
         let mut entries = Vec::new();
         for path in files_in(&folder, &[EXTENSION])? {
@@ -100,9 +113,9 @@ impl Spool {
             state.usage.bytes += bytes;
             if name_of(&path).starts_with(RETIRED_MARK) {
                 state.retired_bytes += bytes;
-                state.retired.push_back(Entry { path, bytes });
+                state.retired.push_back(Entry::new(path, bytes));
             } else {
-                entries.push(Entry { path, bytes });
+                entries.push(Entry::new(path, bytes));
             }
         }
         Ok((Spool { folder, handle, capacity_bytes, state: Mutex::new(state) }, entries))
@@ -123,7 +136,7 @@ impl Spool {
         }
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let name = format!("{:020}-{}.{EXTENSION}", now.as_nanos(), checksum(id, message));
-        let entry = Entry { path: self.folder.join(name), bytes };
+        let entry = Entry::new(self.folder.join(name), bytes);
         let draft = entry.path.with_extension(DRAFT_EXTENSION);
         let written = create_file(&draft).and_then(|mut file| {
             let written = file.write_all(line.as_bytes()).and_then(|()| file.write_all(message));
@@ -132,7 +145,7 @@ impl Spool {
             written.inspect_err(|_| drop(fs::remove_file(&draft)))
         });
         written.inspect_err(|_| self.release(&entry))?;
-        self.state().unsynced.push(entry.path.clone());
+        self.state().unsynced.push(entry.clone());
         Ok(Some(entry))
     }
 
@@ -162,7 +175,7 @@ impl Spool {
             entry.path = marked;
         }
         let mut state = self.state();
-        state.unsynced.push(entry.path.clone());
+        state.unsynced.push(entry.clone());
         state.retired_bytes += entry.bytes;
         state.retired.push_back(entry);
     }
@@ -211,13 +224,19 @@ impl Spool {
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.state().unsynced);
         let mut outcome = Ok(());
-        for path in &unsynced {
-            match File::open(path).and_then(|file| file.sync_data()) {
+        for entry in &unsynced {
+            match File::open(&entry.path).and_then(|file| file.sync_data()) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => outcome = Err(error),
                 _ => {}
             }
         }
-        if unsynced.is_empty() { Ok(()) } else { self.handle.sync_all().and(outcome) }
+        if !unsynced.is_empty() {
+            outcome = self.handle.sync_all().and(outcome);
+        }
+        for entry in unsynced {
+            entry.is_synced.get_or_init(|| outcome.is_ok());
+        }
+        outcome
     }
 
     pub fn is_synced(&self) -> bool {

@@ -1,0 +1,24 @@
+# A receiver gave up messages that its spool had failed to sync
+
+## How it showed
+
+The cluster was out of reach, and the spool's disk took writes but failed each sync. Once the files had lost their content, as they do when the kernel drops pages that it could not write,
+21 messages were gone, although the receiver ran on with nearly all of its memory free.
+
+## Cause
+
+A message left memory as soon as it had a file and its write to the cluster had failed. The failed sync was only counted.
+
+## Fix
+
+Each file remembers how its first sync ended. A message leaves memory only if that succeeded. If it failed, the message is spooled anew.
+
+A message that finds memory full has no other place, and still goes to the spool without waiting for a sync.
+
+## Cost
+
+While the cluster is away and syncs fail or hang, memory fills, and a receiver that is stopped waits for one of the two.
+
+## Test
+
+`test_messages_stay_in_memory_if_the_spool_fails_to_sync_them` in `python/tests/test_receiver_faults.py`.
