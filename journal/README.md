@@ -190,6 +190,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A log that hung stopped a receiver](bug-hung-log-stops-a-receiver.md)
 - [A receiver gave up messages that its spool had failed to sync](bug-spool-that-fails-to-sync.md)
 - [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
+- [A receiver that was killed beside a hung disk kept its share of the frames](bug-killed-receiver-keeps-its-share.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)

@@ -439,6 +439,30 @@ def test_a_log_that_hangs_keeps_no_message_from_the_cluster(
         assert receiver.process.wait() == 0
 
 
+def test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection(cluster, run, tmp_path):
+    """scripts/repro/killed-receiver-keeps-its-share shows why, and needs root."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        with receiving(cluster, port, run, tmp_path) as receiver, listener.accept()[0] as peer:
+            greet(peer)
+            receiver.await_log("connected")
+            ends = [f"0100007F:{it:04X}" for it in (peer.getpeername()[1], port)]
+            link, holders = None, {}
+            # The kernel may skip a row while other sockets come and go.
+            while not link:
+                rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+                link = next((f"socket:[{row[9]}]" for row in rows if row[1:3] == ends), None)
+            for thread in Path(f"/proc/{receiver.process.pid}/task").iterdir():
+                with suppress(FileNotFoundError, ProcessLookupError):
+                    for descriptor in (thread / "fd").iterdir():
+                        with suppress(FileNotFoundError):
+                            if os.readlink(descriptor) == link:
+                                holders[int(thread.name)] = (thread / "comm").read_text().strip()
+    # ZeroMQ's two threads, and the one that takes signals.
+    assert 1 <= len(holders) <= 3, holders
+    assert receiver.process.pid not in holders and "log" not in holders.values()
+
+
 def test_a_spool_that_opens_late_is_sent_and_a_wrong_folder_is_refused(
     own_cluster,
     detector,  # noqa: F811

@@ -62,7 +62,6 @@ pub struct Dectris {
 impl Ingest {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let Ingest::Dectris(arguments) = self;
-        log::write_in_background()?;
         let stop = stop_on_signal()?;
         let mut receiver = arguments.start(connection)?;
         let mut report = Report::new(json);
@@ -124,6 +123,12 @@ impl Dectris {
         // Both come before connecting, which may move this thread into a local cluster's network.
         let metrics = self.metrics.map(listen).transpose()?;
         let stream = Stream::new(&self.address)?;
+        // A thread that waits for a hung disk outlasts SIGKILL. If it kept ZeroMQ's connection open,
+        // the detector would go on giving this receiver its share. So all such threads start later.
+        if let Err(error) = chunkcast_sys::copy_descriptor_table() {
+            output::note(format_args!("If a disk hangs, end this with SIGTERM only: {error}"));
+        }
+        log::write_in_background()?;
         let options = Options {
             timeout: self.patience.timeout,
             memory_bytes: CLIENT_MEMORY_BYTES,

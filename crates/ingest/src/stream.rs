@@ -1,5 +1,6 @@
 //! The ZeroMQ socket on which a detector's messages arrive.
 
+use std::mem::ManuallyDrop;
 use std::time::{Duration, Instant};
 
 use chunkcast_client::Bytes;
@@ -19,9 +20,13 @@ const EVENTS_ADDRESS: &str = "inproc://events";
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
 
 /// A connection to a detector, which is made again whenever it breaks.
+///
+/// Only [`Stream::new`] makes ZeroMQ sockets. After it, ZeroMQ's threads may have a table of
+/// descriptors to themselves.
 pub struct Stream {
     messages: zmq::Socket,
-    events: zmq::Socket,
+    /// Never closed, or ZeroMQ's thread would wait for ever to send one that nobody can receive.
+    events: ManuallyDrop<zmq::Socket>,
     address: String,
     /// When the connection broke, unless ZeroMQ has shown since that it is making another.
     broken_at: Option<Instant>,
@@ -59,7 +64,7 @@ impl Stream {
             | SocketEvent::DISCONNECTED.to_raw()
             | SocketEvent::CONNECT_RETRIED.to_raw();
         messages.monitor(EVENTS_ADDRESS, wanted.into())?;
-        let events = context.socket(zmq::PAIR)?;
+        let events = ManuallyDrop::new(context.socket(zmq::PAIR)?);
         events.connect(EVENTS_ADDRESS)?;
         Ok(Stream { messages, events, address: address.into(), broken_at: None })
     }
@@ -70,7 +75,7 @@ impl Stream {
     }
 
     pub(crate) fn next(&mut self, timeout: Duration) -> zmq::Result<Arrival> {
-        let mut ready = [&self.events, &self.messages].map(|it| it.as_poll_item(zmq::POLLIN));
+        let mut ready = [&*self.events, &self.messages].map(|it| it.as_poll_item(zmq::POLLIN));
         let polled = zmq::poll(&mut ready, timeout.as_millis() as i64);
         let [has_event, has_message] = ready.map(|it| it.is_readable());
         let arrival = polled.and_then(|_| {
@@ -98,9 +103,8 @@ impl Stream {
 }
 
 impl Drop for Stream {
-    /// Ends the events. ZeroMQ's thread would wait for ever to send one that nobody can receive.
+    /// Makes room for the last events.
     fn drop(&mut self) {
         while self.events.recv_multipart(zmq::DONTWAIT).is_ok() {}
-        let _ = self.messages.monitor("inproc://no-events", 0);
     }
 }

@@ -1,0 +1,21 @@
+# A receiver that was killed beside a hung disk kept its share of the frames
+
+## How it showed
+
+A receiver's spool was frozen. It was killed, and another was started with a spool on a sound disk. Of the two series that the detector took after that, every second message was lost: 62 of 124.
+
+## Cause
+
+SIGKILL does not end a thread that waits in a frozen file system or a drive's driver. Threads share one table of descriptors, so that thread kept the connection open, and the detector went on dealing messages to it.
+
+## Fix
+
+Once ZeroMQ's threads have started, the receiver goes on with a copy of the table. The connection is made later, so only they hold it, and they never touch the disk.
+
+## Cost
+
+It needs Linux 5.9. On an older one the receiver warns, and must be ended with SIGTERM. The killed receiver's `--metrics` port stays taken until the disk answers, so give the next one another.
+
+## Test
+
+`scripts/repro/killed-receiver-keeps-its-share`, and `test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection` in `python/tests/test_receiver_faults.py`.
