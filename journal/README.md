@@ -181,6 +181,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast (partly open)](bug-crawling-links-pass-for-deafness.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [One server's key could give a reader false bytes although a majority was there](bug-false-record-for-a-reader.md)
+- [A foreign server that lacked a disk called that disk's IDs free](bug-foreign-server-lacks-a-disk.md)
 - [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)
 - [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](bug-get-of-a-run.md)

@@ -204,7 +204,8 @@ pub enum Request {
     /// to the log.
     Scrub,
     /// To a server or a voter, from a reader that has no majority: which of these IDs it knows by
-    /// itself to be committed. A server knows only of its own copies.
+    /// itself to be committed. A server knows only of its own copies. If it finds none and could
+    /// not ask every disk, it refuses as unavailable.
     Lookup(Vec<ChunkId>),
     /// To a server: its last known map, for a peer that finds no voter.
     Map,

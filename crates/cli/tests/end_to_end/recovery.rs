@@ -568,6 +568,32 @@ fn after_a_second_init_only_the_ids_that_a_foreign_server_holds_are_refused() {
     lab.put("run/last", b"frame");
 }
 
+#[test]
+fn a_foreign_server_that_lacks_a_disk_calls_no_id_free() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    lab.run("dev down .").ok();
+    add_second_disk(lab, 5);
+    lab.run("dev up .").ok();
+    let is_held = |id: &String| lab.put(id, id.as_bytes()).contains(&"server:5".into());
+    let ids = Vec::from_iter((0..2000).map(|n| format!("held/{n}")).filter(is_held).take(12));
+    init_again(lab);
+    set_second_disk(lab, 5, false);
+    start_together(lab, 5..6);
+    lab.await_status("it is foreign", |status| status["health"] == "foreign-servers");
+    // A voter that does not lead may hear of that a little later.
+    eventually("a new ID waits for the disk", || {
+        lab.feed("put new/0 - --timeout 1", b"frame").stderr.contains("a second `init`")
+    });
+    std::thread::scope(|scope| {
+        ids.iter().for_each(|id| _ = scope.spawn(|| assert_neither_denied_nor_changed(lab, id)));
+    });
+
+    lab.kill("server:5");
+    set_second_disk(lab, 5, true);
+    start_together(lab, 5..6);
+    lab.put("new/1", b"frame");
+}
+
 // Known issue: while the two are off, this looks exactly like a first start that they are late for.
 #[test]
 #[should_panic(expected = "was denied or changed")]

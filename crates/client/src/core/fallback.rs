@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_wire::{
-    Backoff, ChunkId, ClusterMap, FailureDetector, MAX_LOOKUP_IDS, Message, NetOut, Record, Reply,
-    Request, Role, ServerId, StreamEvent, StreamId, Time, timeouts,
+    Backoff, ChunkId, ClusterMap, FailureDetector, MAX_LOOKUP_IDS, Message, NetOut, Record,
+    Refusal, Reply, Request, Role, ServerId, StreamEvent, StreamId, Time, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -104,9 +104,13 @@ impl FallbackLookup {
             StreamEvent::Message(Message::Reply { reply, .. }) => {
                 server.detector.on_answer(now);
                 server.redial.reset();
-                // After a refusal as busy, the same searches are asked about again.
-                if let (Some(end), Reply::Unconfirmed(records)) = (server.asked_below.take(), reply)
-                {
+                let records = match reply {
+                    Reply::Unconfirmed(records) => Some(records),
+                    Reply::Refused(Refusal::Unavailable) => Some(Vec::new()),
+                    // After a refusal as busy, the same searches are asked about again.
+                    _ => None,
+                };
+                if let (Some(end), Some(records)) = (server.asked_below.take(), records) {
                     server.answered_below = end;
                     return Looked::Found(server.peer, records);
                 }

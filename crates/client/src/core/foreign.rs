@@ -2,7 +2,7 @@
 //!
 //! The log cannot tell such a founding from a first one while one or two servers are off. When they
 //! come back it knows, but has no record of their chunks. So each write asks them before it is sent,
-//! and waits while one is silent or holds other bytes under its ID.
+//! and waits while one is silent, lacks a disk or holds other bytes under its ID.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -77,9 +77,13 @@ impl ForeignServers {
         match event {
             StreamEvent::Message(Message::Reply { reply: Reply::Unconfirmed(held), .. }) => {
                 let asked = std::mem::take(&mut server.asked);
-                for (token, chunk) in
-                    asked.iter().filter_map(|it| server.unanswered.remove_entry(it))
-                {
+                // Only an empty answer says that every disk was asked, so the rest are asked about again.
+                let is_answered = |token: &u64, chunk: &mut Chunk| {
+                    asked.contains(token)
+                        && (held.is_empty() || held.iter().any(|it| it.chunk.id == chunk.id))
+                };
+                let last = asked.last().copied().unwrap_or(0);
+                for (token, chunk) in server.unanswered.extract_if(..=last, is_answered) {
                     let differs =
                         held.iter().any(|it| it.chunk.id == chunk.id && it.chunk != chunk);
                     server.answers.insert(token, !differs);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{MAX_LOOKUP_IDS, Message, Record, Reply, Requester, Shares, StreamId};
+use chunkcast_wire::{
+    MAX_LOOKUP_IDS, Message, Record, Refusal, Reply, Requester, Shares, StreamId,
+};
 
 /// Bounds the IDs that the disks are being asked about, for all readers together.
 const MAX_OPEN_IDS: usize = 32 * MAX_LOOKUP_IDS;
@@ -18,6 +20,7 @@ struct Lookup {
     number: u64,
     remaining: usize,
     found: Vec<Record>,
+    is_sure: bool,
 }
 
 impl Default for Lookups {
@@ -34,21 +37,33 @@ impl Lookups {
             && self.open_ids.has_room(from);
         if taken {
             self.open_ids.add(from, ids);
-            self.open.insert(from.stream, Lookup { number, remaining: ids, found: Vec::new() });
+            let lookup = Lookup { number, remaining: ids, found: Vec::new(), is_sure: true };
+            self.open.insert(from.stream, lookup);
         }
         taken
     }
 
-    /// Takes the disks' answer for one ID. Returns the reply, if that was the last.
-    pub fn on_done(&mut self, from: Requester, found: Option<Record>) -> Option<Message> {
+    /// Takes the disks' answer for one ID, and whether every disk gave one. Returns the reply, if that
+    /// was the last.
+    pub fn on_done(
+        &mut self,
+        from: Requester,
+        found: Option<Record>,
+        is_sure: bool,
+    ) -> Option<Message> {
         self.open_ids.remove(from, 1);
         let lookup = self.open.get_mut(&from.stream).expect("it stays until its last answer");
         lookup.found.extend(found);
+        lookup.is_sure &= is_sure;
         lookup.remaining -= 1;
         if lookup.remaining > 0 {
             return None;
         }
-        let Lookup { number, found, .. } = self.open.remove(&from.stream)?;
-        Some(Message::Reply { number, reply: Reply::Unconfirmed(found) })
+        let Lookup { number, found, is_sure, .. } = self.open.remove(&from.stream)?;
+        let reply = match found.is_empty() && !is_sure {
+            true => Reply::Refused(Refusal::Unavailable),
+            false => Reply::Unconfirmed(found),
+        };
+        Some(Message::Reply { number, reply })
     }
 }

@@ -106,7 +106,7 @@ impl ServerCore {
                         self.jobs.submit(Job::Lookup(id), Purpose::Lookup(from));
                         continue;
                     };
-                    if let Some(reply) = self.lookups.on_done(from, Some(record.clone())) {
+                    if let Some(reply) = self.lookups.on_done(from, Some(record.clone()), true) {
                         net.send(stream, reply);
                     }
                 }

@@ -93,6 +93,11 @@ impl Shelves {
         self.disks.values().filter(|disk| !disk.is_broken()).count()
     }
 
+    /// How many disks a read asks.
+    pub fn readable(&self) -> usize {
+        self.disks.len() + self.read_only.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.disks.values().all(DiskHealth::is_full)
     }
