@@ -215,6 +215,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Open: with only three servers, one whose fsyncs take 3 s stops writes](bug-slow-disk-among-three-servers.md)
 - [The `slow_disk` fault could outlast its end by a minute](bug-slow-disk-fault-outlasts-heal.md)
 - [With a low limit on open files, the stores took the voter's descriptors](bug-stores-take-the-voters-descriptors.md)
+- [After a restore, a voter that got its own folder back denied chunks](bug-two-leaders-after-a-restore.md)
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](bug-two-leaders-after-wrong-trust.md)
 - [A minority refused a chunk that was committed but never acknowledged](bug-unacknowledged-chunk-in-a-minority.md)
 - [With dozens of writers, an overload fed itself for half a minute](bug-questions-crowd-out-writes.md)

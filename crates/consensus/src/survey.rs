@@ -1,6 +1,7 @@
 //! How a restarted voter, whose disk may be an old copy, learns what it may have promised.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{SeatId, ServerId, Time};
@@ -15,6 +16,11 @@ const MAX_REPORTS: usize = 64;
 
 /// How many voters' disks may be old or empty at once, this voter's among them.
 const BAD_DISKS: usize = 2;
+
+/// How many terms are skipped by a voter that goes on by trust. If that is wrong, it has forgotten
+/// terms, and a second leader of one would give other entries the same names. A history that had as
+/// many elections is far off.
+pub(crate) const TERMS_SKIPPED: Range<u64> = 1 << 20..1 << 32;
 
 /// Gathers reports from a *cover*: enough other voters that every majority has one among them whose
 /// disk is good. Of five, those are three that have themselves recovered, or else all four.
@@ -170,7 +176,14 @@ impl Survey {
         let hopeless = !committed.is_majority(may_vote);
         let led = reports().any(|report| report.led);
         if hopeless || waited >= if led { timing.long_grace } else { timing.grace } {
-            self.fence = Fence::Asked { term: term.max(own.term) + 1, electorates };
+            // Copies from before the first entry found a log of another name, and need no skip.
+            let step = match rests_on_trust && floor.index > 1 {
+                true => {
+                    TERMS_SKIPPED.start + self.nonce % (TERMS_SKIPPED.end - TERMS_SKIPPED.start)
+                }
+                false => 1,
+            };
+            self.fence = Fence::Asked { term: term.max(own.term) + step, electorates };
             self.ask_at = now;
         }
         None

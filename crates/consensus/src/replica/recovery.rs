@@ -7,10 +7,7 @@ use super::Replica;
 use super::inbox::Sender;
 use crate::log::LogId;
 use crate::message::{Body, Report};
-use crate::survey::{Finding, Survey};
-
-/// How many terms a trusted voter skips. A history that had as many elections is far off.
-const TERMS_SKIPPED: std::ops::Range<u64> = 1 << 20..1 << 32;
+use crate::survey::{Finding, Survey, TERMS_SKIPPED};
 
 pub(super) enum Standing {
     /// Takes no part, but answers the surveys of others.
@@ -51,8 +48,8 @@ impl Replica {
         self.rests_on_trust
     }
 
-    /// For a voter that starts on an operator's word. If that is wrong, it has forgotten terms, and a
-    /// second leader of one would give other entries the same names. So it moves to a random term.
+    /// For a voter that starts on an operator's word. It moves to a random term, as a survey does that
+    /// rests on trust.
     pub fn skip_forgotten_terms(&mut self) {
         let term = self.raft.term + self.rng.random_range(TERMS_SKIPPED);
         self.raft.become_follower(term, raft::INVALID_ID);

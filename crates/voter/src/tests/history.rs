@@ -291,6 +291,42 @@ fn voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return
     }
 }
 
+/// No operator vouches here: all five are restored, and take each other's word. Then two of them are
+/// given back the folders that they had, which lack the last twenty of forty chunks.
+#[test]
+fn voters_that_get_their_folders_back_after_a_restore_deny_no_chunk() {
+    for seed in 50..58 {
+        let mut cluster = Cluster::start_with(9, seed, HOUR);
+        cluster.run(SECOND);
+        let backup = back_up(&cluster, &[0, 1, 2, 3, 4]);
+        cut_power(&mut cluster);
+        let leader = cluster.leader();
+        let away = [1, 2].map(|n| (leader + n) % 5);
+        for number in 0..40 {
+            if number == 20 {
+                away.into_iter().for_each(|voter| cluster.stop_voter(voter));
+            }
+            cluster.write(number..number + 1, &[6, 7, 8]);
+        }
+        let newer = back_up(&cluster, &away);
+        restore(&mut cluster, backup);
+        cluster.until_status("it notices", |status| status.custody.history.went_back);
+        for number in 50..150 {
+            cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+            cluster.run(SECOND / 100);
+        }
+        restore(&mut cluster, newer);
+        for _ in 0..30 {
+            for voter in 0..5 {
+                let request = Request::Locate(chunk(39).id);
+                let asked = cluster.say(0, voter, Message::Request { number: 1, request });
+                let denial = Message::Reply { number: 1, reply: Reply::Located(None) };
+                assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}, voter {voter}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
     let mut cluster = Cluster::start_with(10, 4, HOUR);
