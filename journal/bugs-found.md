@@ -910,9 +910,8 @@ Mended later, as [bug 81](bug-81-room-left-unused.md).
   that had just been cut off, and took its old list for news. No correction came until the writer next changed voters.
 - **Fix:** only the voter in use is believed, and it repeats its list whenever it comes into use. `only_the_voter_in_use_is_believed_about_full_servers` tests that.
 
-## Open: failure-at-peak.toml loses frames on a real disk
+## failure-at-peak.toml loses frames on a real disk
 
 - **Showed:** `scripts/overload failure-at-peak,multicast,disk,rate=73,writers.skew=1` at commit fefcfb5, in its only run. It lost 456 frames, never acknowledged 91 writes,
   and had waits of up to 7.6 s ([the run](../docs/overload.md#faults-near-the-disks-peak)). The checker found no violation.
-- **Cause:** not known. The shared virtual disk may have had one of its slow spells, or the cluster may have handled one of the faults badly. The run's timeline was not kept.
-- **Next:** keep the report, record the device's throughput and queue beside it, and see whether the waits begin with a fault or with the device. Then mend it.
+- **Cause:** [slow spells of the device](bug-failure-at-peak-on-disk.md), which fio alone meets too.
