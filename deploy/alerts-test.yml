@@ -31,6 +31,7 @@ tests:
       - { series: 'chunkcast_cluster_short_chunks{copies="1"}', values: 5x120 }
       - { series: chunkcast_cluster_rebuilt_copies_total, values: 7x120 }
       - { series: 'chunkcast_cluster_servers{state="down"}', values: 2x120 }
+      - { series: chunkcast_cluster_network_faults, values: 1x120 }
       - { series: chunkcast_cluster_absent_voters, values: 2x120 }
       - { series: chunkcast_cluster_leaders_total, values: 0+1x120 }
       - { series: chunkcast_ready, values: 0x120 }
@@ -49,7 +50,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 16 }]
+        exp_samples: [{ labels: "{}", value: 17 }]
 
   - name: silence is not health
     promql_expr_test:

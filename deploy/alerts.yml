@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers are down, and will be fenced unless they return."
           runbook: A server is dead
+      - alert: ChunkcastNetworkFault
+        expr: max(chunkcast_cluster_network_faults) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Large packets or multicast do not reach some servers. `status` names them.
+          runbook: Multicast is not arriving
       - alert: ChunkcastVotersAbsent
         expr: max(chunkcast_cluster_absent_voters) >= 2
         for: 1m

@@ -15,7 +15,7 @@ Before `status` says `healthy`, it sends a datagram to every server and opens a 
 ## Cost
 
 Up to 32 handshakes for each healthy `status`, and up to 5 s when servers are silent. The machine that runs it must reach the servers as a client does. Not measured.
-The page of `status --listen` still shows the leader's view.
+The page of `status --listen` [does the same](bug-healthy-without-multicast.md).
 
 ## Test
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-pub use self::presence::confirm_servers;
+pub use self::presence::{Probed, confirm_servers};
 use crate::connection::{Connection, Patience};
 use crate::examiner::Examiner;
 use crate::output;
@@ -38,7 +38,7 @@ enum Grade {
     Failed,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Finding {
     check: &'static str,
     grade: Grade,
@@ -89,7 +89,7 @@ impl Doctor {
         if from_voter.is_some() && !vitals.is_empty() {
             let client = connection.connect(self.patience.timeout)?;
             let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
-            findings.push(presence::reads(&client, &servers).0);
+            findings.push(presence::reads(&client, &servers, presence::STREAM_WITHIN).0);
         }
         findings.extend(disks::of_servers(&vitals));
         findings.extend(disks::space(&vitals));

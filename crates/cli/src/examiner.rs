@@ -1,6 +1,7 @@
 //! Asking servers for their vitals, by the same sealed datagrams and sockets that writes use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,8 @@ use chunkcast_client::{ConnectError, Error};
 use chunkcast_links::{Attachment, Heard};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_wire::{
-    Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, KeyId, NetOut, Outbox, ServerId, Source,
-    StreamEvent, StreamId, Time, Trust, Vitals, codec,
+    Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, GroupId, KeyId, Location, NetOut, Outbox,
+    ServerId, Source, StreamEvent, StreamId, Time, Trust, Vitals, codec,
 };
 
 use crate::connection::Connection;
@@ -26,6 +27,24 @@ const NEWS_MAX: usize = 4096;
 pub struct Target {
     pub to: Addr,
     pub members: BTreeSet<ServerId>,
+    pub path: Path,
+}
+
+/// The way that the padding takes from a target's address.
+#[derive(Clone, Copy)]
+pub enum Path {
+    /// It goes no further.
+    Direct,
+    /// The server there sends it back.
+    Back,
+    /// The server there sends it to this group.
+    OnTo(GroupId),
+}
+
+impl Target {
+    pub fn server(at: Location) -> Target {
+        Target { to: at.addr, members: [at.server].into(), path: Path::Direct }
+    }
 }
 
 #[derive(Default)]
@@ -33,6 +52,12 @@ pub struct Answers {
     pub vitals: BTreeMap<ServerId, Vitals>,
     /// The targets with members that never answered, and those members.
     pub silent: Vec<Target>,
+}
+
+impl Answers {
+    pub fn silent_servers(&self) -> BTreeSet<ServerId> {
+        self.silent.iter().flat_map(|target| &target.members).copied().collect()
+    }
 }
 
 /// A target is asked so many times, this far apart, until all its members have answered.
@@ -47,11 +72,13 @@ pub struct Examiner {
     news: mpsc::Receiver<News>,
     map: Option<ClusterMap>,
     next_token: u64,
+    /// After this, nothing is asked a second time.
+    pub deadline: Option<Instant>,
 }
 
 enum News {
     Map(ClusterMap),
-    Answer(u64, Box<Vitals>),
+    Answer(u64, ServerId, Option<Box<Vitals>>),
 }
 
 impl Examiner {
@@ -67,7 +94,7 @@ impl Examiner {
             Attachment::new(file.seed_map(), None, spread, chunkcast_net::now()).with_trust(trust);
         let core = Messenger { attachment, answers: Vec::new() };
         std::thread::spawn(move || driver.run(core, |news| drop(tell.try_send(news))).map(drop));
-        Ok(Examiner { handle, news, map: None, next_token: 0 })
+        Ok(Examiner { handle, news, map: None, next_token: 0, deadline: None })
     }
 
     /// The newest map that has come from a voter, or the first to come.
@@ -85,9 +112,9 @@ impl Examiner {
         for _ in 0..how.tries {
             let mut awaited = 0;
             for (n, token) in (0..targets.len()).zip(first..) {
-                let Target { to, members } = &answers.silent[n];
+                let Target { to, members, path } = &answers.silent[n];
                 if !members.is_empty() {
-                    self.handle.send((*to, examine(token, packet_bytes)));
+                    self.handle.send((*to, probe(token, *path, packet_bytes)));
                     awaited += members.len();
                 }
                 if awaited >= WINDOW {
@@ -96,6 +123,9 @@ impl Examiner {
             }
             let awaited = answers.silent.iter().map(|target| target.members.len()).sum();
             self.gather(first, &mut answers, awaited, how.wait);
+            if self.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                break;
+            }
         }
         answers.silent.retain(|target| !target.members.is_empty());
         answers
@@ -106,23 +136,24 @@ impl Examiner {
         while awaited > 0
             && let Some(heard) = self.hear(deadline)
         {
-            if let Some((token, vitals)) = heard
+            if let News::Answer(token, server, vitals) = heard
                 && let Some(target) = answers.silent.get_mut(token.wrapping_sub(first) as usize)
-                && target.members.remove(&vitals.server)
+                && target.members.remove(&server)
             {
-                answers.vitals.insert(vitals.server, vitals);
+                answers.vitals.extend(vitals.map(|it| (server, *it)));
                 awaited -= 1;
             }
         }
     }
 
     /// Takes one piece of news, which may be an answer, unless the deadline comes first.
-    fn hear(&mut self, deadline: Instant) -> Option<Option<(u64, Vitals)>> {
-        match self.news.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()? {
-            News::Answer(token, vitals) => return Some(Some((token, *vitals))),
-            News::Map(map) => self.map = Some(map),
+    fn hear(&mut self, deadline: Instant) -> Option<News> {
+        let news =
+            self.news.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()?;
+        if let News::Map(map) = &news {
+            self.map = Some(map.clone());
         }
-        Some(None)
+        Some(news)
     }
 }
 
@@ -132,11 +163,22 @@ impl Drop for Examiner {
     }
 }
 
-fn examine(token: u64, packet_bytes: usize) -> Control {
-    let padded = |len| Control::Examine { token, padding: vec![0; len].into() };
+/// No packet on its path is larger than `packet_bytes`.
+fn probe(token: u64, path: Path, packet_bytes: usize) -> Control {
     let room = packet_bytes.saturating_sub(DATA_OVERHEAD_BYTES);
-    let excess = codec::encode(&padded(room)).len() - room;
-    padded(room.saturating_sub(excess))
+    let zeros = |len| vec![0; len].into();
+    let fitting = |full: Control| zeros((2 * room).saturating_sub(codec::encode(&full).len()));
+    let group = match path {
+        Path::Direct => {
+            let padding = fitting(Control::Examine { token, padding: zeros(room) });
+            return Control::Examine { token, padding };
+        }
+        Path::Back => None,
+        Path::OnTo(group) => Some(group),
+    };
+    let (by, asker) = (ServerId(u16::MAX), Addr::new(Ipv4Addr::BROADCAST, u16::MAX));
+    let padding = fitting(Control::Bounced { token, by, asker, padding: zeros(room) });
+    Control::Bounce { token, group, padding }
 }
 
 /// Sends what it is given, and passes on what comes back.
@@ -158,9 +200,11 @@ impl Core for Messenger {
     }
 
     fn on_control(&mut self, _: Time, _: Source, control: Control, _: &mut NetOut) {
-        if let Control::Examined { token, vitals } = control {
-            self.answers.push(News::Answer(token, vitals));
-        }
+        self.answers.push(match control {
+            Control::Examined { token, vitals } => News::Answer(token, vitals.server, Some(vitals)),
+            Control::Bounced { token, by, .. } => News::Answer(token, by, None),
+            _ => return,
+        });
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<News>) -> Time {
@@ -179,7 +223,10 @@ mod tests {
     #[test]
     fn a_padded_packet_is_as_large_as_a_data_packet() {
         for mtu in [1280, 1500, 9000, 65_535] {
-            assert_eq!(codec::encode(&examine(300, mtu)).len() + DATA_OVERHEAD_BYTES, mtu);
+            assert_eq!(
+                codec::encode(&probe(300, Path::Direct, mtu)).len() + DATA_OVERHEAD_BYTES,
+                mtu
+            );
         }
     }
 }

@@ -16,6 +16,7 @@ use serde_json::json;
 
 use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
+use crate::examiner::Examiner;
 use crate::output;
 
 /// A larger cluster shows only the servers that stand out, unless asked for all.
@@ -39,11 +40,16 @@ impl Status {
             return page::serve(connection, addr);
         }
         let client = connection.connect(self.patience.timeout)?;
-        let mut status = block_on(client.status());
+        let deadline = Instant::now() + self.patience.timeout;
+        let (mut status, mut faults) = (block_on(client.status()), Vec::new());
         if let Ok(status) = &mut status
-            && health(status) == "healthy"
+            && health(status, &[]) == "healthy"
         {
-            crate::doctor::confirm_servers(connection, &client, status)?;
+            let file = connection.file()?;
+            let tools = (&mut Examiner::connect(connection, &file)?, &client);
+            let probed = crate::doctor::confirm_servers(tools, &file, status, deadline);
+            probed.notes.iter().for_each(output::note);
+            faults = probed.network_faults;
         }
         // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
         let is_broken = status.as_ref().map_or_else(Error::is_transient, |it| it.leader.is_none());
@@ -52,11 +58,11 @@ impl Status {
         }
         let status = status?;
         let printed = if json {
-            output::json(&to_json(&status))
+            output::json(&to_json(&status, &faults))
         } else {
             output::line(format_args!(
                 "{}\n{}\n{}",
-                summary(&status),
+                summary(&status, &faults),
                 custody::lines(&status),
                 server_table(&status, self.all)
             ))
@@ -89,7 +95,7 @@ fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
     }
 }
 
-fn health(status: &ClusterStatus) -> &'static str {
+fn health(status: &ClusterStatus, network_faults: &[String]) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
     let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
@@ -105,6 +111,7 @@ fn health(status: &ClusterStatus) -> &'static str {
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
+        _ if !network_faults.is_empty() => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(VOTERS).count() => "degraded",
@@ -113,7 +120,7 @@ fn health(status: &ClusterStatus) -> &'static str {
     }
 }
 
-fn summary(status: &ClusterStatus) -> String {
+fn summary(status: &ClusterStatus, network_faults: &[String]) -> String {
     let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
     let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
     let counted = |counts: &[(u64, &str)]| {
@@ -134,16 +141,18 @@ fn summary(status: &ClusterStatus) -> String {
         servers => format!("; short of disk space: {}", output::list(servers)),
     };
     let waiting = waiting(status).map_or(String::new(), |it| format!("Waiting  {it}\n"));
+    let network = String::from_iter(network_faults.iter().map(|it| format!("Network  {it}\n")));
     format!(
         "Health   {}\n\
          {waiting}\
+         {network}\
          Servers  {states}; {groups} multicast groups\n\
          Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
          Copies   {short}\n\
          Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
-        health(status),
+        health(status, network_faults),
         HumanCount(*chunks),
         DecimalBytes(*bytes),
         status.pending_claims,
@@ -185,7 +194,7 @@ fn server_table(status: &ClusterStatus, all: bool) -> String {
     if all { table } else { table + "\nThe others are up; --all lists them." }
 }
 
-fn to_json(status: &ClusterStatus) -> serde_json::Value {
+fn to_json(status: &ClusterStatus, network_faults: &[String]) -> serde_json::Value {
     let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
     let servers = status.servers.iter().map(|server| {
@@ -204,7 +213,8 @@ fn to_json(status: &ClusterStatus) -> serde_json::Value {
         })
     });
     json!({
-        "health": health(status),
+        "health": health(status, network_faults),
+        "network_faults": network_faults,
         "leader": status.leader.map(|leader| leader.to_string()),
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),

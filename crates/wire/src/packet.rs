@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, ChunkId, Digest, Nack, Offer, PieceSet, Placement, Poll, Record, ServerId, Stamp,
-    Status, Vitals,
+    Addr, Chunk, ChunkId, Digest, GroupId, Nack, Offer, PieceSet, Placement, Poll, Record,
+    ServerId, Stamp, Status, Vitals,
 };
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
@@ -98,6 +98,20 @@ pub enum Control {
     /// From a writer to a holder: read your copy of this chunk and check it. The reply is an
     /// `Answer` of `Verified`, `Undecided`, `Nothing`, or `Expecting` if the result is not known yet.
     Verify(Chunk),
+    /// From an operator's tool to a server, to test the paths that begin there: send `Bounced` to
+    /// this group, or else back.
+    Bounce {
+        token: u64,
+        group: Option<GroupId>,
+        padding: Bytes,
+    },
+    /// A server that hears this sends `Examined` to the asker.
+    Bounced {
+        token: u64,
+        by: ServerId,
+        asker: Addr,
+        padding: Bytes,
+    },
 }
 
 /// What a server knows of an ID without asking anybody.

@@ -1,18 +1,17 @@
 //! Each check asks only the servers that passed the one before, so that one fault gives one finding.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
-use chunkcast_wire::{ClusterMap, Lane, REPLICAS, Refusal, ServerId, Vitals};
+use chunkcast_wire::{ClusterMap, Lane, REPLICAS, Refusal, Vitals};
 
 use super::{Finding, setup, some_of};
-use crate::examiner::{Answers, Examiner, Persistence, Target};
+use crate::examiner::{Answers, Examiner, Path, Persistence, Target};
 
 /// A network that loses a tenth of its packets still passes.
 const THOROUGH: Persistence = Persistence { tries: 10, wait: Duration::from_millis(250) };
 /// For `status`, which people wait for.
-const BRISK: Persistence = Persistence { tries: 10, wait: Duration::from_millis(50) };
+pub const BRISK: Persistence = Persistence { tries: 10, wait: Duration::from_millis(50) };
 const USUAL_MTUS: [usize; 5] = [9000, 4000, 1500, 1400, 1280];
 const SMALL: usize = 0;
 
@@ -65,7 +64,7 @@ pub fn examine_briskly(examiner: &mut Examiner, file: &ClusterFile) -> Vec<Findi
 /// A fenced server is left out: it is known to be gone, and its copies have been rebuilt.
 fn servers_of(map: &ClusterMap) -> Vec<Target> {
     let members = map.members.values().filter(|it| !it.fenced).map(|it| it.location);
-    members.map(|at| Target { to: at.addr, members: [at.server].into() }).collect()
+    members.map(Target::server).collect()
 }
 
 fn groups(map: &ClusterMap) -> Vec<Target> {
@@ -74,24 +73,24 @@ fn groups(map: &ClusterMap) -> Vec<Target> {
         [(Lane::All, &group.members[..]), (Lane::FirstHalf, first), (Lane::SecondHalf, second)].map(
             |(lane, members)| {
                 let members = members.iter().filter(|it| !map.members[it].fenced);
-                Target { to: map.group_addr(id, lane), members: members.copied().collect() }
+                Target {
+                    to: map.group_addr(id, lane),
+                    members: members.copied().collect(),
+                    path: Path::Direct,
+                }
             },
         )
     });
     lanes.collect()
 }
 
-fn silent(answers: &Answers) -> BTreeSet<ServerId> {
-    answers.silent.iter().flat_map(|target| &target.members).copied().collect()
-}
-
 fn leave_out(targets: &mut [Target], answers: &Answers) {
-    let silent = silent(answers);
+    let silent = answers.silent_servers();
     targets.iter_mut().for_each(|target| target.members.retain(|it| !silent.contains(it)));
 }
 
 pub fn servers(direct: &Answers) -> Finding {
-    let Some(names) = some_of(silent(direct)) else {
+    let Some(names) = some_of(direct.silent_servers()) else {
         return Finding::ok("servers", format!("{} answer datagrams", direct.vitals.len()));
     };
     let remedy = "Start them. If they run, let UDP pass both ways between them and this machine.";
@@ -108,9 +107,10 @@ fn voters(vitals: &[Vitals]) -> Finding {
 }
 
 fn multicast(map: &ClusterMap, heard: &Answers) -> Finding {
-    let (Some(names), Some(addresses)) =
-        (some_of(silent(heard)), some_of(heard.silent.iter().map(|target| target.to.ip())))
-    else {
+    let (Some(names), Some(addresses)) = (
+        some_of(heard.silent_servers()),
+        some_of(heard.silent.iter().map(|target| target.to.ip())),
+    ) else {
         let found = format!("{} groups and their halves reach their members", map.groups.len());
         return Finding::ok("multicast", found);
     };
@@ -136,7 +136,7 @@ fn mtu(
     let mtu = usize::from(file.mtu);
     let full = examiner.ask(targets, mtu, how);
     let (raise, lower) = ("Raise the MTU of every port on the way", "in cluster.toml everywhere");
-    if let Some(names) = some_of(silent(&full)) {
+    if let Some(names) = some_of(full.silent_servers()) {
         let mut smaller = USUAL_MTUS.into_iter().filter(|&usual| usual < mtu);
         let remedy = match smaller.find(|&it| examiner.ask(&full.silent, it, how).silent.is_empty())
         {

@@ -3,55 +3,150 @@
 //! The leader knows only who was heard lately, and only on the streams to the voters. It cannot know
 //! of a machine that has just lost power, or of a port that is closed to writers or readers.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use chunkcast_client::{Client, ClusterStatus, ServerId};
-use rand::seq::IndexedRandom;
+use chunkcast_net::{ClusterFile, Fabric};
+use chunkcast_wire::{Lane, Location};
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::task::JoinSet;
 
-use super::{Finding, Grade, network, some_of};
-use crate::connection::{Connection, run_tasks};
-use crate::examiner::{Examiner, Persistence, Target};
-use crate::output;
+use super::network::{self, BRISK};
+use super::{Finding, Grade, some_of};
+use crate::connection::run_tasks;
+use crate::examiner::{Examiner, Path, Persistence, Target};
 
 const PATIENT: Persistence = Persistence { tries: 40, wait: Duration::from_millis(50) };
-const STREAM_WITHIN: Duration = Duration::from_secs(3);
+pub(super) const STREAM_WITHIN: Duration = Duration::from_secs(3);
+/// What a probe gets although the caller's time is up, so that haste raises no alarm.
+const LEAST_TIME: Duration = Duration::from_secs(1);
+/// With three, each server hears from a sound one although one of them cannot send.
+const HELPERS: usize = 3;
 /// Each takes a handshake, so `status` opens streams to no more servers, and `doctor` to no more at once.
 const MAX_STREAMS: usize = 32;
 
-/// Takes a server for down unless it answers now, in the session that the log has registered.
+/// What the probes found wrong.
+#[derive(Default, PartialEq)]
+pub struct Probed {
+    /// Between servers that are up, or between them and this machine.
+    pub network_faults: Vec<String>,
+    /// All findings, with their remedies.
+    pub notes: Vec<String>,
+}
+
+/// Takes a server for down unless it answers now, in the session that the log has registered. If all
+/// do, it tries packets of the full size. It stops at the first fault, and soon after `deadline`.
 pub fn confirm_servers(
-    connection: &Connection,
-    client: &Client,
+    (examiner, client): (&mut Examiner, &Client),
+    file: &ClusterFile,
     status: &mut ClusterStatus,
-) -> Result<()> {
+    deadline: Instant,
+) -> Probed {
+    examiner.deadline = Some(deadline.max(Instant::now() + LEAST_TIME));
     let mut needed =
         Vec::from_iter(status.servers.iter_mut().filter(|it| it.up && !it.member.draining));
-    let places = needed.iter().map(|it| it.member.location);
-    let targets =
-        Vec::from_iter(places.map(|at| Target { to: at.addr, members: [at.server].into() }));
-    let direct = Examiner::connect(connection, &connection.file()?)?.ask(&targets, 0, PATIENT);
+    let places = Vec::from_iter(needed.iter().map(|it| it.member.location));
+    let direct =
+        examiner.ask(&Vec::from_iter(places.iter().copied().map(Target::server)), 0, PATIENT);
     let answering = Vec::from_iter(direct.vitals.keys().copied());
     let some = Vec::from_iter(answering.choose_multiple(&mut rand::rng(), MAX_STREAMS).copied());
-    let (reads, closed) = reads(client, &some);
+    let left = deadline.saturating_duration_since(Instant::now());
+    let (reads, closed) = reads(client, &some, left.clamp(LEAST_TIME, STREAM_WITHIN));
     for server in &mut needed {
         let name = server.member.location.server;
         let session = direct.vitals.get(&name).and_then(|vitals| vitals.session);
         server.up = session == Some(server.session) && !closed.contains(&name);
     }
-    let findings = [network::servers(&direct), reads];
-    findings.iter().filter(|it| it.grade == Grade::Failed).for_each(output::note);
-    Ok(())
+    examiner.deadline = Some(deadline.max(Instant::now() + LEAST_TIME));
+    let are_all_up = needed.iter().all(|it| it.up);
+    let fault = are_all_up.then(|| large_packets(examiner, file, &places)).flatten();
+    examiner.deadline = None;
+    let findings = [network::servers(&direct), reads].into_iter().chain(fault.clone());
+    Probed {
+        network_faults: fault.into_iter().map(|it| it.found).collect(),
+        notes: findings.filter(|it| it.grade == Grade::Failed).map(|it| it.to_string()).collect(),
+    }
+}
+
+/// Writes need them to reach each server, and reads need them to come back.
+fn large_packets(
+    examiner: &mut Examiner,
+    file: &ClusterFile,
+    servers: &[Location],
+) -> Option<Finding> {
+    // That this machine's own port is small is no fault of the cluster.
+    let bytes = file.narrow_route().map_or(file.mtu.into(), |(_, least)| least as usize);
+    let there_and_back = |servers: &[Location]| {
+        Vec::from_iter(servers.iter().map(|&at| Target { path: Path::Back, ..Target::server(at) }))
+    };
+    // Servers of an older release do not bounce.
+    let old = examiner.ask(&there_and_back(servers), 0, BRISK).silent_servers();
+    let (old, mut new): (Vec<_>, Vec<_>) = servers.iter().partition(|at| old.contains(&at.server));
+    let mut targets = there_and_back(&new);
+    targets.extend(old.into_iter().map(Target::server));
+    if let Some(names) = some_of(examiner.ask(&targets, bytes, PATIENT).silent_servers()) {
+        let found =
+            format!("packets of {bytes} bytes do not pass between this machine and {names}");
+        return Some(Finding::failed(
+            "mtu",
+            found,
+            "Check the MTU and errors of every port on the way.",
+        ));
+    }
+    if matches!(file.fabric, Fabric::Unicast {}) {
+        return None;
+    }
+    new.shuffle(&mut rand::rng());
+    let names = some_of(deaf_to_groups(examiner, servers, &new, bytes))?;
+    let found = format!("multicast of {bytes} bytes does not reach {names}");
+    Some(Finding::failed("multicast", found, "Run `chunkcast doctor` on a writer's machine."))
+}
+
+/// The servers that hear one of their groups neither from this machine, which may be unable to send
+/// multicast, nor from the first few `helpers`.
+fn deaf_to_groups(
+    examiner: &mut Examiner,
+    servers: &[Location],
+    helpers: &[Location],
+    bytes: usize,
+) -> BTreeSet<ServerId> {
+    let Ok(map) = examiner.map(LEAST_TIME) else { return BTreeSet::new() };
+    let mut groups = Vec::from_iter(&map.groups);
+    groups.shuffle(&mut rand::rng());
+    let mut unheard = BTreeMap::new();
+    for (&id, group) in groups {
+        let members = servers.iter().filter(|at| group.members.contains(&at.server));
+        members.for_each(|at| _ = unheard.entry(at.server).or_insert((id, at.addr)));
+    }
+    for helper in [None].into_iter().chain(helpers.iter().take(HELPERS).map(Some)) {
+        let mut targets = BTreeMap::new();
+        for (&server, &(id, addr)) in &unheard {
+            let (to, path) = match helper {
+                // A machine hears itself whatever the network does.
+                Some(helper) if helper.addr.ip() == addr.ip() => continue,
+                Some(helper) => (helper.addr, Path::OnTo(id)),
+                None => (map.group_addr(id, Lane::All), Path::Direct),
+            };
+            let target = targets.entry(id).or_insert(Target { to, members: BTreeSet::new(), path });
+            target.members.insert(server);
+        }
+        let heard = examiner.ask(&Vec::from_iter(targets.into_values()), bytes, BRISK).vitals;
+        unheard.retain(|server, _| !heard.contains_key(server));
+    }
+    unheard.into_keys().collect()
 }
 
 /// Opens a stream to each server, as a reader does. Also returns those that did not answer.
-pub(super) fn reads(client: &Client, servers: &[ServerId]) -> (Finding, BTreeSet<ServerId>) {
+pub(super) fn reads(
+    client: &Client,
+    servers: &[ServerId],
+    within: Duration,
+) -> (Finding, BTreeSet<ServerId>) {
     let mut closed = BTreeSet::new();
     for some in servers.chunks(MAX_STREAMS) {
         let asks = some.iter().map(|&server| {
-            let client = client.with_timeout(STREAM_WITHIN);
+            let client = client.with_timeout(within);
             async move { client.vitals(server).await.is_err().then_some(server) }
         });
         let answers = run_tasks(async { asks.collect::<JoinSet<_>>().join_all().await });

@@ -176,8 +176,10 @@ impl Census {
 
     /// Finds the servers that could not found a log.
     pub fn examine(&mut self, mut examiner: Examiner) {
-        let target =
-            |(&id, it): (_, &Server)| Target { to: it.location.addr, members: [id].into() };
+        let target = |(&id, it): (_, &Server)| Target {
+            members: [id].into(),
+            ..Target::server(it.location)
+        };
         let targets = Vec::from_iter(self.servers.iter().map(target));
         for (id, vitals) in examiner.ask(&targets, 0, ASK_FOR_VITALS).vitals {
             let is_unfit = vitals.space.is_some_and(|space| space.is_full())

@@ -1,7 +1,7 @@
 //! `status --listen`: a page for people, and the whole cluster's metrics for Prometheus.
 //!
-//! One thread asks the leader and every server once a second. Visitors see what it last found, so
-//! they add no load to the cluster.
+//! One thread asks the leader and every server once a second, and probes as `status` does. Visitors
+//! see what it last found, so they add no load to the cluster.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpListener};
@@ -17,8 +17,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::space::ClusterSpace;
-use super::{state, to_json};
+use super::{health, state, to_json};
 use crate::connection::Connection;
+use crate::doctor::{Probed, confirm_servers};
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::exit::bad_input;
 use crate::output;
@@ -35,6 +36,7 @@ struct View {
     status: Option<ClusterStatus>,
     /// Why the status is old or missing.
     trouble: Option<String>,
+    probed: Probed,
     servers: BTreeMap<ServerId, (Vitals, Option<Rates>)>,
     history: VecDeque<Sample>,
 }
@@ -67,7 +69,8 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
         bad_input(format_args!("cannot listen on {addr}: {error}; choose another address"))
     })?;
     let client = connection.connect(STATUS_PATIENCE)?;
-    let mut examiner = Examiner::connect(connection, &connection.file()?)?;
+    let file = connection.file()?;
+    let mut examiner = Examiner::connect(connection, &file)?;
     output::line(format_args!("http://{}/", listener.local_addr()?))?;
 
     let view = Arc::new(Mutex::new(View::default()));
@@ -79,18 +82,23 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
     });
     let (mut targets, mut last) = (Vec::new(), Instant::now());
     loop {
-        let status = block_on(client.status());
+        let mut status = block_on(client.status());
         if let Err(error @ (Error::Denied | Error::Stopped)) = status {
             return Err(error.into());
         }
         let now = Instant::now();
-        if let Ok(status) = &status {
+        let mut probed = Probed::default();
+        if let Ok(status) = &mut status {
+            if health(status, &[]) == "healthy" {
+                probed =
+                    confirm_servers((&mut examiner, &client), &file, status, now + STATUS_PATIENCE);
+            }
             let all = status.servers.iter().map(|server| server.member.location);
-            targets = all.map(|at| Target { to: at.addr, members: [at.server].into() }).collect();
+            targets = all.map(Target::server).collect();
         }
         let vitals = examiner.ask(&targets, 0, BRISK).vitals;
         let seconds = (now - std::mem::replace(&mut last, now)).as_secs_f64();
-        view.lock().unwrap_or_else(PoisonError::into_inner).update(status, vitals, seconds);
+        view.lock().unwrap_or_else(PoisonError::into_inner).update(status, probed, vitals, seconds);
         std::thread::sleep(LOOK_EVERY.saturating_sub(now.elapsed()));
     }
 }
@@ -127,9 +135,14 @@ impl View {
     fn update(
         &mut self,
         status: Result<ClusterStatus, Error>,
+        probed: Probed,
         vitals: BTreeMap<ServerId, Vitals>,
         seconds: f64,
     ) {
+        if probed != self.probed {
+            probed.notes.iter().for_each(output::note);
+        }
+        self.probed = probed;
         let before = self.current().map(|it| (it.bytes, it.chunks));
         self.trouble = status.as_ref().err().map(Error::to_string);
         self.status = status.ok().or(self.status.take());
@@ -177,7 +190,7 @@ impl View {
             (id.to_string(), described)
         };
         json!({
-            "status": self.status.as_ref().map(to_json),
+            "status": self.status.as_ref().map(|it| to_json(it, &self.probed.network_faults)),
             "trouble": self.trouble,
             "vitals": self.servers.iter().map(describe).collect::<serde_json::Map<_, _>>(),
             "history": self.history,
@@ -194,6 +207,8 @@ impl View {
             |name| (name, status.servers.iter().filter(|it| state(it) == name).count() as _);
         let states = ["up", "draining", "down", "fenced"].map(count);
         sheet.gauges("cluster_servers", "Servers by state", "state", states);
+        let faults = self.probed.network_faults.len() as u64;
+        sheet.gauge("cluster_network_faults", "Probes that fail: large packets, multicast", faults);
         let absent = status.absent_voters.len() as u64;
         sheet.gauge("cluster_absent_voters", "Voters that are silent or behind", absent);
         sheet.counter("cluster_leaders", "Leaders that the log has had", status.leaders);

@@ -3,6 +3,7 @@
 //! One thread runs the core, a few run the store's jobs, and one starts and stops the voter as seats
 //! come and go. The calling thread touches no disk, so it can always stop.
 
+mod address;
 mod file;
 mod generation;
 mod locks;
@@ -219,6 +220,8 @@ fn start(
     if credential.role() != role {
         return Err(ServerError::WrongKey { server: file.id, key: credential.role() });
     }
+    // The supervisor tries again each second, and opening the disks is not cheap.
+    address::check(location.addr)?;
     let (open_files, streams_max) = share_descriptors(file);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
@@ -262,6 +265,10 @@ fn start(
     let (metrics, listener) = metrics.unzip();
     let core = Monitored::start(file, listener, core, driver.handle(), state)?;
     let core_ended = serve(driver, core, stores, events.clone(), phases.clone())?;
+    let phases = phases.clone();
+    spawn("address", move || {
+        drop(phases.send(Phase::Ending(Err(address::await_loss(location.addr).into()))));
+    })?;
     tracing::info!(server = %file.id, addr = %location.addr, "serving");
     Ok(Running { core: handle, metrics, events, seat_ended, core_ended })
 }

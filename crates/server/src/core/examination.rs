@@ -1,0 +1,31 @@
+//! Answering the datagrams with which `status` and `doctor` test the network.
+
+use bytes::Bytes;
+use chunkcast_wire::{Control, GroupId, Lane, NetOut, Source, Time};
+
+use super::ServerCore;
+
+impl ServerCore {
+    pub(super) fn on_examine(&self, now: Time, from: Source, token: u64, net: &mut NetOut) {
+        let vitals = Box::new(self.vitals(now));
+        net.control(from.addr, from.key, Control::Examined { token, vitals });
+    }
+
+    pub(super) fn on_bounce(
+        &self,
+        from: Source,
+        token: u64,
+        group: Option<GroupId>,
+        padding: Bytes,
+        net: &mut NetOut,
+    ) {
+        let map = self.attachment.directory();
+        let to = match group {
+            None => from.addr,
+            Some(group) if map.groups.contains_key(&group) => map.group_addr(group, Lane::All),
+            Some(_) => return,
+        };
+        let (by, asker) = (self.config.location.server, from.addr);
+        net.control(to, from.key, Control::Bounced { token, by, asker, padding });
+    }
+}
