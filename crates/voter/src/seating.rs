@@ -15,6 +15,8 @@ use chunkcast_wire::timeouts::{
 use chunkcast_wire::{Incarnation, Member, Seat, SeatId, ServerId, Time, VOTERS};
 
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
+/// A new leader takes this long at most to find that a seat is wiped, deserted or short of space.
+const FAULTS_SHOW_WITHIN: Duration = SEAT_DESERTED.saturating_add(SEAT_WIPED);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
@@ -142,10 +144,15 @@ impl Seating {
         let rack_mates =
             |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
         if seats.len() > VOTERS {
-            let &(_, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
+            let &(fitness, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
                 (fitness, !lags, std::cmp::Reverse(rack_mates(seat.server)), seat.id == self.me)
             })?;
+            // An earlier leader may have added the sixth for a fault that this one has yet to see.
+            let has_watched = self.known.values().any(|it| now - it.since >= FAULTS_SHOW_WITHIN);
+            if fitness == Fitness::Fit && !has_watched {
+                return None;
+            }
             if servers.short_of_space.contains(&worst.server) {
                 // Its chunks' disk may have room although its voter's has none, so do not go back.
                 self.failures.insert(worst.server, 1);
