@@ -15,7 +15,7 @@ Followers say how long their checkpoints take, if that is over 1.25 s. A leader 
 
 ## Cost
 
-The message of [bug 52](bug-52-leader-loses-large-packets.md).
+One of the messages of [bug 52](bug-52-leader-loses-large-packets.md).
 
 ## Test
 

@@ -1,5 +1,7 @@
 //! What voters say to each other, inside [`Message::Council`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
@@ -96,6 +98,10 @@ pub(crate) enum Council {
     Hindered(Hindrance),
     /// Answers a [`Count`] that is behind, on its stream. Nothing more is heard on that.
     WentBack,
+    /// From the leader, on each tick while its bulk stream to this voter crawls, and at what pace.
+    Crawling(Duration),
+    /// Means nothing. The probe that follows it times the path.
+    Padding(Bytes),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -120,6 +126,7 @@ impl Council {
             | Council::ShortOfSpace
             | Council::HasRoom
             | Council::Hindered(_)
+            | Council::Crawling(_)
             | Council::Awaiting(_)
             | Council::Beacon { .. }
             | Council::PageStored { .. } => Lane::Control,

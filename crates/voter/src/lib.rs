@@ -8,6 +8,7 @@
 //! The core writes nothing itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
 //! single records, which the table mostly answers from memory.
 
+mod comparison;
 mod council;
 mod counts;
 mod deferral;

@@ -15,10 +15,10 @@ use crate::counts::Count;
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
-const BYTES_PER_PROBE: usize = 64 << 10;
+pub(crate) const BYTES_PER_PROBE: usize = 64 << 10;
 
-/// A bulk stream that gets stuck again within this time was not just unlucky.
-const STUCK_AGAIN_WITHIN: Duration = timeouts::PEER_STUCK.max.saturating_mul(3);
+/// A bulk stream crawls if its echoes are this late, and those of the control stream are not.
+const CRAWLING_LAG: Duration = Duration::from_millis(500);
 
 struct Link {
     stream: Option<Stream>,
@@ -33,18 +33,35 @@ struct Stream {
     up: bool,
     told: Option<Allegiance>,
     count: Count,
-    /// When each unanswered probe was sent, and with which count. The stream is given up before many
-    /// gather.
-    probes: VecDeque<(Time, u64)>,
+    /// Those that are unanswered. The stream is given up before many gather.
+    probes: VecDeque<Probe>,
+    unechoed_bytes: usize,
     bytes_since_probe: usize,
     detector: FailureDetector,
 }
 
+struct Probe {
+    sent_at: Time,
+    /// The round trips that it told of.
+    count: u64,
+    /// What was sent since the probe before, and all that had no echo yet.
+    own_bytes: usize,
+    bytes_ahead: usize,
+    is_trial: bool,
+}
+
 impl Stream {
-    fn probe(&mut self, now: Time, net: &mut NetOut) {
+    fn probe(&mut self, now: Time, is_trial: bool, net: &mut NetOut) {
         net.send(self.id, Council::Probe(self.count).message());
-        self.probes.push_back((now, self.count.round_trips));
-        self.bytes_since_probe = 0;
+        let own_bytes = std::mem::take(&mut self.bytes_since_probe);
+        self.unechoed_bytes += own_bytes;
+        self.probes.push_back(Probe {
+            sent_at: now,
+            count: self.count.round_trips,
+            own_bytes,
+            bytes_ahead: self.unechoed_bytes,
+            is_trial,
+        });
         self.detector.expect(now);
     }
 
@@ -67,9 +84,6 @@ pub(crate) struct Peers {
     addresses: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
     able_to_vote_at: BTreeMap<ServerId, Time>,
-    /// The last two times, the newer first, at which each peer's bulk stream got stuck while its
-    /// control stream went on working.
-    stuck_at: BTreeMap<ServerId, [Option<Time>; 2]>,
     rng: SmallRng,
 }
 
@@ -83,26 +97,39 @@ impl Peers {
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
-            stuck_at: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
 
     pub fn is_up(&self, server: ServerId, lane: Lane) -> bool {
-        let stream = self.links.get(&(server, lane)).and_then(|link| link.stream.as_ref());
-        stream.is_some_and(|stream| stream.up)
+        self.stream(server, lane).is_some()
+    }
+
+    fn stream(&self, server: ServerId, lane: Lane) -> Option<&Stream> {
+        self.links.get(&(server, lane))?.stream.as_ref().filter(|stream| stream.up)
+    }
+
+    /// If the bulk stream to the peer crawls, the least that it takes for [`BYTES_PER_PROBE`].
+    pub fn crawl(&self, now: Time, server: ServerId) -> Option<Duration> {
+        let oldest = self.links.get(&(server, Lane::Bulk))?.stream.as_ref()?.probes.front()?;
+        let control = self.stream(server, Lane::Control)?.probes.front();
+        let (lag, control_lag) = (now - oldest.sent_at, control.map(|it| now - it.sent_at));
+        let parts = (oldest.bytes_ahead / BYTES_PER_PROBE).max(1) as u32;
+        (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
+    }
+
+    /// Sends padding, which [`Peers::on_echo`] times.
+    pub fn send_trial(&mut self, now: Time, to: ServerId, bytes: usize, net: &mut NetOut) {
+        let stream = self.links.get_mut(&(to, Lane::Bulk)).and_then(|link| link.stream.as_mut());
+        let Some(stream) = stream.filter(|stream| stream.up) else { return };
+        net.send(stream.id, Council::Padding(vec![0; bytes].into()).message());
+        stream.bytes_since_probe += bytes;
+        stream.probe(now, true, net);
     }
 
     /// A time at or after which the peer heard this voter, was heard by it, and was able to vote.
     pub fn able_to_vote_at(&self, server: ServerId) -> Option<Time> {
         self.able_to_vote_at.get(&server).copied()
-    }
-
-    /// Whether small messages reach the peer and large ones do not. A slow link still brings echoes,
-    /// and so does a peer with a slow disk.
-    pub fn is_choked(&self, now: Time, server: ServerId) -> bool {
-        let earlier = self.stuck_at.get(&server).and_then(|times| times[1]);
-        earlier.is_some_and(|at| now - at < STUCK_AGAIN_WITHIN) && self.is_up(server, Lane::Control)
     }
 
     /// Drops the message if there is no stream and it is too soon to dial again.
@@ -121,7 +148,7 @@ impl Peers {
         }
         net.send(stream.id, message);
         if stream.bytes_since_probe >= BYTES_PER_PROBE {
-            stream.probe(now, net);
+            stream.probe(now, false, net);
         }
     }
 
@@ -160,6 +187,7 @@ impl Peers {
                 told: None,
                 count: Count { boot: self.boot, lane, round_trips },
                 probes: VecDeque::new(),
+                unechoed_bytes: 0,
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
             });
@@ -191,11 +219,18 @@ impl Peers {
         }
     }
 
-    pub fn on_echo(&mut self, now: Time, server: ServerId, lane: Lane, can_vote: bool) {
-        let stream = self.links.get_mut(&(server, lane)).and_then(|link| link.stream.as_mut());
-        let Some(stream) = stream else { return };
-        let Some((sent_at, said)) = stream.probes.pop_front() else { return };
-        stream.count.round_trips = stream.count.round_trips.max(said + 1);
+    /// If it ends a trial, returns how long that took.
+    pub fn on_echo(
+        &mut self,
+        now: Time,
+        server: ServerId,
+        lane: Lane,
+        can_vote: bool,
+    ) -> Option<Duration> {
+        let stream = self.links.get_mut(&(server, lane))?.stream.as_mut()?;
+        let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
+        stream.unechoed_bytes -= own_bytes;
+        stream.count.round_trips = stream.count.round_trips.max(count + 1);
         self.round_trips.insert((server, lane), stream.count.round_trips);
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
@@ -205,6 +240,7 @@ impl Peers {
             let newest = self.able_to_vote_at.entry(server).or_default();
             *newest = sent_at.max(*newest);
         }
+        is_trial.then(|| now - sent_at)
     }
 
     /// Returns whether the stream had been up.
@@ -236,19 +272,13 @@ impl Peers {
             }
             wanted
         });
-        for &(server, _) in given_up.iter().filter(|(_, lane)| *lane == Lane::Bulk) {
-            let times = self.stuck_at.entry(server).or_default();
-            *times = [Some(now), times[0]];
-        }
-        let stuck_at = std::mem::take(&mut self.stuck_at).into_iter();
-        self.stuck_at = stuck_at.filter(|(server, _)| self.is_up(*server, Lane::Control)).collect();
         self.able_to_vote_at.retain(|server, _| seats.contains(server));
         for &server in seats {
             self.dial(now, server, Lane::Control, map, net);
             self.dial(now, server, Lane::Bulk, map, net);
         }
         for stream in self.links.values_mut().filter_map(|link| link.stream.as_mut()) {
-            stream.probe(now, net);
+            stream.probe(now, false, net);
         }
         given_up
     }

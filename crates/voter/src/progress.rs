@@ -24,7 +24,8 @@ const REPORT_LIFE: Duration = PEER_PROBE.saturating_mul(5);
 pub(crate) struct Hindrance {
     /// How long its last checkpoint took, or the present one has if that is longer.
     pub checkpoint: Duration,
-    /// Its heartbeats' answers reach the leader, and its commands do not.
+    /// Small messages pass between it and the leader, and large ones crawl, as they
+    /// [do not](crate::comparison) to another follower.
     pub is_choked: bool,
 }
 
@@ -56,10 +57,10 @@ impl Hindrances {
         fresh.map(|(_, hindrance)| *hindrance).unwrap_or_default()
     }
 
-    /// Whether large messages fail, one way or the other, between this leader and so many voters that
+    /// Whether large messages crawl, one way or the other, between this leader and so many voters that
     /// those can elect another by themselves.
-    pub fn is_choked(&self, now: Time, seats: &Seats, to: impl Fn(ServerId) -> bool) -> bool {
-        let choked = seats.voters.values().filter(|&&it| to(it) || self.of(now, it).is_choked);
+    pub fn is_choked(&self, now: Time, seats: &Seats) -> bool {
+        let choked = seats.voters.values().filter(|&&it| self.of(now, it).is_choked);
         choked.count() > seats.voters.len() / 2
     }
 

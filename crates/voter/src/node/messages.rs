@@ -37,7 +37,10 @@ impl VoterCore {
             StreamEvent::Message(Message::Council(bytes)) => match Council::decode(&bytes) {
                 Some(Council::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
-                    self.peers.on_echo(now, server, lane, can_vote);
+                    let trial = self.peers.on_echo(now, server, lane, can_vote);
+                    if let Some((comparison, took)) = self.comparison.as_mut().zip(trial) {
+                        comparison.on_trial_ended(now, server, took);
+                    }
                 }
                 Some(Council::WentBack) if self.is_voter(server) => {
                     self.went_back_says = Some(server.to_string());
@@ -348,6 +351,7 @@ impl VoterCore {
                     office.hindrances.on_report(now, from, hindrance);
                 }
             }
+            Council::Crawling(pace) if leads => self.on_crawl(now, from, pace),
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }

@@ -1,0 +1,96 @@
+//! Whether a follower's streams with the leader crawl because of the leader's port.
+//!
+//! A port that loses large packets passes heartbeats, and stops TCP or lets it go on in fits. From that
+//! stream alone it looks like a network that is slow for everyone. So while it crawls, the follower
+//! times some padding to the other followers, which tells how another leader would do.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_wire::{ServerId, Time};
+
+use crate::peers::BYTES_PER_PROBE;
+
+/// A path to another follower must be this many times as fast. On equal links it is about four
+/// times, because all four followers share the leader's.
+const BETTER: u32 = 32;
+/// So many trials in a row, one on each tick, so that luck cannot pass for a sound path.
+const PASSES_NEEDED: u32 = 10;
+/// Trials begin small and double, and pause after a failure, so that they add little to slow links.
+const FIRST_TRIAL_BYTES: usize = BYTES_PER_PROBE / 8;
+const LEAST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// The fits come seconds apart, and on one stream after another.
+const CRAWL_LASTS: Duration = Duration::from_secs(5);
+
+pub(crate) struct Comparison {
+    leader: ServerId,
+    /// When a stream with the leader was last seen to crawl.
+    crawled_at: Time,
+    /// The longest that it has lately taken for [`BYTES_PER_PROBE`], and when.
+    worst: (Duration, Time),
+    trials: BTreeMap<ServerId, Trials>,
+    /// When it last crawled although some path had passed its trials.
+    blamed_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Trials {
+    passes: u32,
+    /// The next may begin then. If one is still open by then, it has failed.
+    next_at: Time,
+    is_open: bool,
+}
+
+impl Comparison {
+    pub fn new(now: Time, leader: ServerId, pace: Duration) -> Comparison {
+        Comparison {
+            leader,
+            crawled_at: now,
+            worst: (pace, now),
+            trials: BTreeMap::new(),
+            blamed_at: None,
+        }
+    }
+
+    pub fn is_current(&self, now: Time, leader: Option<ServerId>) -> bool {
+        leader == Some(self.leader) && now - self.crawled_at < CRAWL_LASTS
+    }
+
+    pub fn on_crawl(&mut self, now: Time, pace: Duration) {
+        self.crawled_at = now;
+        if pace >= self.worst.0 || now - self.worst.1 >= CRAWL_LASTS {
+            self.worst = (pace, now);
+        }
+        if self.trials.values().any(|it| it.passes >= PASSES_NEEDED) {
+            self.blamed_at = Some(now);
+        }
+    }
+
+    pub fn blames_leader(&self, now: Time) -> bool {
+        self.blamed_at.is_some_and(|at| now - at < CRAWL_LASTS)
+    }
+
+    /// The bytes of padding to send to this voter now, if any.
+    pub fn next_trial(&mut self, now: Time, to: ServerId) -> Option<usize> {
+        let trials = self.trials.entry(to).or_default();
+        if to == self.leader || now < trials.next_at {
+            return None;
+        }
+        if trials.is_open {
+            trials.passes = 0;
+        }
+        (trials.is_open, trials.next_at) = (true, now + LONGEST_PAUSE);
+        Some(BYTES_PER_PROBE.min(FIRST_TRIAL_BYTES << trials.passes))
+    }
+
+    pub fn on_trial_ended(&mut self, now: Time, with: ServerId, took: Duration) {
+        let Some(trials) = self.trials.get_mut(&with) else { return };
+        let (passes, next_at) = match took * BETTER <= self.worst.0 {
+            true => (PASSES_NEEDED.min(trials.passes + 1), now),
+            false => (0, now + (took * 2 * BETTER).clamp(LEAST_PAUSE, LONGEST_PAUSE)),
+        };
+        tracing::debug!(%with, ?took, pace = ?self.worst.0, passes, "timed a path");
+        *trials = Trials { passes, next_at, is_open: false };
+    }
+}
