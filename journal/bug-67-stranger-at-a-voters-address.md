@@ -3,6 +3,7 @@
 ## How it showed
 
 `scripts/repro/stranger-at-a-voters-address`: with no voter in reach, puts with a good key exited 9, which callers do not retry.
+After a first fix, they still did if only the stranger answered, and so did `scrub` and `recover` whoever answered.
 
 ## Cause
 
@@ -10,12 +11,13 @@ One refused handshake at any voter's address counted as the cluster's word on th
 
 ## Fix
 
-A client says `denied` only while no node at all has accepted its key.
+A client says `denied` only while no node at all has accepted its key, and most voters' addresses refuse it.
+A refusal from one server that it asks directly is `unavailable` as soon as any node has accepted the key.
 
 ## Cost
 
-A running client whose cluster is given new keys now says `no-majority`, and `denied` only once it is restarted. A client that reaches the stranger and nobody else cannot tell, and still says `denied`.
+A running client whose cluster is given new keys now says `no-majority`, and `denied` only once it is restarted. A client with a wrong key says `no-majority` too while most voters are down.
 
 ## Test
 
-`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`.
+`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, and `scripts/repro/stranger-at-a-voters-address`.

@@ -61,7 +61,8 @@ pub struct Attachment {
     majority: MajorityWatch,
     /// When the owner was asked to poll again.
     wake_at: Time,
-    denied: bool,
+    /// The voters at whose addresses a handshake was refused.
+    refusers: BTreeSet<ServerId>,
     /// Some node of the cluster has accepted this node's key.
     accepted: bool,
     seeker: MapSeeker,
@@ -106,7 +107,7 @@ impl Attachment {
             search: Search::default(),
             majority: MajorityWatch::new(now),
             wake_at: Time::NEVER,
-            denied: false,
+            refusers: BTreeSet::new(),
             accepted: false,
             seeker: MapSeeker::new(spread),
             rng: SmallRng::seed_from_u64(spread as u64 ^ now.0),
@@ -218,10 +219,16 @@ impl Attachment {
         self.majority.has_proof() || self.route().is_some()
     }
 
-    /// Whether voters refuse this node's key. If any node has accepted it, the one that refuses is of
-    /// another cluster, and has only inherited a voter's address.
+    /// Whether most voters refuse this node's key, and no node has accepted it. One that refuses may
+    /// be of another cluster, and have only inherited a voter's address.
     pub fn denied(&self) -> bool {
-        self.denied && !self.accepted
+        let refusers = self.links.iter().filter(|link| self.refusers.contains(&link.voter));
+        !self.accepted && refusers.count() > self.links.len() / 2
+    }
+
+    /// Whether some node of the cluster has accepted this node's key.
+    pub fn is_accepted(&self) -> bool {
+        self.accepted
     }
 
     /// Names a server that is known to be in reach, in case a map is needed and no voter is.
@@ -251,7 +258,7 @@ impl Attachment {
             }
             StreamEvent::Up { .. } | StreamEvent::BytesSent(_) => {}
             StreamEvent::Closed { denied } => {
-                self.denied |= denied;
+                self.refusers.extend(denied.then_some(self.links[index].voter));
                 if self.current == Some(stream) && self.search.steps == 0 {
                     self.search.steps = index + 1;
                 }

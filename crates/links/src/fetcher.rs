@@ -36,7 +36,9 @@ pub struct Fetched {
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
 /// judged for each stream, not each request, so a long queue at a live holder causes no extra reads.
 ///
-/// A large reply gives no sign until it is whole. So a ping goes ahead of a large request on an
+/// A large reply that only trickles in is hedged too, but its stream is kept for as long as it does.
+///
+/// A large reply may be long in starting. So a ping goes ahead of a large request on an
 /// idle stream, and a frozen holder shows in the same short time whatever the chunk's size.
 ///
 /// The owner bounds the number of fetches.
@@ -99,6 +101,8 @@ struct Line {
     pinged_at: Option<Time>,
     /// When the holder last completed a handshake or sent a message.
     heard_at: Option<Time>,
+    /// When part of a reply last came.
+    arriving_at: Time,
     has_replied: bool,
     silent: bool,
 }
@@ -211,6 +215,12 @@ impl Fetcher {
         None
     }
 
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        if let Some(line) = self.lines.values_mut().find(|line| line.stream == stream) {
+            (line.heard_at, line.arriving_at) = (Some(now), now);
+        }
+    }
+
     /// A line that gets through after all takes the place of a newer one that has not.
     fn on_slow_line(&mut self, now: Time, server: ServerId, event: StreamEvent) {
         if let StreamEvent::BytesSent(_) = event {
@@ -317,6 +327,7 @@ impl Fetcher {
             active_at: now,
             pinged_at: None,
             heard_at: None,
+            arriving_at: Time::ZERO,
             has_replied: false,
             silent: false,
         });
@@ -367,7 +378,7 @@ impl Fetcher {
             let frozen =
                 line.pinged_at.is_some_and(|at| now - at >= self.ping_timeout.timeout() + crowd);
             let slow_starts = self.slow_starts.get(&server).copied().unwrap_or(0);
-            if quiet >= line.stuck_after(slow_starts) + usual * 8 {
+            if quiet.min(now - line.arriving_at) >= line.stuck_after(slow_starts) + usual * 8 {
                 if line.heard_at.is_some() && !line.has_replied {
                     self.slow_starts.insert(server, MAX_SLOW_STARTS.min(slow_starts + 1));
                 }
@@ -523,6 +534,23 @@ mod tests {
             fetcher.on_stream(ms(began), slow, up);
             (began..began + 8000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
             fetcher.on_stream(ms(began + 8000), slow, reply(number, Reply::Bytes("frame".into())));
+            fetcher.next_fetched().unwrap().bytes.is_some()
+        });
+        assert_eq!(is_read, [false, true]);
+    }
+
+    #[test]
+    fn a_reply_may_take_any_time_while_its_bytes_keep_coming() {
+        let is_read = [30_000, 120_000].map(|last_bytes_at| {
+            let (mut fetcher, net) = (started_on(4 << 20), &mut NetOut::default());
+            let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
+            for now in (0..120_000).step_by(100) {
+                if now < last_bytes_at {
+                    fetcher.on_arriving(ms(now), slow);
+                }
+                asked(&mut fetcher, ms(now), net);
+            }
+            fetcher.on_stream(ms(120_000), slow, reply(number, Reply::Bytes("frame".into())));
             fetcher.next_fetched().unwrap().bytes.is_some()
         });
         assert_eq!(is_read, [false, true]);

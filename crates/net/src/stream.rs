@@ -64,6 +64,8 @@ pub struct Streams {
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
     events: VecDeque<(StreamId, StreamEvent)>,
+    /// Likewise: the stream whose last read ended no message.
+    pub arriving: Option<StreamId>,
     pub denied: u64,
 }
 
@@ -134,6 +136,7 @@ impl Streams {
             budgets: KeyBudgets::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
+            arriving: None,
             denied: 0,
         }
     }
@@ -276,12 +279,18 @@ impl Streams {
             return Some(0);
         };
         in_line[direction as usize] = false;
-        let was_up = connection.is_up();
+        let (was_up, events) = (connection.is_up(), self.events.len());
         let mut emit = |event| self.events.push_back((id, event));
         let result = match direction {
             Direction::Read => connection.read(&mut self.scratch, &self.spares, &mut emit),
             Direction::Write => connection.write(&mut emit),
         };
+        if was_up
+            && self.events.len() == events
+            && matches!((direction, &result), (Direction::Read, Ok(1..)))
+        {
+            self.arriving = Some(id);
+        }
         let just_up = !was_up && connection.is_up();
         let cost = match (direction, &result) {
             (Direction::Read, Ok(1..) | Err(_)) if !was_up => HANDSHAKE_COST,

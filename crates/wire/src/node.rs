@@ -36,6 +36,9 @@ pub trait Core {
     /// how it learns that its thread is near its limit.
     fn on_receive_time(&mut self, _now: Time, _busy: Duration) {}
 
+    /// More of a message has come on this stream, and it is not whole yet. A driver need not say so.
+    fn on_arriving(&mut self, _now: Time, _stream: StreamId) {}
+
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
 

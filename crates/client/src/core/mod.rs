@@ -413,6 +413,10 @@ impl Core for ClientCore {
         self.stir(token);
     }
 
+    fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        self.fetcher.on_arriving(now, stream);
+    }
+
     fn on_stream(
         &mut self,
         now: Time,
@@ -451,9 +455,13 @@ impl Core for ClientCore {
                     errand.on_up(peer, &mut out.net);
                 }
             }
-            StreamEvent::Closed { denied } => {
-                let refusal = if denied { Refusal::Denied } else { Refusal::Unavailable };
-                self.on_reply(now, token, Reply::Refused(refusal));
+            StreamEvent::Closed { denied: true } => {
+                if let Some(Task::Errand(errand)) = self.stir(token) {
+                    errand.handshake_refused = true;
+                }
+            }
+            StreamEvent::Closed { denied: false } => {
+                self.on_reply(now, token, Reply::Refused(Refusal::Unavailable));
             }
             _ => {}
         }

@@ -77,6 +77,8 @@ pub struct Errand {
     /// Overrides `server`.
     addr: Option<Addr>,
     pub own_stream: Option<StreamId>,
+    /// The key is wrong, or else another cluster has inherited the address.
+    pub handshake_refused: bool,
     reply: Option<Reply>,
     not_before: Time,
 }
@@ -93,6 +95,7 @@ impl Errand {
             server,
             addr: None,
             own_stream: None,
+            handshake_refused: false,
             reply: None,
             not_before: Time::ZERO,
         }
@@ -133,6 +136,14 @@ impl Errand {
     }
 
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+        if self.handshake_refused {
+            let refusal = match means.attachment.is_accepted() {
+                true => Refusal::Unavailable,
+                false if turn.majority_lost || turn.now >= turn.deadline => Refusal::Denied,
+                false => return Ending::NotBefore(turn.now + timeouts::FETCH_CHECK),
+            };
+            self.reply = Some(Reply::Refused(refusal));
+        }
         match self.reply.take() {
             Some(Reply::Refused(Refusal::Denied)) => Ending::Now(Err(Error::Denied)),
             Some(reply) if self.addr.is_some() => Ending::Now(Ok(Answer::Reply(reply))),

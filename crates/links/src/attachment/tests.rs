@@ -343,15 +343,19 @@ fn only_the_voter_in_use_is_believed_about_full_servers() {
 
 #[test]
 fn a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted() {
-    let refuse = |rig: &mut Rig| {
-        let (stream, closed) = (rig.attachment.stream(), StreamEvent::Closed { denied: true });
-        rig.attachment.on_stream(ms(rig.now), stream.unwrap(), closed, &mut rig.net);
+    let refuse = |rig: &mut Rig, voter: usize| {
+        let stream = |rig: &Rig| Some(rig.attachment.links[voter].connection.as_ref()?.stream);
+        rig.until(|rig| stream(rig).is_some());
+        let (stream, closed) = (stream(rig).unwrap(), StreamEvent::Closed { denied: true });
+        rig.streams.remove(&stream);
+        rig.attachment.on_stream(ms(rig.now), stream, closed, &mut rig.net);
         rig.attachment.denied()
     };
-    assert!(!refuse(&mut Rig::settled()));
+    let mut settled = Rig::settled();
+    assert_eq!([0, 1, 2].map(|voter| refuse(&mut settled, voter)), [false; 3]);
     let mut new = Rig::new(6, None, 0);
-    new.step();
-    assert!(refuse(&mut new));
+    new.voters.iter_mut().for_each(|voter| voter.frozen = true);
+    assert_eq!([0, 0, 1, 2].map(|voter| refuse(&mut new, voter)), [false, false, false, true]);
     new.attachment.note_in_reach(ServerId(5));
     assert!(!new.attachment.denied());
 }

@@ -89,6 +89,10 @@ impl Rebuilder {
         self.fetcher.on_stream(now, stream, event);
     }
 
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        self.fetcher.on_arriving(now, stream);
+    }
+
     /// Starts what the rate and the bounds allow. Returns when the rate allows more.
     pub fn start_fetches(
         &mut self,

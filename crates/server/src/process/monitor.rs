@@ -87,6 +87,10 @@ impl Core for Monitored {
         self.core.on_data(now, from, pieces, net);
     }
 
+    fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        self.core.on_arriving(now, stream);
+    }
+
     fn on_receive_time(&mut self, now: Time, busy: Duration) {
         self.core.on_receive_time(now, busy);
     }
