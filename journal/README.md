@@ -186,12 +186,12 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)
 - [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](bug-get-of-a-run.md)
 - [`status` said `healthy` while no write or read could succeed](bug-healthy-behind-closed-ports.md)
-- [Open: `status` says `healthy` while all multicast is lost](bug-healthy-without-multicast.md)
 - [A spool disk that hung stopped a receiver](bug-hung-spool-stops-a-receiver.md)
 - [A log that hung stopped a receiver](bug-hung-log-stops-a-receiver.md)
 - [A receiver gave up messages that its spool had failed to sync](bug-spool-that-fails-to-sync.md)
 - [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](bug-killed-receiver-keeps-its-share.md)
+- [`status` said `healthy` while multicast or large packets were lost](bug-healthy-without-multicast.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
@@ -208,7 +208,9 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
-- [Open: a server whose address changes goes on running, out of reach](bug-server-gets-new-address.md)
+- [A server whose address changed went on running, out of reach](bug-server-gets-new-address.md)
+- [A new leader that found six seats removed a healthy one](bug-new-leader-unseats-a-healthy-voter.md)
+- [A read over a slow link failed, with time to spare](bug-read-over-a-slow-link.md)
 - [A successor that was still shut acknowledged retries and retirements](bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](bug-shut-successor-confirms-placements.md)
 - [A successor could give a disk the incarnation that its sibling had given it](bug-sibling-repeats-an-incarnation.md)

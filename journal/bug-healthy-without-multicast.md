@@ -19,7 +19,7 @@ asked to send to it. Only `doctor` says that this machine's own multicast is los
 
 ## Cost
 
-Two new datagrams, `Bounce` and `Bounced`, which no write uses. An older server ignores them, and is tested in one direction only. About three large packets for each server, for each healthy
+Two new datagrams, `Bounce` and `Bounced`, which no write uses. About three large packets for each server, for each healthy
 `status` and each second of the page, which also opens up to 32 streams. Not measured. A cluster whose multicast is lost for good stays `degraded` until its fabric is set to `unicast`.
 
 Loss of only some packets passes the probes.

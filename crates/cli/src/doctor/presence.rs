@@ -77,14 +77,8 @@ fn large_packets(
 ) -> Option<Finding> {
     // That this machine's own port is small is no fault of the cluster.
     let bytes = file.narrow_route().map_or(file.mtu.into(), |(_, least)| least as usize);
-    let there_and_back = |servers: &[Location]| {
-        Vec::from_iter(servers.iter().map(|&at| Target { path: Path::Back, ..Target::server(at) }))
-    };
-    // Servers of an older release do not bounce.
-    let old = examiner.ask(&there_and_back(servers), 0, BRISK).silent_servers();
-    let (old, mut new): (Vec<_>, Vec<_>) = servers.iter().partition(|at| old.contains(&at.server));
-    let mut targets = there_and_back(&new);
-    targets.extend(old.into_iter().map(Target::server));
+    let there_and_back = |&at| Target { path: Path::Back, ..Target::server(at) };
+    let targets = Vec::from_iter(servers.iter().map(there_and_back));
     if let Some(names) = some_of(examiner.ask(&targets, bytes, PATIENT).silent_servers()) {
         let found =
             format!("packets of {bytes} bytes do not pass between this machine and {names}");
@@ -97,18 +91,16 @@ fn large_packets(
     if matches!(file.fabric, Fabric::Unicast {}) {
         return None;
     }
-    new.shuffle(&mut rand::rng());
-    let names = some_of(deaf_to_groups(examiner, servers, &new, bytes))?;
+    let names = some_of(deaf_to_groups(examiner, servers, bytes))?;
     let found = format!("multicast of {bytes} bytes does not reach {names}");
     Some(Finding::failed("multicast", found, "Run `chunkcast doctor` on a writer's machine."))
 }
 
 /// The servers that hear one of their groups neither from this machine, which may be unable to send
-/// multicast, nor from the first few `helpers`.
+/// multicast, nor from a few of the others.
 fn deaf_to_groups(
     examiner: &mut Examiner,
     servers: &[Location],
-    helpers: &[Location],
     bytes: usize,
 ) -> BTreeSet<ServerId> {
     let Ok(map) = examiner.map(LEAST_TIME) else { return BTreeSet::new() };
@@ -119,7 +111,9 @@ fn deaf_to_groups(
         let members = servers.iter().filter(|at| group.members.contains(&at.server));
         members.for_each(|at| _ = unheard.entry(at.server).or_insert((id, at.addr)));
     }
-    for helper in [None].into_iter().chain(helpers.iter().take(HELPERS).map(Some)) {
+    for helper in
+        [None].into_iter().chain(servers.choose_multiple(&mut rand::rng(), HELPERS).map(Some))
+    {
         let mut targets = BTreeMap::new();
         for (&server, &(id, addr)) in &unheard {
             let (to, path) = match helper {
