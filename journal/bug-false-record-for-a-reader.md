@@ -1,25 +1,44 @@
-# One server's key could give a reader false bytes although a majority was there
+# One server's key could give a reader false bytes
 
 ## How it showed
 
-By reading, and then in a test. When the voters took 1.5 s to locate a chunk, or 0.7 s to elect a leader, the reader asked every server. One of them answered with a record of its own making,
+By reading, and then in tests. A reader with no majority in reach asks every server, and so does one whose voters are slow. One of them answered with a record of its own making,
 and then with bytes that matched it. `get` returned those.
 
 ## Cause
 
-The search among the servers is for minorities, where one holder's word must do. It also runs when the log is only slow, and believed as much then.
+A minority must be served by the only holder that it can reach, and nothing told that holder from a liar.
 
 ## Fix
 
-While a majority is in reach, a server's record counts only if a voter or a second server names the same chunk. Servers are told apart by their keys, not by their addresses.
+A server's record counts if a voter or a second server names the same chunk, or if it comes with a *receipt*: a voter's signature over the chunk's ID, digest and size (`wire/src/receipt.rs`).
 
-**In a minority it stays open.** A reader there must be served by the only holder that it can reach, and cannot tell that from a liar. Only records signed by the log would mend that.
+- A voter signs once for each turn, over a Merkle tree of the commits that it tells its servers of. Every way of becoming a holder ends in such an outcome, so rebuilt copies get receipts too.
+- The holder writes the receipt with its note, in the same sync. A holder that missed the verdict has no note, and was never believed alone.
+- A receipt carries the voter's certificate and its chain of warrants, which a disk keeps once. So a reader with only the cluster file can check it, also after `recover`.
+
+Old copies have no receipts, and new keys void them. Whether there can be such copies is not the server's to say: keys that `configure`, `dev` or `demo` made with a new cluster name its founders, and a
+reader whose key and cluster file agree on those demands a receipt. Any other reader still takes one server's bare word in a minority, but only after the others in reach have answered
+or half of its time is gone, and never against another server's.
+
+## What stays open
+
+In a cluster that was upgraded, has had `keys create`, or whose `voters` were edited, a thief that is the only server in reach to speak of an ID is still believed. It cannot be told from the holder of an old copy,
+which must be served. To rule such copies out, every disk would have to be signed anew, also one that is away, and then every reader be given a new key.
 
 ## Cost
 
-No format changed. If the log is slow, the reader's voter lacks the record and only one holder answers, the read now waits for the log. So does a read of such a chunk just after a cut, until the
-reader's proof of a majority has aged. Speed was not measured.
+Datagrams have version 6, streams `chunkcast/5` and a store's label 4. New key files have a field that older releases refuse.
+
+| | Before | After |
+|---|---|---|
+| `bench-log`, five voters on four busy cores, two runs of 5 s | 71,100 and 74,800 a second | 71,000 and 64,000 |
+| The simulator's large backlog clears, median and worst of 12 seeds | 5.4 s, 7.5 s | 5.7 s, 8.2 s |
+
+A lone holder's copy with no receipt is read after 2.8 s, and one with a receipt after 0.8 s. Each copy takes about 110 bytes, its ID, and 20 for each level of the tree more in the journal and the index, by arithmetic.
+Goodput on real disks was not measured.
 
 ## Test
 
-`one_server_cannot_give_a_reader_other_bytes_while_a_majority_is_in_reach` in `crates/client`. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` is expected to fail.
+`a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` and those around it in `crates/client`.
+The simulator's readers demand receipts. Expected to fail: `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.

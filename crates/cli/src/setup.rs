@@ -63,7 +63,7 @@ impl Configure {
 
         std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
         file.save(&path)?;
-        create_keys(&ClusterFile::load(&path)?)?;
+        issue_to_servers(&keys::create_first(&ClusterFile::load(&path)?)?, &file)?;
         let mut servers_on = BTreeMap::<_, u16>::new();
         for Location { server, addr, .. } in file.servers {
             let name = format!("server-{}", server.0);
@@ -118,7 +118,7 @@ impl Keys {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let file = connection.file()?;
         let Keys::Issue { role, name } = self else {
-            create_keys(&file)?;
+            issue_to_servers(&keys::create(&file.keys, file.id)?, &file)?;
             return output::line(file.keys.display());
         };
         let authority = Authority::load(&file.keys)?;
@@ -130,8 +130,7 @@ impl Keys {
     }
 }
 
-fn create_keys(file: &ClusterFile) -> Result<()> {
-    let authority = keys::create(&file.keys, file.id)?;
+fn issue_to_servers(authority: &Authority, file: &ClusterFile) -> Result<()> {
     for at in &file.servers {
         authority.issue(Role::Server(at.server))?;
     }

@@ -122,6 +122,10 @@ impl Attachment {
         Attachment { trust: Some(trust), ..self }
     }
 
+    pub fn trust(&self) -> Option<&Trust> {
+        self.trust.as_ref()
+    }
+
     /// Takes a map from an admin.
     pub fn offer_map(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
         self.apply(now, update, None, net);

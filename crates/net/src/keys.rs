@@ -20,6 +20,8 @@ pub use authority::Authority;
 pub use credential::Credential;
 pub(crate) use credential::DatagramKeys;
 
+use crate::ClusterFile;
+
 const VERSION: u32 = 1;
 /// A name in every server's certificate, and in no client's. Whoever opens a stream demands it.
 pub(crate) const ANY_SERVER: &str = "servers.chunkcast.invalid";
@@ -40,10 +42,19 @@ pub enum KeyError {
     Certificate(#[from] rcgen::Error),
 }
 
-/// Makes the keys of a new cluster in `folder`: its authority, and a writer's, a reader's and an
-/// admin's credential. Servers get theirs from [`Authority::issue`].
+/// Makes a cluster's keys in `folder`: its authority, and a writer's, a reader's and an admin's
+/// credential. Servers get theirs from [`Authority::issue`].
 pub fn create(folder: impl AsRef<Path>, cluster: ClusterId) -> Result<Authority, KeyError> {
-    let authority = Authority::create(folder.as_ref(), cluster)?;
+    with_usual_clients(Authority::create(folder.as_ref(), cluster, None)?)
+}
+
+/// The same for a cluster whose ID has just been drawn. It can have no copy without a receipt, and
+/// its keys say so.
+pub fn create_first(file: &ClusterFile) -> Result<Authority, KeyError> {
+    with_usual_clients(Authority::create(&file.keys, file.id, Some(file.voters.clone()))?)
+}
+
+fn with_usual_clients(authority: Authority) -> Result<Authority, KeyError> {
     for role in [Role::Writer, Role::Reader, Role::Admin] {
         authority.issue(role)?;
     }

@@ -5,12 +5,12 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 
 use chunkcast_wire::{
-    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Placement, REPLICAS, Record, Retirable,
-    Retirement,
+    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Outcome, Placement, REPLICAS, Record,
+    Retirable, Retirement, ServerId, Session,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{SignatureHash, Totals, signature_hash};
+use crate::{Notice, SignatureHash, Totals, signature_hash};
 
 /// A record without its ID. Encoded, it takes about 47 bytes, and 6 more for its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub enum Condition {
 impl Entry {
     pub fn record(&self, id: ChunkId) -> Record {
         let chunk = Chunk { id, digest: self.digest, size: self.size };
-        Record { chunk, placement: self.placement, committed_at: self.committed_at }
+        Record { committed_at: self.committed_at, ..Record::new(chunk, self.placement) }
     }
 
     pub(crate) fn has_damage(&self) -> bool {
@@ -119,6 +119,21 @@ impl Entry {
     }
 }
 
+/// A claim that is owed a [receipt](chunkcast_wire::Receipt).
+pub struct Confirmed {
+    pub server: ServerId,
+    pub session: Session,
+    pub number: u64,
+    pub chunk: Chunk,
+}
+
+impl Confirmed {
+    pub fn is_told_by(&self, notice: &Notice) -> bool {
+        matches!(*notice, Notice::Outcome { server, session, number, outcome: Outcome::Holder { .. } }
+            if (server, session, number) == (self.server, self.session, self.number))
+    }
+}
+
 /// Where the rule keeps its entries.
 pub trait Records {
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
@@ -142,6 +157,9 @@ pub trait Records {
     ) -> io::Result<(Vec<Record>, bool)>;
     /// The ID is the log's commit of this number. Numbers come in order, from 0.
     fn announce(&mut self, _number: u64, _id: ChunkId) {}
+    /// The claim has made its server a holder of bytes that will not change, so a voter may sign for
+    /// them. These come in the order of the claims' outcomes.
+    fn confirm(&mut self, _claim: Confirmed) {}
     /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
     /// The newest signature under which exactly this [name](Retirable::name) was retired, if any.

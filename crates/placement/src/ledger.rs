@@ -25,7 +25,8 @@ use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{
-    Atlas, Command, Condition, Entry, Notice, Records, Standing, Totals, format3, format4,
+    Atlas, Command, Condition, Confirmed, Entry, Notice, Records, Standing, Totals, format3,
+    format4,
 };
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
@@ -390,6 +391,9 @@ impl Ledger {
         for Claim { number, chunk, kind } in claims {
             if in_doubt {
                 let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+                if matches!(outcome, Outcome::Holder { .. }) {
+                    records.confirm(Confirmed { server, session, number, chunk });
+                }
                 notices.push(Notice::Outcome { server, session, number, outcome });
                 continue;
             }
@@ -450,6 +454,7 @@ impl Ledger {
             (entry.digest, entry.size) == (chunk.digest, chunk.size)
                 && entry.placement.holders.contains(&claimant)
                 && !entry.has_damage()
+                && !self.is_unsettled(entry)
         });
         Ok(held.map_or(Outcome::Pending, |entry| Outcome::Holder {
             placement: self.current_placement(entry.placement),
@@ -501,6 +506,9 @@ impl Ledger {
         notices.extend(claims.iter().map(|claim| {
             tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
         }));
+        for claim in claims.iter().filter(|claim| claim.content == third.content) {
+            records.confirm(confirmed(&id, claim));
+        }
         let condition = entry.condition(self.map());
         if condition != Condition::Settled {
             self.ever_flagged = true;
@@ -525,11 +533,12 @@ impl Ledger {
         &mut self,
         id: ChunkId,
         old: Entry,
-        claimant: Holder,
+        claim: PendingClaim,
         kind: ClaimKind,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> Outcome {
+        let claimant = claim.holder;
         let old = Entry { placement: self.current_placement(old.placement), ..old };
         let mut entry = old;
         let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
@@ -557,11 +566,14 @@ impl Ledger {
         if entry != old {
             let condition = entry.condition(self.map());
             notices.push(Notice::Changed { id: id.clone(), condition });
-            records.update(id, entry);
+            records.update(id.clone(), entry);
         }
         let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
         match kind {
             _ if !kind.is_damaged() && placement.names(claimant.server) => {
+                if !self.is_unsettled(&entry) {
+                    records.confirm(confirmed(&id, &claim));
+                }
                 Outcome::Holder { placement, whole, existing: true }
             }
             _ if whole => Outcome::Surplus { placement },
@@ -636,6 +648,16 @@ impl Ledger {
         (0..servers.len())
             .filter(|&place| standings[place] < own || suspected(servers[place]))
             .min_by_key(|&place| (standings[place], rack(servers[place]) != rack(claimant)))
+    }
+}
+
+fn confirmed(id: &ChunkId, claim: &PendingClaim) -> Confirmed {
+    let PendingClaim { holder, session, number, content: (digest, size), .. } = *claim;
+    Confirmed {
+        server: holder.server,
+        session,
+        number,
+        chunk: Chunk { id: id.clone(), digest, size },
     }
 }
 

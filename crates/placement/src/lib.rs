@@ -25,7 +25,7 @@ mod vacancies;
 
 pub use atlas::Atlas;
 pub use command::{Command, Notice};
-pub use entry::{Condition, Entry, MemoryRecords, Records, Standing};
+pub use entry::{Condition, Confirmed, Entry, MemoryRecords, Records, Standing};
 pub use feed::oldest_in_feed;
 pub use ledger::{Counters, Ledger};
 pub use pending::MAX_PENDING_CHUNKS;

@@ -24,7 +24,7 @@ use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Entry, Ledger, Records, SignatureHash, feed, format3, format4};
+use crate::{Confirmed, Entry, Ledger, Records, SignatureHash, feed, format3, format4};
 
 const LEDGER_KEY: &[u8] = &[0];
 /// No ID sorts before this.
@@ -53,6 +53,8 @@ pub struct RecordStore {
     totals_read: usize,
     /// Of the log entry that is being applied.
     commit_time: Option<CommitTime>,
+    /// Until they are taken, or the next checkpoint begins.
+    confirmed: Vec<Confirmed>,
 }
 
 /// The state as of one log index, to be written on any thread.
@@ -82,6 +84,7 @@ impl RecordStore {
             retirements: RetirementRows::default(),
             totals_read: 0,
             commit_time: None,
+            confirmed: Vec::new(),
         }
     }
 
@@ -125,6 +128,11 @@ impl RecordStore {
     /// rule cannot depend on it.
     pub fn set_commit_time(&mut self, time: Option<CommitTime>) {
         self.commit_time = time;
+    }
+
+    /// What [`Records::confirm`] has been told.
+    pub fn take_confirmed(&mut self) -> Vec<Confirmed> {
+        std::mem::take(&mut self.confirmed)
     }
 
     /// Looks at the next `limit` runs directly within `within`, and returns those that have chunks.
@@ -188,10 +196,11 @@ impl RecordStore {
     pub fn inherit(self, records: impl Iterator<Item = Record>) -> io::Result<()> {
         let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
         let ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
-        let mut rows =
-            records.map(|Record { chunk: Chunk { id, digest, size }, placement, committed_at }| {
+        let mut rows = records.map(
+            |Record { chunk: Chunk { id, digest, size }, placement, committed_at, .. }| {
                 record_row(&id, &Entry { digest, size, placement, damaged: 0, committed_at })
-            });
+            },
+        );
         while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
             && !some.is_empty()
         {
@@ -205,6 +214,7 @@ impl RecordStore {
         if self.saving.is_some() {
             return None;
         }
+        self.confirmed.clear();
         Some(Checkpoint {
             table: self.table.clone(),
             ledger: ledger.clone(),
@@ -354,6 +364,10 @@ impl Records for RecordStore {
             self.fresh.removed.insert(target.name().into());
         }
         Ok(removed)
+    }
+
+    fn confirm(&mut self, claim: Confirmed) {
+        self.confirmed.push(claim);
     }
 
     fn announce(&mut self, number: u64, id: ChunkId) {

@@ -82,8 +82,10 @@ impl World {
         };
         let (config, clock) =
             (ClientConfig { sender, may_write: role.may_write() }, self.new_clock());
-        let core = ClientCore::new(config, seed_map(&self.workload), clock.read(self.now))
-            .with_verifier(SimulatedAdmin.verifier(CLUSTER));
+        let seed = seed_map(&self.workload);
+        let founders = Vec::from_iter(seed.seats.iter().map(|seat| seat.server));
+        let verifier = SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders);
+        let core = ClientCore::new(config, seed, clock.read(self.now)).with_verifier(verifier);
         self.client(host);
         let number = self.clients.range(..host).count() as u32;
         let ip = Ipv4Addr::from_bits(CLIENTS.to_bits() + number);

@@ -11,7 +11,7 @@ use chunkcast_lab::{Payload, mix};
 use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered, Standing};
 use chunkcast_wire::{
     Assembler, Assembly, Chunk, ChunkId, Digest, LogPosition, MAX_CHUNK_BYTES, Mark, Placement,
-    Record, Space,
+    Receipt, Record, Space,
 };
 
 /// What the real store rounds a record up to, header included.
@@ -63,6 +63,7 @@ pub struct Held {
 #[derive(Clone, Default)]
 pub struct HollowStore {
     pub copies: BTreeMap<Chunk, Held>,
+    receipts: BTreeMap<Chunk, Box<Receipt>>,
     pub used_bytes: u64,
     identity: Identity,
     writes: u64,
@@ -117,8 +118,9 @@ impl HollowStore {
             }
             Job::WriteAhead { .. } => Ok(Done::Saved),
             Job::Verify(chunk) => self.good(&chunk).map(|_| Done::Kept { mark: self.mark() }),
-            Job::Note(Record { chunk, placement, .. }) => {
+            Job::Note(Record { chunk, placement, receipt, .. }) => {
                 self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);
+                self.receipts.extend(receipt.map(|receipt| (chunk, receipt)));
                 *bytes_written += RECORD_BYTES;
                 Ok(Done::Saved)
             }
@@ -131,6 +133,7 @@ impl HollowStore {
                 Ok(Done::Saved)
             }
             Job::Free(chunk) => {
+                self.receipts.remove(&chunk);
                 if self.copies.remove(&chunk).is_some() {
                     self.used_bytes -= record_bytes(&chunk);
                     self.writes += 1;
@@ -143,6 +146,7 @@ impl HollowStore {
                 let in_run = later.take_while(|chunk| chunk.id.as_str().starts_with(run.prefix()));
                 for chunk in in_run.collect::<Vec<_>>() {
                     self.copies.remove(&chunk);
+                    self.receipts.remove(&chunk);
                     self.used_bytes -= record_bytes(&chunk);
                 }
                 Ok(Done::Saved)
@@ -202,7 +206,9 @@ impl HollowStore {
     fn lookup(&self, id: ChunkId) -> Option<Record> {
         let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
         let mut of_id = self.copies.range(first..).take_while(|(chunk, _)| chunk.id == id);
-        of_id.find_map(|(chunk, held)| Some(Record::new(chunk.clone(), held.noted?)))
+        let record =
+            of_id.find_map(|(chunk, held)| Some(Record::new(chunk.clone(), held.noted?)))?;
+        Some(Record { receipt: self.receipts.get(&record.chunk).cloned(), ..record })
     }
 
     fn mark(&self) -> Mark {

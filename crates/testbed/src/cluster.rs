@@ -74,7 +74,7 @@ impl Cluster {
         };
         let cluster = Cluster { dir, plan, file };
         cluster.file.save(cluster.file_path())?;
-        keys::create(&cluster.file.keys, cluster.file.id)?;
+        keys::create_first(&cluster.file)?;
         if cluster.plan.fabric == FabricKind::Relay {
             cluster.configure_relay()?;
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chunkcast_placement::{Atlas, Ledger, Notice};
 use chunkcast_wire::{
     Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, Message, NetOut, Outcome, Role,
@@ -10,6 +11,7 @@ use chunkcast_wire::{
 };
 
 use crate::council::Allegiance;
+use crate::receipts::Receipts;
 
 const MAX_GUESTS: usize = 16_384;
 /// When hundreds of servers register at once, each guest gets a few updates, not hundreds.
@@ -31,6 +33,8 @@ struct Guest {
     is_behind: bool,
     /// What a server has said of itself since it last became active.
     shown: Option<Shown>,
+    /// The last that it was sent since it became active.
+    voucher: Option<Bytes>,
 }
 
 struct Shown {
@@ -40,7 +44,6 @@ struct Shown {
     told: Option<LogPosition>,
 }
 
-#[derive(Default)]
 pub(crate) struct Guests {
     streams: BTreeMap<StreamId, Guest>,
     /// The active stream of each server that uses this voter.
@@ -50,6 +53,8 @@ pub(crate) struct Guests {
     replaced: BTreeMap<ServerId, Vec<Chunk>>,
     /// These leave before the outcomes.
     positions: BTreeMap<ServerId, Vec<LogPosition>>,
+    /// So do these.
+    receipts: Receipts,
     /// The number of pings that each stream has sent during this turn.
     owed_pongs: BTreeMap<StreamId, usize>,
     status: LeaderStatus,
@@ -60,6 +65,22 @@ pub(crate) struct Guests {
 }
 
 impl Guests {
+    pub fn new(receipts: Receipts) -> Guests {
+        Guests {
+            streams: BTreeMap::new(),
+            servers: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            replaced: BTreeMap::new(),
+            positions: BTreeMap::new(),
+            receipts,
+            owed_pongs: BTreeMap::new(),
+            status: LeaderStatus::default(),
+            pushed_version: 0,
+            next_push: Time::ZERO,
+            foreign: BTreeMap::new(),
+        }
+    }
+
     pub fn arrive(
         &mut self,
         now: Time,
@@ -81,6 +102,7 @@ impl Guests {
                     allegiance: None,
                     is_behind: false,
                     shown: None,
+                    voucher: None,
                 },
             );
         } else {
@@ -146,6 +168,7 @@ impl Guests {
         let Some(guest) = self.streams.get_mut(&stream) else { return };
         guest.active = active && guest.map_version.is_some();
         guest.shown.take_if(|_| !active);
+        guest.voucher = None;
         let Role::Server(server) = guest.role else { return };
         if guest.active {
             self.servers.insert(server, stream);
@@ -214,8 +237,14 @@ impl Guests {
         }
     }
 
-    /// Passes a decision on, if its server is attached here.
-    pub fn notify(&mut self, notice: Notice, ledger: &Ledger, net: &mut NetOut) {
+    /// Passes a decision on, if its server is attached here. `held` is the chunk to sign for.
+    pub fn notify(
+        &mut self,
+        notice: Notice,
+        held: Option<Chunk>,
+        ledger: &Ledger,
+        net: &mut NetOut,
+    ) {
         match notice {
             Notice::Outcome { server, session, number, outcome } => {
                 if !self.servers.contains_key(&server) {
@@ -227,6 +256,9 @@ impl Guests {
                 }
                 let (_, gathered) = self.outcomes.entry(server).or_insert((session, Vec::new()));
                 gathered.push((number, outcome));
+                if let Some(chunk) = held {
+                    self.receipts.owe(server, number, chunk, ledger.map());
+                }
             }
             Notice::Admitted { server, nonce, admission } => {
                 if let Some(&stream) = self.servers.get(&server) {
@@ -259,6 +291,15 @@ impl Guests {
             && let Some(&stream) = self.servers.get(&server)
         {
             net.send(stream, Message::Positions(positions));
+        }
+        if let Some(branches) = self.receipts.take(server)
+            && let Some(&stream) = self.servers.get(&server)
+            && let Some(guest) = self.streams.get_mut(&stream)
+        {
+            let voucher =
+                Some(self.receipts.voucher()).filter(|&it| guest.voucher.as_ref() != Some(it));
+            guest.voucher = voucher.cloned().or(guest.voucher.take());
+            net.send(stream, Message::Receipts { voucher: voucher.cloned(), branches });
         }
         if let Some((session, outcomes)) = self.outcomes.remove(&server)
             && let Some(&stream) = self.servers.get(&server)

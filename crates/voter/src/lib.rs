@@ -25,6 +25,7 @@ mod office;
 mod peers;
 mod progress;
 mod queries;
+mod receipts;
 mod retirements;
 mod scrubber;
 mod seating;

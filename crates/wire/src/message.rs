@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition, MapUpdate,
-    Member, Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable, Retirement,
-    Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects, Vitals,
+    Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
+    MapUpdate, Member, Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable,
+    Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -107,6 +107,12 @@ pub enum Message {
     /// server was resumed from a snapshot of its memory.
     WentBack {
         number: u64,
+    },
+    /// To a server: the parts of the [receipts](crate::Receipt) that go with the next `Outcomes`.
+    Receipts {
+        /// `None` if it is the last that this stream has carried.
+        voucher: Option<Bytes>,
+        branches: Vec<Branch>,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, CommitTime, Location, REPLICAS, ServerId};
+use crate::{Chunk, CommitTime, Location, REPLICAS, Receipt, ServerId};
 
 /// Counts a server's registrations. Only claims of its newest session count.
 pub type Session = u32;
@@ -117,12 +117,14 @@ pub struct Record {
     pub placement: Placement,
     /// Only voters know it, and not of chunks that were committed before times were kept.
     pub committed_at: Option<CommitTime>,
+    /// Only a holder has one, and not for a copy that it noted before there were receipts.
+    pub receipt: Option<Box<Receipt>>,
 }
 
 impl Record {
     /// A record as a holder or a writer knows it, without its time.
     pub fn new(chunk: Chunk, placement: Placement) -> Record {
-        Record { chunk, placement, committed_at: None }
+        Record { chunk, placement, committed_at: None, receipt: None }
     }
 }
 

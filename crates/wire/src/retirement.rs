@@ -3,13 +3,14 @@
 //! The signature travels with the order from the admin through the log to every disk, so that a
 //! server deletes on the admin's word and not on that of whoever passed the order on.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, ClusterId, Founding, Role, Run, SimulatedKey, Warrant};
+use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, SimulatedKey, Warrant};
 
 /// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
 pub const MAX_PAGE_RETIREMENTS: usize = 48;
@@ -96,11 +97,25 @@ pub trait SignatureCheck: fmt::Debug + Send + Sync {
 pub struct RetirementVerifier {
     cluster: ClusterId,
     check: Arc<dyn SignatureCheck>,
+    first_founders: Option<BTreeSet<ServerId>>,
 }
 
 impl RetirementVerifier {
     pub fn new(cluster: ClusterId, check: impl SignatureCheck + 'static) -> RetirementVerifier {
-        RetirementVerifier { cluster, check: Arc::new(check) }
+        RetirementVerifier { cluster, check: Arc::new(check), first_founders: None }
+    }
+
+    /// For keys that were made together with their cluster, which had these founders.
+    pub fn with_first_founders(self, founders: &[ServerId]) -> RetirementVerifier {
+        RetirementVerifier { first_founders: Some(founders.iter().copied().collect()), ..self }
+    }
+
+    pub(crate) fn first_founders(&self) -> Option<&BTreeSet<ServerId>> {
+        self.first_founders.as_ref()
+    }
+
+    pub(crate) fn cluster(&self) -> ClusterId {
+        self.cluster
     }
 
     pub fn verify(&self, Retirement { target, certificate, signature }: &Retirement) -> bool {
@@ -114,7 +129,13 @@ impl RetirementVerifier {
         self.is_by(warrant.by, &statement, &warrant.certificate, &warrant.signature)
     }
 
-    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
+    pub(crate) fn is_by(
+        &self,
+        role: Role,
+        statement: &[u8],
+        certificate: &[u8],
+        signature: &[u8],
+    ) -> bool {
         certificate.len() + signature.len() <= MAX_SIGNATURE_BYTES
             && self.check.is_by(role, statement, certificate, signature)
     }

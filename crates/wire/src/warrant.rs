@@ -11,7 +11,10 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ClusterMap, Founding, RetirementVerifier, Role, ServerId, codec};
+use crate::{
+    Chunk, ClusterId, ClusterMap, Founding, Receipt, RetirementVerifier, Role, ServerId, Voucher,
+    codec,
+};
 
 /// So many bad signatures end the search for a chain. An honest list has some after new keys are made.
 const MAX_FAILED_CHECKS: usize = 64;
@@ -36,7 +39,15 @@ impl Warrant {
 
 /// Signs with one node's key. The same warrant always gets the same signature.
 pub trait WarrantSigner: fmt::Debug + Send + Sync {
-    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant;
+    fn cluster(&self) -> ClusterId;
+    fn role(&self) -> Role;
+    fn certificate(&self) -> Bytes;
+    fn sign(&self, statement: &[u8]) -> Bytes;
+
+    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant {
+        let signature = self.sign(&Warrant::statement(self.cluster(), founding, server));
+        Warrant { server, by: self.role(), certificate: self.certificate(), signature }
+    }
 }
 
 /// What a node believes before it has heard from anybody: the cluster's authority, and its file.
@@ -82,6 +93,24 @@ impl Trust {
     /// Whether an admin has ordered the log that these warrants are of.
     pub fn is_ordered(&self, founding: Option<Founding>, warrants: &[Warrant]) -> bool {
         !self.follow_chain(BTreeSet::new(), founding, warrants).is_empty()
+    }
+
+    /// Whether every copy was noted with a receipt that this node can check. That is so if the cluster
+    /// has had receipts, these keys and these founders from its start.
+    pub fn expects_receipts(&self) -> bool {
+        let founders = BTreeSet::from_iter(self.founders.iter().copied());
+        self.verifier.first_founders() == Some(&founders)
+    }
+
+    /// Whether a voter has signed for `chunk`, in any log of the lineage that `map` is of.
+    pub fn is_committed(&self, map: &ClusterMap, chunk: &Chunk, receipt: &Receipt) -> bool {
+        let opened = receipt.open(self.verifier.cluster(), chunk);
+        let Some((voucher, statement, signature)) = opened else { return false };
+        let Voucher { founding, voter, certificate, warrants } = voucher;
+        let founders = self.founders.iter().copied().collect();
+        map.founding.is_none_or(|it| it.lineage == founding.lineage)
+            && self.verifier.is_by(Role::Server(voter), &statement, &certificate, &signature)
+            && self.follow_chain(founders, Some(founding), &warrants).contains(&voter)
     }
 
     fn known_voters(&self, map: &ClusterMap) -> impl Iterator<Item = ServerId> {
@@ -136,11 +165,20 @@ impl SimulatedKey {
 }
 
 impl WarrantSigner for SimulatedKey {
-    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant {
-        let SimulatedKey(cluster, by) = *self;
-        let hash = blake3::hash(&Warrant::statement(cluster, founding, server));
-        let signature = hash.as_bytes().to_vec().into();
-        Warrant { server, by, certificate: SimulatedKey::certificate(by), signature }
+    fn cluster(&self) -> ClusterId {
+        self.0
+    }
+
+    fn role(&self) -> Role {
+        self.1
+    }
+
+    fn certificate(&self) -> Bytes {
+        SimulatedKey::certificate(self.1)
+    }
+
+    fn sign(&self, statement: &[u8]) -> Bytes {
+        blake3::hash(statement).as_bytes().to_vec().into()
     }
 }
 

@@ -1,9 +1,5 @@
 //! A server with no seat announces a successor log that no admin has ordered.
 
-use std::sync::Arc;
-
-use chunkcast_store::{Job, Store, StoreConfig};
-
 use super::*;
 
 const THIEF: ServerId = ServerId(5);
@@ -197,33 +193,16 @@ fn a_server_that_lies_to_recover_adds_no_servers() {
     finish_recovery((cluster, complaint));
 }
 
-/// Stops all servers, empties the voters' folders, and starts them again with the thief's disk changed.
-fn lose_the_log(cluster: &mut Cluster, tamper: impl FnOnce(&Store)) {
-    cluster.stop(0);
-    let data = |server: u16| cluster.room.path().join(format!("data/server-{server}"));
-    (0..5).for_each(|server| fs::remove_dir_all(data(server).join("voter")).unwrap());
-    let disk = chunkcast_disk::RealDisk::open(data(THIEF.0).join("chunks")).unwrap();
-    tamper(&Store::open(Arc::new(disk), StoreConfig::new(cluster.file.id, THIEF)).unwrap().0);
-    cluster.start(6);
-}
-
-/// The thief's disk has a marked, made-up copy under each ID, in place of any true one.
 #[test]
 fn made_up_copies_take_no_id_in_a_successor() {
     let mut cluster = Cluster::found(6);
     let ids = Vec::from_iter((0..FRAMES).map(|n| format!("run/{n}")));
     ids.iter().for_each(|id| assert!(within(60, || cluster.put(id, id.as_bytes()).is_ok())));
-    lose_the_log(&mut cluster, |store| {
-        let holders = [5, 0, 1].map(|n| Holder { server: ServerId(n), incarnation: 1 });
-        for id in &ids {
-            let chunk = |bytes| Chunk::of(id.parse().unwrap(), bytes).unwrap();
-            let record = Record::new(chunk(b"false"), Placement { generation: 1, holders });
-            let keep = Job::keep(chunk(b"false"), "false".into());
-            for job in [Job::Free(chunk(id.as_bytes())), keep, Job::Note(record)] {
-                store.run(vec![job]).remove(0).unwrap();
-            }
-        }
-    });
+    cluster.stop(0);
+    let voter = |server| cluster.room.path().join(format!("data/server-{server}/voter"));
+    (0..5).for_each(|server| fs::remove_dir_all(voter(server)).unwrap());
+    cluster.forge_copies(THIEF.0, &ids);
+    cluster.start(6);
     assert!(within(120, || outcome(cluster.run("recover --yes")).is_ok()));
     for id in ids {
         let read = outcome(cluster.run(&format!("get {id} --timeout 60"))).unwrap();

@@ -1,5 +1,6 @@
 //! Real servers on loopback, against a program that has one of their keys and says what it likes.
 
+mod false_record;
 mod false_successor;
 mod forged_acknowledgement;
 mod repeated_wrong_chunk;
@@ -7,11 +8,12 @@ mod seatless_voter;
 
 use std::path::Path;
 use std::process::{Child, Command, Output};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_store::{Done, Job, Store, StoreConfig};
 use chunkcast_wire::*;
 
 type Order = Box<dyn FnOnce(&mut NetOut) + Send>;
@@ -111,6 +113,26 @@ impl Cluster {
         for mut server in self.servers.drain(first..) {
             let _ = server.kill();
             server.wait().unwrap();
+        }
+    }
+
+    /// Gives a stopped server a marked, made-up copy under each ID, in place of any true one.
+    fn forge_copies(&self, server: u16, ids: &[String]) {
+        let folder = self.room.path().join(format!("data/server-{server}/chunks"));
+        let disk = Arc::new(chunkcast_disk::RealDisk::open(folder).unwrap());
+        let (store, _) =
+            Store::open(disk, StoreConfig::new(self.file.id, ServerId(server))).unwrap();
+        let run = |job| store.run(vec![job]).remove(0).unwrap();
+        let holders = [server, 0, 1].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+        for id in ids {
+            let chunk = Chunk::of(id.parse().unwrap(), b"false").unwrap();
+            let mut record = Record::new(chunk.clone(), Placement { generation: 1, holders });
+            if let Done::Found(Some(genuine)) = run(Job::Lookup(chunk.id.clone())) {
+                record.receipt = genuine.receipt;
+                run(Job::Free(genuine.chunk));
+            }
+            run(Job::keep(chunk, "false".into()));
+            run(Job::Note(record));
         }
     }
 

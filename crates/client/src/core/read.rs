@@ -5,15 +5,17 @@
 //! and the servers themselves.
 //!
 //! Each of those can say that a chunk is committed, but none that there is no such chunk. One server
-//! may have a stolen key and make up both a record and its bytes, so while a majority is in reach its
-//! word needs a second.
+//! may have a stolen key and make up both a record and its bytes, so its word needs a second, or a
+//! voter's receipt. Only a copy that is older than receipts or than the keys can lack one. If the
+//! cluster may have such copies, a reader in a minority takes one server's word as a last resort.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use chunkcast_links::Fetched;
 use chunkcast_wire::{
-    Chunk, ChunkId, Message, Record, Refusal, Reply, Request, ServerId, StreamId, Time, timeouts,
+    Chunk, ChunkId, Message, Record, Refusal, Reply, Request, ServerId, StreamId, Time, Trust,
+    timeouts,
 };
 
 use super::fallback::SearchId;
@@ -32,6 +34,8 @@ pub struct Read {
     /// The records that single nodes have told of, by generation, and how often each has been fetched.
     /// An old one counts too: a holder that was cut off has been replaced, but still has its copy.
     unconfirmed: BTreeMap<u32, (Record, u32)>,
+    /// The generations that a holder has told of. It is in reach, so these are tried first.
+    told_by_holders: BTreeSet<u32>,
     /// What each server has said, until it is believed.
     found: BTreeMap<ServerId, Record>,
     /// The chunk that a majority has located.
@@ -76,6 +80,7 @@ impl Read {
             wants_bytes,
             started_at: now,
             unconfirmed: BTreeMap::new(),
+            told_by_holders: BTreeSet::new(),
             found: BTreeMap::new(),
             located: None,
             fallback: Fallback::NotNeeded,
@@ -126,20 +131,28 @@ impl Read {
         self.found.insert(server, record);
     }
 
-    fn review_found(&mut self, has_majority: bool) {
-        let is_seconded = |server: &ServerId, record: &Record| {
-            let others = self.found.iter().filter(|(other, _)| *other != server).map(|it| it.1);
+    fn review_found(&mut self, turn: &Turn, has_majority: bool, means: &Means<'_>) {
+        let (trust, map) = (means.attachment.trust(), means.attachment.map());
+        // An honest holder in reach must have had its say, unless that would use up the read's time.
+        let has_heard_all = self.search().is_some_and(|it| means.fallback.is_exhausted(it))
+            || matches!(self.fallback, Fallback::AskingServers { since, .. }
+                if turn.now - since >= turn.deadline.max(turn.now) - turn.now);
+        let one_will_do =
+            !has_majority && has_heard_all && !trust.is_some_and(Trust::expects_receipts);
+        for server in Vec::from_iter(self.found.keys().copied()) {
+            let receipt = self.found.get_mut(&server).and_then(|record| record.receipt.take());
+            let chunk = &self.found[&server].chunk;
+            let others = self.found.iter().filter(|(other, _)| **other != server).map(|it| it.1);
             let believed = self.unconfirmed.values().map(|(record, _)| record);
-            others
-                .chain(believed)
-                .map(|it| &it.chunk)
-                .chain(&self.located)
-                .any(|it| *it == record.chunk)
-        };
-        let believed = self.found.iter().filter(|(by, it)| !has_majority || is_seconded(by, it));
-        for server in Vec::from_iter(believed.map(|(server, _)| *server)) {
-            let record = self.found.remove(&server).expect("it was just seen");
-            self.on_unconfirmed(record);
+            let mut others = others.chain(believed).map(|it| &it.chunk).chain(&self.located);
+            if one_will_do && others.clone().next().is_none()
+                || others.any(|it| it == chunk)
+                || trust.zip(receipt).is_some_and(|(trust, it)| trust.is_committed(map, chunk, &it))
+            {
+                let record = self.found.remove(&server).expect("it was just seen");
+                self.told_by_holders.insert(record.placement.generation);
+                self.on_unconfirmed(record);
+            }
         }
     }
 
@@ -168,7 +181,7 @@ impl Read {
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
         let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
         let has_majority = has_leader || means.attachment.awaits_election(turn.now);
-        self.review_found(has_majority && !means.attachment.majority_lost(turn.now));
+        self.review_found(turn, has_majority && !means.attachment.majority_lost(turn.now), means);
         if means.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, means);
         }
@@ -236,7 +249,13 @@ impl Read {
             if means.fallback.is_exhausted(search) && now - since >= timeouts::FALLBACK_LOOKUP);
         // A placement is tried as soon as it is known, and once more when the search has ended.
         let fetches_allowed = if searched_all { MAX_UNCONFIRMED_FETCHES } else { 1 };
-        match self.unconfirmed.values_mut().rev().min_by_key(|(_, fetches)| *fetches) {
+        let is_told = |it: &Record| self.told_by_holders.contains(&it.placement.generation);
+        match self
+            .unconfirmed
+            .values_mut()
+            .rev()
+            .min_by_key(|(it, fetches)| (*fetches, !is_told(it)))
+        {
             Some((record, fetches)) if *fetches < fetches_allowed => {
                 *fetches += 1;
                 means.fetcher.start(turn.token, record.clone(), None);
@@ -306,8 +325,9 @@ mod tests {
 
     use chunkcast_transfer::{SenderConfig, Transport};
     use chunkcast_wire::{
-        Addr, Chunk, ClusterMap, Core, Holder, KeyFingerprint, LeaderStatus, Location, Outbox,
-        Placement, Role, ServerId, StreamEvent, StreamOp,
+        Addr, Chunk, ClusterId, ClusterMap, Core, Founding, Holder, KeyFingerprint, LeaderStatus,
+        Location, Outbox, Placement, Receipt, RetirementVerifier, Role, ServerId, SimulatedAdmin,
+        SimulatedKey, StreamEvent, StreamOp, Voucher,
     };
 
     use super::*;
@@ -319,12 +339,24 @@ mod tests {
         Record::new(chunk, Placement { generation, holders })
     }
 
+    const CLUSTER: ClusterId = ClusterId(1);
     const VOTER: u16 = 0;
     const OTHER_VOTER: u16 = 5;
 
     /// Reads a chunk from scripted servers, which all accept streams. `answer` gives each server's
     /// reply to a request, if any. Returns the result, if it comes within `millis`.
     fn get(
+        millis: u64,
+        leader_term: Option<u64>,
+        answer: impl FnMut(Request, u16) -> Option<Reply>,
+    ) -> Option<Result<Answer, Error>> {
+        let founders = [VOTER, OTHER_VOTER].map(ServerId);
+        let verifier = SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders);
+        get_with(verifier, millis, leader_term, answer)
+    }
+
+    fn get_with(
+        verifier: RetirementVerifier,
         millis: u64,
         leader_term: Option<u64>,
         mut answer: impl FnMut(Request, u16) -> Option<Reply>,
@@ -340,7 +372,8 @@ mod tests {
             seed: 1,
         };
         let map = ClusterMap::seed(addr(9), &servers, &[VOTER, OTHER_VOTER].map(ServerId));
-        let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO);
+        let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO)
+            .with_verifier(verifier);
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
         let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
         core.on_input(
@@ -468,18 +501,72 @@ mod tests {
         assert_eq!(read(&[VOTER, OTHER_VOTER]), Some("frame".into()));
     }
 
-    // Known issue: in a minority one holder must do, and nothing tells it from a liar.
+    fn signed_by(server: u16, record: Record) -> Record {
+        let (log, key) =
+            (Founding::first(1), SimulatedKey(CLUSTER, Role::Server(ServerId(server))));
+        let voucher = Voucher::new(log, ServerId(server), &key, &[]);
+        Record { receipt: Some(Box::new(Receipt::alone(&record.chunk, &voucher, &key))), ..record }
+    }
+
+    fn forged() -> Record {
+        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"false").unwrap();
+        Record { chunk, ..record(9, [1, 2, 3]) }
+    }
+
+    /// What a reader in a minority gets if server 1 lies and server 2 holds the chunk. Both answer
+    /// with these records, 1 first, and all other servers are silent.
+    fn read_in_minority(
+        has_old_copies: bool,
+        lie: Option<Record>,
+        truth: Option<Record>,
+    ) -> Option<Bytes> {
+        let answer = |request, server| match (request, server) {
+            (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(Vec::from_iter(lie.clone()))),
+            (Request::Lookup(_), 2) => Some(Reply::Unconfirmed(Vec::from_iter(truth.clone()))),
+            (Request::Read(chunk), 1) if chunk == forged().chunk => {
+                Some(Reply::Bytes("false".into()))
+            }
+            (Request::Read(chunk), 2) if chunk != forged().chunk => {
+                Some(Reply::Bytes("frame".into()))
+            }
+            _ => None,
+        };
+        let result = match has_old_copies {
+            true => get_with(SimulatedAdmin.verifier(CLUSTER), 5100, None, answer),
+            false => get(5100, None, answer),
+        };
+        let Some(Ok(Answer::Fetched(fetched))) = result else { return None };
+        Some(fetched.bytes)
+    }
+
+    #[test]
+    fn one_server_cannot_give_a_reader_in_a_minority_other_bytes() {
+        let truth = signed_by(VOTER, record(1, [2, 3, 4]));
+        let borrowed = Record { receipt: truth.receipt.clone(), ..forged() };
+        for lie in [forged(), signed_by(1, forged()), borrowed] {
+            let alone = read_in_minority(false, Some(lie.clone()), None);
+            assert_eq!(alone, None, "the reader took made-up bytes");
+            for has_old_copies in [false, true] {
+                let read = read_in_minority(has_old_copies, Some(lie.clone()), Some(truth.clone()));
+                assert_eq!(read, Some("frame".into()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_copy_from_before_receipts_is_read_from_one_holder_unless_another_server_contradicts_it() {
+        let old = Some(record(1, [2, 3, 4]));
+        assert_eq!(read_in_minority(true, None, old.clone()), Some("frame".into()));
+        assert_eq!(read_in_minority(true, Some(forged()), old), None);
+    }
+
+    // Known issue: where copies may be older than receipts or than the keys, a lie looks like one.
+    // See journal/bug-false-record-for-a-reader.md.
     #[test]
     #[should_panic(expected = "the reader took made-up bytes")]
-    fn one_server_cannot_give_a_reader_in_a_minority_other_bytes() {
-        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"false").unwrap();
-        let forged = Record { chunk, ..record(9, [1, 2, 3]) };
-        let result = get(4000, None, |request, server| match (request, server) {
-            (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(vec![forged.clone()])),
-            (Request::Read(_), 1) => Some(Reply::Bytes("false".into())),
-            _ => None,
-        });
-        assert!(!matches!(result, Some(Ok(_))), "the reader took made-up bytes");
+    fn one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts() {
+        let read = read_in_minority(true, Some(forged()), None);
+        assert_eq!(read, None, "the reader took made-up bytes");
     }
 
     #[test]

@@ -2,7 +2,7 @@ use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use chunkcast_wire::{ClusterId, KeyId, Role};
+use chunkcast_wire::{ClusterId, KeyId, Role, ServerId};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
@@ -32,6 +32,7 @@ pub(super) struct AuthorityFile {
     private_key: Vec<u8>,
     #[serde(with = "hex")]
     certificate: Vec<u8>,
+    founders: Option<Vec<ServerId>>,
 }
 
 impl AuthorityFile {
@@ -43,7 +44,11 @@ impl AuthorityFile {
 }
 
 impl Authority {
-    pub(super) fn create(folder: &Path, cluster: ClusterId) -> Result<Authority, KeyError> {
+    pub(super) fn create(
+        folder: &Path,
+        cluster: ClusterId,
+        founders: Option<Vec<ServerId>>,
+    ) -> Result<Authority, KeyError> {
         let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
         made.map_err(|error| KeyError::Write { path: folder.into(), error })?;
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
@@ -53,6 +58,7 @@ impl Authority {
             master: Secret(random()),
             private_key: key.serialize_der(),
             certificate: authority_params(cluster).self_signed(&key)?.der().to_vec(),
+            founders,
         };
         // Only this file is synced: a credential that a power cut takes can be issued again.
         let path = folder.join(FILE);
@@ -102,6 +108,7 @@ impl Authority {
             private_key: key.serialize_der(),
             certificate: certificate.der().to_vec(),
             authority: self.file.certificate.clone(),
+            founders: self.file.founders.clone(),
         };
         let path = self.folder.join(format!("{name}.key"));
         super::write_private(&path, &file)?;

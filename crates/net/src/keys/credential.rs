@@ -2,7 +2,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chunkcast_wire::{ClusterId, KeyId, Retirable, Retirement, RetirementVerifier, Role};
+use chunkcast_wire::{ClusterId, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -59,6 +59,8 @@ pub(super) struct CredentialFile {
     pub certificate: Vec<u8>,
     #[serde(with = "hex")]
     pub authority: Vec<u8>,
+    /// The cluster's first voters, if the keys are as old as the cluster and its receipts.
+    pub founders: Option<Vec<ServerId>>,
 }
 
 impl Credential {
@@ -78,7 +80,10 @@ impl Credential {
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
         let (cluster, signer) = (file.cluster, Arc::new(Signer::new(&file)?));
-        let verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file)?);
+        let mut verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file)?);
+        if let Some(founders) = &file.founders {
+            verifier = verifier.with_first_founders(founders);
+        }
         Ok(Credential { cluster, role, datagrams, opening, accepting, signer, verifier })
     }
 

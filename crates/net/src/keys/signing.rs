@@ -1,13 +1,10 @@
-//! Signing retirements and warrants with the key of a certificate, and checking such signatures.
+//! Signing retirements, warrants and receipts with the key of a certificate, and checking such signatures.
 
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{
-    ClusterId, Founding, Retirable, Retirement, Role, ServerId, SignatureCheck, Warrant,
-    WarrantSigner,
-};
+use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck, WarrantSigner};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
@@ -32,11 +29,20 @@ impl Signer {
 }
 
 impl WarrantSigner for Credential {
-    fn warrant(&self, founding: Founding, server: ServerId) -> Warrant {
-        let Signer { key, certificate } = &*self.signer;
-        let signature = key.sign(&Warrant::statement(self.cluster(), founding, server));
-        let signature = Bytes::copy_from_slice(signature.as_ref());
-        Warrant { server, by: self.role(), certificate: certificate.clone(), signature }
+    fn cluster(&self) -> ClusterId {
+        Credential::cluster(self)
+    }
+
+    fn role(&self) -> Role {
+        Credential::role(self)
+    }
+
+    fn certificate(&self) -> Bytes {
+        self.signer.certificate.clone()
+    }
+
+    fn sign(&self, statement: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(self.signer.key.sign(statement).as_ref())
     }
 }
 
@@ -76,7 +82,7 @@ impl SignatureCheck for AdminCheck {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{ClusterMap, Trust};
+    use chunkcast_wire::{Chunk, ClusterMap, Founding, Receipt, ServerId, Trust, Voucher, Warrant};
 
     use super::*;
     use crate::keys;
@@ -129,5 +135,23 @@ mod tests {
             assert!(seats_it(genuine));
         }
         assert!(!seats_it(own));
+    }
+
+    #[test]
+    fn a_receipt_needs_the_very_key_of_the_voter_that_it_names() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = keys::create(&folder, ClusterId(7)).unwrap();
+        let [founder, thief] = [0, 1].map(|n| {
+            Credential::load(authority.issue(Role::Server(ServerId(n))).unwrap()).unwrap()
+        });
+        let seed = ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[ServerId(0)]);
+        let (trust, log) = (Trust::new(founder.verifier(), &seed), Founding::first(1));
+        let chunk = Chunk::of("run/1".parse().unwrap(), b"frame").unwrap();
+        let counts = |certified: &Credential, signer: &Credential| {
+            let voucher = Voucher::new(log, ServerId(0), certified, &[]);
+            trust.is_committed(&seed, &chunk, &Receipt::alone(&chunk, &voucher, signer))
+        };
+        assert!(counts(&founder, &founder) && !counts(&founder, &thief) && !counts(&thief, &thief));
+        assert!(!trust.expects_receipts(), "these keys may be younger than their cluster");
     }
 }

@@ -416,7 +416,7 @@ impl Ledger {
         let overtaken = self.pending.take_id(&id);
         notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
         self.insert(id.clone(), entry, records)?;
-        Ok(self.revise(id, entry, claim.holder, kind, records, notices))
+        Ok(self.revise(id, entry, claim, kind, records, notices))
     }
 
     pub(super) fn reported_entry(

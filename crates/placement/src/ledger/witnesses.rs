@@ -69,7 +69,7 @@ impl Ledger {
         }
         let is_disputed = revised.testimony() == Testimony::Disputed;
         Ok(match (revised.digest, revised.size) == claim.content && !is_disputed {
-            true => self.revise(id, revised, claim.holder, kind, records, notices),
+            true => self.revise(id, revised, claim, kind, records, notices),
             false => Outcome::Conflict,
         })
     }

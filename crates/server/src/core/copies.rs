@@ -21,8 +21,8 @@ use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Record, Refusal, Run, Stage,
-    Suspects, Time, Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Receipt, Record, Refusal,
+    Run, Stage, Suspects, Time, Verdict,
 };
 
 use self::inherited::Inherited;
@@ -65,6 +65,8 @@ pub enum Want {
 pub struct Copies {
     table: BTreeMap<Chunk, Copy>,
     pub claims: OpenClaims,
+    /// For the outcomes that are being taken, by the number of the claim.
+    pub receipts: BTreeMap<u64, Receipt>,
     /// What to tell writers.
     pub reports: Vec<(Ticket, Stage)>,
     /// Rises with every damaged copy found.
@@ -407,7 +409,8 @@ impl Copies {
                 } else {
                     Verdict::Placed(placement)
                 };
-                let record = Record::new(chunk.clone(), placement);
+                let receipt = self.receipts.remove(&number).map(Box::new);
+                let record = Record { receipt, ..Record::new(chunk.clone(), placement) };
                 jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
                 copy.phase = Phase::Noting { record, verdict };
                 return;

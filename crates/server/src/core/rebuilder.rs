@@ -218,6 +218,7 @@ mod tests {
             chunk: chunk(n),
             placement: placement(),
             committed_at: None,
+            receipt: None,
         });
         rebuilder.advise(ms(0), records.collect());
         rebuilder.on_ingest(ms(0));

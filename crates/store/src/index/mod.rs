@@ -5,6 +5,7 @@
 //! A retired run's rows are not removed one by one. Recycling its segments hides them, and a later
 //! checkpoint clears their whole range of keys.
 
+mod receipts;
 mod rows;
 mod usage;
 
@@ -16,7 +17,9 @@ use std::sync::{Arc, Mutex};
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
-use self::rows::{COPY, HEAD, POSITION, RETIRING, SEGMENT, UNDECIDED};
+use self::receipts::Vouchers;
+pub(crate) use self::receipts::{KeptReceipt, PartName, VoucherName};
+use self::rows::{COPY, HEAD, POSITION, RECEIPT, RETIRING, SEGMENT, UNDECIDED, VOUCHER};
 pub(crate) use self::rows::{Head, Slot};
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
@@ -55,12 +58,16 @@ struct Changed {
 
 /// By `COPY` key.
 type Layer = BTreeMap<Vec<u8>, Changed>;
+/// The rows that have changed, by `RECEIPT` key.
+type ReceiptLayer = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// The index at one page of the journal, less what the table has.
 pub(crate) struct Checkpoint {
     pub head: Head,
     position: Option<LogPosition>,
     layer: Layer,
+    receipts: ReceiptLayer,
+    vouchers: Vouchers,
     files: Vec<(u32, Option<Usage>)>,
     retiring: Vec<Run>,
     cleared: BTreeSet<Run>,
@@ -71,6 +78,10 @@ struct State {
     head: Head,
     position: Option<LogPosition>,
     recent: Layer,
+    receipts: ReceiptLayer,
+    /// All of them, and those that no checkpoint has taken yet.
+    vouchers: Vouchers,
+    new_vouchers: Vouchers,
     /// On its way to the table.
     frozen: Option<Arc<Checkpoint>>,
     usages: Usages,
@@ -101,6 +112,10 @@ impl Index {
         })?;
         scan_table(&*table, &prefix_range(&[RETIRING]), |key, _| {
             state.usages.retire(rows::run_of(key)?);
+            Ok(true)
+        })?;
+        scan_table(&*table, &prefix_range(&[VOUCHER]), |key, part| {
+            state.vouchers.insert(rows::value(&key[1..])?, part.to_vec().into());
             Ok(true)
         })?;
         Ok(Index { table, state: Mutex::new(state) })
@@ -352,6 +367,8 @@ impl Index {
                 head: state.head,
                 position: state.position,
                 layer: std::mem::take(&mut state.recent),
+                receipts: std::mem::take(&mut state.receipts),
+                vouchers: std::mem::take(&mut state.new_vouchers),
                 files: state.usages.take_changes(),
                 retiring: state.usages.sweeps.keys().cloned().collect(),
                 cleared: std::mem::take(&mut state.usages.swept),
@@ -362,7 +379,7 @@ impl Index {
 
     /// One thread at a time may freeze and save.
     pub fn save(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let ranges = |run| [COPY, UNDECIDED].map(|kind| rows::run_range(kind, run));
+        let ranges = |run| [COPY, RECEIPT, UNDECIDED].map(|kind| rows::run_range(kind, run));
         let cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
         self.table.clear_and_commit(&cleared, checkpoint.changes())?;
         let mut state = lock(&self.state);
@@ -416,6 +433,13 @@ impl State {
             Entry::Copy(chunk, slot) => self.update_copy(&chunk, old, slot),
             Entry::Identity(identity) => self.head.identity = identity,
             Entry::Position(position) => self.position = Some(position),
+            Entry::Receipt(chunk, receipt) => {
+                self.receipts.insert(rows::key(RECEIPT, &chunk), Some(codec::encode(&receipt)));
+            }
+            Entry::Voucher(name, part) => {
+                self.vouchers.insert(name, part.clone());
+                self.new_vouchers.insert(name, part);
+            }
             Entry::Retire(run) => self.usages.retire(run),
             Entry::Recycle(next) => self.usages.begin(next),
         }
@@ -424,6 +448,9 @@ impl State {
     fn update_copy(&mut self, chunk: &Chunk, old: Option<Slot>, slot: Option<Slot>) {
         let first = Changed { slot, was_undecided: is_undecided(old) };
         self.recent.entry(rows::key(COPY, chunk)).or_insert(first).slot = slot;
+        if slot.is_none() && !is_undecided(old) {
+            self.receipts.insert(rows::key(RECEIPT, chunk), None);
+        }
 
         let (old, new) = (old.map(|slot| slot.extent), slot.map(|slot| slot.extent));
         if old == new {
@@ -462,6 +489,11 @@ impl Checkpoint {
             if undecided != changed.was_undecided {
                 changes.push(([&[UNDECIDED], &key[1..]].concat(), undecided.then(Vec::new)));
             }
+        }
+        let receipts = self.receipts.iter().filter(|(key, _)| !self.clears(key));
+        changes.extend(receipts.map(|(key, row)| (key.clone(), row.clone())));
+        for (name, part) in &self.vouchers {
+            changes.push((codec::encode(&(VOUCHER, name)), Some(part.to_vec())));
         }
         changes
     }

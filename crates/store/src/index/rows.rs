@@ -16,12 +16,16 @@ pub(super) const COPY: u8 = b'c';
 pub(super) const HEAD: u8 = b'h';
 /// The only row with a [`LogPosition`](chunkcast_wire::LogPosition).
 pub(super) const POSITION: u8 = b'p';
+/// A noted chunk, and its [`KeptReceipt`](super::KeptReceipt).
+pub(super) const RECEIPT: u8 = b'q';
 /// A retired run whose rows are not cleared yet, and nothing.
 pub(super) const RETIRING: u8 = b'r';
 /// A segment file's number, and its [`Usage`].
 pub(super) const SEGMENT: u8 = b's';
 /// A chunk with no note, and nothing. A restart finds these without reading every copy's row.
 pub(super) const UNDECIDED: u8 = b'u';
+/// The name of a part of a voucher, and that part.
+pub(super) const VOUCHER: u8 = b'v';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Slot {

@@ -2,12 +2,13 @@
 //!
 //! A page is a CRC-32C of the rest of the block, the length of its body (u16), and the body.
 
+use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
 use chunkcast_wire::{Chunk, LogPosition, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::index::Slot;
+use crate::index::{KeptReceipt, PartName, Slot};
 use crate::record::SegmentId;
 
 /// What is left of a block after the checksum, the length and the page's own fields.
@@ -24,6 +25,9 @@ pub(crate) enum Entry {
     Recycle(SegmentId),
     /// The newest entry of the log that the server has heard of.
     Position(LogPosition),
+    /// It goes when its copy does.
+    Receipt(Chunk, KeptReceipt),
+    Voucher(PartName, Bytes),
 }
 
 impl Entry {

@@ -189,7 +189,11 @@ impl Store {
             Errand::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
                 let record = |(chunk, slot): (_, Slot)| Some(Record::new(chunk, slot.noted?));
-                Ok(Done::Found(rivals.into_iter().find_map(record)))
+                let mut found = rivals.into_iter().find_map(record);
+                if let Some(Record { chunk, receipt, .. }) = &mut found {
+                    *receipt = self.index.receipt(chunk).map_err(|it| self.fail(it))?.map(Box::new);
+                }
+                Ok(Done::Found(found))
             }
             Errand::List { after, limit } => self.listed(self.index.list(after.as_ref(), limit)),
             Errand::Walk { after, limit, begins } => {

@@ -128,3 +128,35 @@ fn the_logs_position_is_as_durable_as_a_note_and_costs_no_sync() {
         assert_eq!(open(&disk).1.position, Some(position));
     }
 }
+
+#[test]
+fn a_receipt_is_as_durable_as_its_note_and_goes_with_its_copy() {
+    let disk = SimDisk::new(0);
+    let found = |store: &Store, frame: &Frame| match one(store, Job::Lookup(frame.chunk.id.clone()))
+    {
+        Ok(Done::Found(Some(record))) => record.receipt,
+        other => panic!("{other:?}"),
+    };
+    // The longer vouchers take several pages. Receipts come from checkpoints and from the journal.
+    let receipt = |n: u64| {
+        let (voucher, proof) = (Frame::new(n % 3, 4000 * (n % 3) as usize + 9), Frame::new(n, 190));
+        Some(Box::new(chunkcast_wire::Receipt { voucher: voucher.bytes, proof: proof.bytes }))
+    };
+    let frames = Vec::from_iter((0..30).map(|n| Frame::new(n, 100)));
+    for (n, frame) in (0..).zip(&frames) {
+        let (store, _) = open(&disk);
+        one(&store, frame.keep()).unwrap();
+        let record = Record::new(frame.chunk.clone(), placement(1));
+        one(&store, Job::Note(Record { receipt: receipt(n), ..record })).unwrap();
+        disk.drop_unsynced();
+    }
+    let (store, _) = open(&disk);
+    for (n, frame) in (0..).zip(&frames) {
+        one(&store, frame.note(2)).unwrap();
+        assert_eq!(found(&store, frame), receipt(n));
+        for job in [frame.free(), frame.keep(), frame.note(3)] {
+            one(&store, job).unwrap();
+        }
+        assert_eq!(found(&store, frame), None);
+    }
+}
