@@ -180,7 +180,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast (partly open)](bug-crawling-links-pass-for-deafness.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
-- [One server's key could give a reader false bytes although a majority was there](bug-false-record-for-a-reader.md)
+- [One server's key could give a reader false bytes (open for copies that are older than receipts)](bug-false-record-for-a-reader.md)
 - [A foreign server that lacked a disk called that disk's IDs free](bug-foreign-server-lacks-a-disk.md)
 - [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)
@@ -195,7 +195,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
-- [What one server's key can do to a `recover` (in part open)](bug-lies-to-a-successor.md)
+- [What one server's key can do to a `recover`](bug-lies-to-a-successor.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's (open)](bug-narrow-uplinks-fall-below-unicast.md)
 - [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)

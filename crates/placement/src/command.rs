@@ -86,6 +86,8 @@ pub enum Command {
     Succeeded(ServerId),
     /// A writer has told a voter that this holder does not confirm its copy of this chunk.
     Suspect(ChunkId, ServerId),
+    /// The only server that has reported this chunk to a successor log has shown a voter its receipt.
+    Proven(Chunk),
 }
 
 impl Command {

@@ -251,6 +251,7 @@ impl Ledger {
             Command::Shown { server, position } => self.on_shown(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
+            Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
             Command::Register(_)

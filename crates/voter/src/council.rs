@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_wire::{
-    Addr, ClusterStatus, Founding, LogPosition, Message, Record, Retirement, SeatId, ServerId,
-    Session, Space, Warrant, codec,
+    Addr, ChunkId, ClusterStatus, Founding, LogPosition, Message, Record, Retirement, SeatId,
+    ServerId, Session, Space, Warrant, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +102,8 @@ pub(crate) enum Council {
     Crawling(Duration),
     /// Means nothing. The probe that follows it times the path.
     Padding(Bytes),
+    /// From the leader, to be passed on to an attached server.
+    ShowReceipts(ServerId, Vec<ChunkId>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do

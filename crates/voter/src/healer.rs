@@ -26,9 +26,16 @@ const ROUND_EVERY: Duration = Duration::from_millis(10);
 const MAX_CHUNKS_PER_ROUND: usize = 256;
 /// A round ends after this many chunks for which no server was free.
 const MAX_MISSES_PER_ROUND: usize = 16;
+/// Each costs a voter a few checks of signatures, also on the thread that commits.
+const MAX_RECEIPTS_PER_ROUND: usize = 8;
 const MIN_GAP_BETWEEN_REFILLS: Duration = Duration::from_secs(5);
 
-pub(crate) type Advice = BTreeMap<ServerId, Vec<Record>>;
+#[derive(Default)]
+pub(crate) struct Advice {
+    pub rebuild: BTreeMap<ServerId, Vec<Record>>,
+    /// Chunks that may be made up, and are not copied before their holder has proved otherwise.
+    pub show_receipts: BTreeMap<ServerId, Vec<ChunkId>>,
+}
 
 pub(crate) struct Healer {
     survey: Survey,
@@ -121,7 +128,7 @@ impl Healer {
         machine: &Machine,
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
-        let mut advice = Advice::new();
+        let mut advice = Advice::default();
         if now < self.next_round() {
             return Ok(advice);
         }
@@ -131,7 +138,7 @@ impl Healer {
             member.takes_writes() && ledger.session(**server).1 && can_rebuild(**server)
         });
         let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
-        let mut misses = 0;
+        let (mut misses, mut receipts) = (0, 0);
         for _ in 0..MAX_CHUNKS_PER_ROUND {
             let Some((id, history)) = self.backlog.pop(now) else { break };
             // The end of its errand puts it back in the queue.
@@ -145,10 +152,19 @@ impl Healer {
                 self.backlog.set(id, Condition::Settled);
                 continue;
             };
+            if let Some(witness) = ledger.lone_witness(&entry) {
+                self.backlog.postpone(now, &id);
+                advice.show_receipts.entry(witness).or_default().push(id);
+                receipts += 1;
+                if receipts == MAX_RECEIPTS_PER_ROUND {
+                    break;
+                }
+                continue;
+            }
             match self.errands.choose(now, &entry, history, &targets, map) {
                 Choice::Server(server) => {
                     self.errands.start(now, id.clone(), server, entry.size);
-                    advice.entry(server).or_default().push(entry.record(id));
+                    advice.rebuild.entry(server).or_default().push(entry.record(id));
                     continue;
                 }
                 Choice::AllBusy => self.backlog.requeue(now, &id),

@@ -21,6 +21,10 @@ impl Warrants {
         Warrants { trust, signer, shown: BTreeSet::new(), provable: BTreeSet::new(), checked: None }
     }
 
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
     pub fn is_voter(&self, map: &ClusterMap, server: ServerId) -> bool {
         self.shown.contains(&server) || self.trust.knows_as_voter(map, server)
     }

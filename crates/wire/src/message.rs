@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
-    MapUpdate, Member, Outcome, Record, RecoveryReply, RecoveryRequest, Registration, Retirable,
-    Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects, Vitals,
+    MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Registration,
+    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects,
+    Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -114,6 +115,10 @@ pub enum Message {
         voucher: Option<Bytes>,
         branches: Vec<Branch>,
     },
+    /// To a server: a successor log has only its word for these. It is repeated until that changes.
+    ShowReceipts(Vec<ChunkId>),
+    /// Answers that, for each chunk that has one.
+    Proof(Chunk, Receipt),
 }
 
 /// How a voter sees the log.

@@ -210,6 +210,33 @@ fn made_up_copies_take_no_id_in_a_successor() {
     }
 }
 
+/// The thief has the only true copy in reach of one chunk, and a false one of another, with the true
+/// one's receipt.
+#[test]
+fn while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_one() {
+    let mut cluster = Cluster::found(6);
+    let [last, forged] = ["last", "forged"].map(|run| cluster.chunk_held_by(run, &[3, 4, 5]));
+    cluster.stop(0);
+    let voter = |server| cluster.room.path().join(format!("data/server-{server}/voter"));
+    (0..5).for_each(|server| fs::remove_dir_all(voter(server)).unwrap());
+    cluster.forge_copies(THIEF.0, std::slice::from_ref(&forged));
+    cluster.start(3);
+    cluster.start_one(THIEF.0);
+    let is_waiting = |complaint: String| complaint.contains("last copy");
+    assert!(within(120, || outcome(cluster.run("recover --yes")).is_err_and(is_waiting)));
+
+    let get = |cluster: &Cluster, id: &str| outcome(cluster.run(&format!("get {id} --timeout 5")));
+    let is_true = |cluster: &Cluster, id: &str| get(cluster, id) == Ok(id.into());
+    assert!(within(60, || is_true(&cluster, &last)));
+    assert!(get(&cluster, &forged).is_err(), "readers get made-up bytes");
+    let is_healed =
+        || !["server:3", "server:4"].iter().any(|it| cluster.locate(&last).contains(it));
+    assert!(within(60, is_healed), "the last copy was not copied");
+
+    (3..5).for_each(|server| cluster.start_one(server));
+    assert!(within(120, || is_true(&cluster, &forged)));
+}
+
 /// Only the thief's saved map names server 999, which is just what the last server to know of a
 /// real one would show.
 #[test]

@@ -136,6 +136,25 @@ impl Cluster {
         }
     }
 
+    /// Writes until these servers hold a chunk, and returns its ID. Each chunk's bytes are its ID.
+    fn chunk_held_by(&self, run: &str, servers: &[u16]) -> String {
+        let is_held = |id: &String| {
+            assert!(within(60, || self.put(id, id.as_bytes()).is_ok()));
+            let located = self.locate(id);
+            servers.iter().all(|server| located.contains(&format!("\"server:{server}\"")))
+        };
+        (0..1000).map(|n| format!("{run}/{n}")).find(is_held).unwrap()
+    }
+
+    fn locate(&self, id: &str) -> String {
+        let mut located = Err(String::new());
+        within(60, || {
+            located = outcome(self.run(&format!("locate {id} --json")));
+            located.is_ok()
+        });
+        String::from_utf8(located.unwrap()).unwrap()
+    }
+
     fn run(&self, line: &str) -> Output {
         command(self.room.path(), line).output().unwrap()
     }

@@ -181,7 +181,9 @@ impl Read {
     pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
         let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
         let has_majority = has_leader || means.attachment.awaits_election(turn.now);
-        self.review_found(turn, has_majority && !means.attachment.majority_lost(turn.now), means);
+        let is_cut_off =
+            means.attachment.majority_lost(turn.now) || means.attachment.status().in_minority;
+        self.review_found(turn, has_majority && !is_cut_off, means);
         if means.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, means);
         }
@@ -231,10 +233,11 @@ impl Read {
     fn locate(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
         let now = turn.now;
         let repeat_at = self.question.advance(turn, means.attachment.route(), means);
+        // A successor in a minority keeps back a lone copy with no receipt, which its holder still serves.
+        let may_know_more =
+            self.refusal != Some(Refusal::Unavailable) || means.attachment.status().in_minority;
         let needs_fallback = means.attachment.leaderless_for(now) >= timeouts::FALLBACK_LOOKUP
-            || self.wants_bytes
-                && self.refusal != Some(Refusal::Unavailable)
-                && now - self.started_at >= timeouts::SLOW_LOCATE;
+            || self.wants_bytes && may_know_more && now - self.started_at >= timeouts::SLOW_LOCATE;
         if needs_fallback && matches!(self.fallback, Fallback::NotNeeded) {
             self.ask_voters_table(turn, means);
         }
@@ -352,13 +355,13 @@ mod tests {
     ) -> Option<Result<Answer, Error>> {
         let founders = [VOTER, OTHER_VOTER].map(ServerId);
         let verifier = SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders);
-        get_with(verifier, millis, leader_term, answer)
+        get_with(verifier, millis, LeaderStatus { leader_term, ..LeaderStatus::default() }, answer)
     }
 
     fn get_with(
         verifier: RetirementVerifier,
         millis: u64,
-        leader_term: Option<u64>,
+        status: LeaderStatus,
         mut answer: impl FnMut(Request, u16) -> Option<Reply>,
     ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
@@ -403,8 +406,8 @@ mod tests {
                         StreamEvent::Message(Message::Reply { number, reply })
                     }
                     StreamOp::Send(_) => StreamEvent::Message(Message::Pong {
-                        status: LeaderStatus { leader_term, ..LeaderStatus::default() },
-                        majority_age_ms: leader_term.and(Some(0)),
+                        status,
+                        majority_age_ms: status.leader_term.and(Some(0)),
                     }),
                     _ => continue,
                 };
@@ -532,7 +535,9 @@ mod tests {
             _ => None,
         };
         let result = match has_old_copies {
-            true => get_with(SimulatedAdmin.verifier(CLUSTER), 5100, None, answer),
+            true => {
+                get_with(SimulatedAdmin.verifier(CLUSTER), 5100, LeaderStatus::default(), answer)
+            }
             false => get(5100, None, answer),
         };
         let Some(Ok(Answer::Fetched(fetched))) = result else { return None };
@@ -558,6 +563,26 @@ mod tests {
         let old = Some(record(1, [2, 3, 4]));
         assert_eq!(read_in_minority(true, None, old.clone()), Some("frame".into()));
         assert_eq!(read_in_minority(true, Some(forged()), old), None);
+    }
+
+    #[test]
+    fn a_successor_in_a_minority_does_not_hide_a_copy_from_before_receipts() {
+        for in_minority in [true, false] {
+            let status = LeaderStatus {
+                leader_term: Some(1),
+                shut: true,
+                in_minority,
+                ..Default::default()
+            };
+            let answer = |request, server| match (request, server) {
+                (Request::Locate(_), _) => Some(Reply::Refused(Refusal::Unavailable)),
+                (Request::Lookup(_), 2) => Some(Reply::Unconfirmed(vec![record(1, [2, 3, 4])])),
+                (Request::Read(_), 2) => Some(Reply::Bytes("frame".into())),
+                _ => None,
+            };
+            let result = get_with(SimulatedAdmin.verifier(CLUSTER), 5100, status, answer);
+            assert_eq!(matches!(result, Some(Ok(Answer::Fetched(_)))), in_minority, "{result:?}");
+        }
     }
 
     // Known issue: where copies may be older than receipts or than the keys, a lie looks like one.

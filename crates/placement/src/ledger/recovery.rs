@@ -128,11 +128,9 @@ impl Ledger {
         !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
     }
 
-    /// Whether a server that is in touch may yet report a marked copy to this shut successor.
+    /// Whether a server that is not declared lost may yet report a marked copy to this shut successor.
     pub(super) fn awaits_witnesses(&self) -> bool {
-        let awaits =
-            |it: &Recovery| it.stage < RecoveryStage::AdoptingUnmarked && !it.allows_healing();
-        self.custody.recovery.as_ref().is_some_and(awaits)
+        self.recovery_stage() < RecoveryStage::AdoptingUnmarked
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {

@@ -1,13 +1,14 @@
 //! Which bytes a successor takes for an ID that no surviving voter remembers.
 //!
 //! One server's marked copy must be enough, since it may be the last. But one server may also have a
-//! stolen key. So a record that rests on one *witness* is shown to nobody until every server in touch
-//! has reported its marked copies. If a second has other bytes, one of the two lies, so a third is
-//! honest and decides. With no third the ID stays taken and unreadable, and both keep their copies.
+//! stolen key. So a record that rests on one *witness* is shown to nobody, and not healed, until that
+//! server shows a receipt for it, or every other has reported its marked copies or is declared lost.
+//! If a second has other bytes, one of the two lies, so a third is honest and decides. With no third
+//! the ID stays taken and unreadable, and both keep their copies.
 
 use std::io;
 
-use chunkcast_wire::{ChunkId, ClaimKind, Digest, Outcome};
+use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, ServerId};
 
 use super::Ledger;
 use crate::entry::Testimony;
@@ -22,6 +23,29 @@ impl Ledger {
             Testimony::Lone => self.awaits_witnesses(),
             Testimony::Disputed => true,
         }
+    }
+
+    /// The server whose receipt would settle this record, if it is unsettled and one could.
+    pub fn lone_witness(&self, entry: &Entry) -> Option<ServerId> {
+        let is_awaited = entry.testimony() == Testimony::Lone && self.awaits_witnesses();
+        is_awaited.then_some(entry.placement.holders[0].server)
+    }
+
+    pub(super) fn on_proven(
+        &mut self,
+        Chunk { id, digest, size }: Chunk,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if !records.is_retired(id.as_str())?
+            && let Some(entry) = records.get(&id)?
+            && (entry.digest, entry.size, entry.testimony()) == (digest, size, Testimony::Lone)
+        {
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+            records.update(id, entry.with_testimony(Testimony::Enough));
+        }
+        Ok(())
     }
 
     /// Settles a claim on an ID that has a record.

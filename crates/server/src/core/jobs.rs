@@ -40,6 +40,8 @@ pub enum Purpose {
         number: u64,
     },
     Handover(u64),
+    /// To show a successor log a receipt.
+    Proof,
     Standing(DiskNumber),
     Identity(DiskNumber),
     Map,

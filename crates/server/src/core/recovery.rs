@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, RecoveryReply, RecoveryRequest,
-    Refusal, Reply, ServerId, StreamId, Time,
+    ChunkId, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, Record, RecoveryReply,
+    RecoveryRequest, Refusal, Reply, ServerId, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -20,6 +20,8 @@ use super::patrol::Errand;
 use super::{ServerCore, ServerEffect};
 
 const MAX_OPEN_ARCHIVE_READS: usize = 16;
+/// Further demands for receipts are dropped. The leader repeats them.
+const MAX_OPEN_PROOFS: usize = 256;
 
 #[derive(Default)]
 pub struct Reporting {
@@ -27,6 +29,7 @@ pub struct Reporting {
     marked_are_settled: bool,
     send_at: Time,
     open_archive_reads: usize,
+    open_proofs: usize,
     pub handover: Handover,
     /// Every server that the cluster file or a map has named. A successor may lack some of them, if
     /// nobody who knew of them answered `recover`.
@@ -131,6 +134,22 @@ impl ServerCore {
             _ => Reply::Refused(Refusal::Unavailable),
         };
         net.send(stream, Message::Reply { number, reply });
+    }
+
+    pub(super) fn look_up_receipts(&mut self, ids: Vec<ChunkId>) {
+        for id in ids.into_iter().take(MAX_OPEN_PROOFS - self.reporting.open_proofs) {
+            self.reporting.open_proofs += 1;
+            self.jobs.submit(Job::Lookup(id), Purpose::Proof);
+        }
+    }
+
+    pub(super) fn on_receipt_found(&mut self, result: Result<Done, Failure>, net: &mut NetOut) {
+        self.reporting.open_proofs -= 1;
+        if let Ok(Done::Found(Some(Record { chunk, receipt: Some(receipt), .. }))) = result
+            && let Some(route) = self.attachment.route()
+        {
+            net.send(route, Message::Proof(chunk, *receipt));
+        }
     }
 
     /// Call when the server starts or changes to a log, before it claims anything there.

@@ -117,6 +117,14 @@ impl Backlog {
         }
     }
 
+    /// Puts a chunk behind all others, until the log changes its record.
+    pub fn postpone(&mut self, now: Time, id: &ChunkId) {
+        if let Some(item) = self.items.get_mut(id) {
+            item.history.failures = MAX_PROMPT_TRIES;
+            self.requeue(now, id);
+        }
+    }
+
     /// Where to survey from, once a class that overflowed has run out of chunks to try.
     pub fn wants_refill(&self) -> Option<ChunkId> {
         let next = self.queue.keys().next();

@@ -166,6 +166,9 @@ impl VoterCore {
             (Message::Reported { session, complete, strangers }, Role::Server(server)) => {
                 self.on_reported((server, session), complete, strangers, net)
             }
+            (Message::Proof(chunk, receipt), Role::Server(server)) => {
+                self.on_proof(server, chunk, &receipt)
+            }
             (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {
                 Some(Council::Warrants(founding, warrants)) => {
@@ -367,6 +370,9 @@ impl VoterCore {
             Council::Status(token, status) if leads => self.queries.on_status(token, status, net),
             Council::Advice(server, records) if leads => {
                 self.guests.tell(server, Message::Rebuild(records), net);
+            }
+            Council::ShowReceipts(server, ids) if leads => {
+                self.guests.tell(server, Message::ShowReceipts(ids), net);
             }
             Council::Page { transfer, number, rows, last } if leads => {
                 self.inbound.on_page(now, from, transfer, number, (rows, last));

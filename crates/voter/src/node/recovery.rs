@@ -3,8 +3,9 @@
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Location, MAX_PAGE_RETIREMENTS, Message, NetOut, RecoveryReply, RecoveryRequest, RecoveryStep,
-    Refusal, Reply, Request, Retirement, ServerId, Session, StreamId, Time,
+    Chunk, Location, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryReply,
+    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session,
+    StreamId, Time,
 };
 
 use super::VoterCore;
@@ -99,6 +100,18 @@ impl VoterCore {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !ledger.owes_report(server) {
             self.guests.tell(server, Message::ReportTaken, net);
+        }
+    }
+
+    /// A signature is checked only if the log waits for it. If the proof is lost, the leader asks again.
+    pub(super) fn on_proof(&mut self, server: ServerId, chunk: Chunk, receipt: &Receipt) {
+        let ledger = &self.machine.ledger;
+        if let Ok(Some(entry)) = self.machine.records.find(&chunk.id)
+            && ledger.lone_witness(&entry) == Some(server)
+            && (entry.digest, entry.size) == (chunk.digest, chunk.size)
+            && self.warrants.trust().is_committed(ledger.map(), &chunk, receipt)
+        {
+            self.intake.push(&Command::Proven(chunk));
         }
     }
 

@@ -395,15 +395,20 @@ fn a_liar_gets_no_second_witness_by_writing_its_bytes_to_others() {
 }
 
 #[test]
-fn a_last_copy_is_shown_once_those_in_touch_have_reported_and_no_latecomer_changes_it() {
-    let mut log = Log::successor(0..SERVERS - 1);
-    log.claim(0, "run/1", b"frame", MARKED);
-    log.report(0..SERVERS - 1, true);
-    assert_eq!(log.shows("run/1", b"frame"), Some(true));
-    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
-    log.register(7);
-    assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
-    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+fn a_last_copy_is_shown_with_its_receipt_or_once_nobody_is_awaited_and_no_latecomer_changes_it() {
+    let proven = |bytes| Command::Proven(Chunk::of("run/1".parse().unwrap(), bytes).unwrap());
+    for settles in [proven(b"frame"), Command::Recover(RecoveryStep::DeclareLost(servers([7])))] {
+        let mut log = Log::successor(0..SERVERS - 1);
+        log.claim(0, "run/1", b"frame", MARKED);
+        log.report(0..SERVERS - 1, true);
+        log.apply(proven(b"other"));
+        assert_eq!(log.shows("run/1", b"frame"), None);
+        log.apply(settles);
+        assert_eq!(log.shows("run/1", b"frame"), Some(true));
+        log.register(7);
+        assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
+        assert_eq!(log.shows("run/1", b"frame"), Some(true));
+    }
 }
 
 #[test]
@@ -422,16 +427,20 @@ fn a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar()
     let mut log = log.succeed(0, 0..SERVERS - 1);
     log.claim(0, "run/1", b"frame", MARKED);
     log.report(0..SERVERS - 1, true);
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
     assert_eq!(log.shows("run/1", b"frame"), Some(true));
 }
 
-// Known issue: a last copy must be readable while other servers are off, and a lie looks the same.
-// See journal/bug-lies-to-a-successor.md.
 #[test]
-#[should_panic(expected = "readers get made-up bytes")]
 fn one_servers_key_cannot_change_the_bytes_of_a_chunk_whose_holders_are_off() {
     let mut log = Log::successor(0..5);
     log.claim(4, "run/1", b"made up", MARKED);
     log.report(0..5, true);
     assert!(log.shows("run/1", b"made up") != Some(true), "readers get made-up bytes");
+    assert_eq!(log.claim(3, "run/1", b"made up", ClaimKind::Holds), Outcome::Expired);
+    for server in [5, 6] {
+        log.register(server);
+        log.claim(server, "run/1", b"frame", MARKED);
+    }
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
 }
