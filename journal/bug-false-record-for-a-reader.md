@@ -40,5 +40,6 @@ Goodput on real disks was not measured.
 
 ## Test
 
-`a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` and those around it in `crates/client`.
+`a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` and `every_holder_alone_serves_its_copies_after_healing_new_seats_and_new_keys`
+in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` and those around it in `crates/client`.
 The simulator's readers demand receipts. Expected to fail: `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.

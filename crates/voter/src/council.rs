@@ -153,6 +153,14 @@ mod tests {
 
     #[test]
     fn fuzz_council() {
-        bolero::check!().for_each(|bytes| drop(Council::decode(&[&[VERSION], bytes].concat())));
+        bolero::check!().for_each(|bytes: &[u8]| {
+            // Small bytes get past more tags and lengths.
+            for mask in [u8::MAX, 31, 3] {
+                let shrink =
+                    |(at, &byte): (usize, &u8)| byte & if at == 0 { mask.max(31) } else { mask };
+                let input = [VERSION].into_iter().chain(bytes.iter().enumerate().map(shrink));
+                drop(Council::decode(&Vec::from_iter(input)));
+            }
+        });
     }
 }

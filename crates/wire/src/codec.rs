@@ -59,6 +59,21 @@ mod tests {
         bolero::check!().for_each(|bytes: &[u8]| drop(decodings::<Message>(bytes)));
     }
 
+    /// The tag is chosen, so that the last kinds are reached as often as the first.
+    #[test]
+    fn fuzz_message_of_each_kind() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let Some((tag, body)) = bytes.split_first() else { return };
+            for mask in [u8::MAX, 15, 3] {
+                let input =
+                    Vec::from_iter([tag % 64].into_iter().chain(body.iter().map(|it| it & mask)));
+                if let Ok((message, _)) = postcard::take_from_bytes::<Message>(&input) {
+                    assert_eq!(decode::<Message>(&encode(&message)), Ok(message));
+                }
+            }
+        });
+    }
+
     #[test]
     fn fuzz_control() {
         bolero::check!().for_each(|bytes: &[u8]| drop(decodings::<Control>(bytes)));

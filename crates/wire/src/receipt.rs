@@ -232,6 +232,19 @@ mod tests {
             if let Ok((branch, _)) = postcard::take_from_bytes::<Branch>(bytes) {
                 assert!(branch.receipts(&genuine.voucher).all(|it| !proves(&it.1, &chunk(0))));
             }
+            // Random bytes are hardly ever a voucher or a proof, so true ones are damaged too.
+            let damage = |part: &Bytes| {
+                let mut part = part.to_vec();
+                for edit in bytes.chunks_exact(2).take(3) {
+                    let at = usize::from(edit[0]) % part.len();
+                    part[at] = edit[1];
+                }
+                Bytes::from(part)
+            };
+            let (voucher, proof) = (damage(&genuine.voucher), damage(&genuine.proof));
+            let is_whole = proof == genuine.proof;
+            assert_eq!(proves(&Receipt { proof, ..genuine.clone() }, &chunk(0)), is_whole);
+            assert!(!proves(&Receipt { voucher, ..genuine.clone() }, &chunk(1)));
             let bytes = Bytes::copy_from_slice(bytes);
             assert!(!proves(&Receipt { proof: bytes.clone(), ..genuine.clone() }, &chunk(0)));
             assert!(!proves(&Receipt { voucher: bytes, ..genuine.clone() }, &chunk(1)));

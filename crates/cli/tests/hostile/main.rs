@@ -4,6 +4,7 @@ mod false_record;
 mod false_successor;
 mod forged_acknowledgement;
 mod repeated_wrong_chunk;
+mod roles;
 mod seatless_voter;
 
 use std::path::Path;

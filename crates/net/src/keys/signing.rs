@@ -137,6 +137,41 @@ mod tests {
         assert!(!seats_it(own));
     }
 
+    /// The thief signs in the authority's name, and then in its own.
+    #[test]
+    fn a_servers_key_can_issue_no_certificate() {
+        use rcgen::{CertificateParams, DistinguishedName, DnType, Issuer, KeyPair, PKCS_ED25519};
+
+        let folder = tempfile::tempdir().unwrap();
+        let authority = keys::create(&folder, ClusterId(7)).unwrap();
+        let path = authority.issue(Role::Server(ServerId(0))).unwrap();
+        let text = |path| std::fs::read_to_string(path).unwrap();
+        let thief: CredentialFile = keys::parse_private(&text(path)).unwrap();
+        let admin: CredentialFile =
+            keys::parse_private(&text(keys::path(&folder, Role::Admin))).unwrap();
+        let check = AdminCheck::new(&thief).unwrap();
+        let own = [CertificateDer::from(&thief.certificate[..])];
+        let counts = |certificate: &[u8]| {
+            let date = UnixTime::since_unix_epoch(Duration::from_secs(1 << 30));
+            let (anchors, usage) = (std::slice::from_ref(&check.0), KeyUsage::client_auth());
+            let certificate = CertificateDer::from(certificate);
+            let certificate = EndEntityCert::try_from(&certificate).unwrap();
+            certificate.verify_for_usage(&[ED25519], anchors, &own, date, usage, None, None).is_ok()
+        };
+        assert!(counts(&admin.certificate));
+        for name in [format!("chunkcast {}", ClusterId(7)), "server-0".into()] {
+            let mut issuer = CertificateParams::default();
+            issuer.distinguished_name = DistinguishedName::new();
+            issuer.distinguished_name.push(DnType::CommonName, name);
+            let key =
+                KeyPair::from_pkcs8_der_and_sign_algo(&thief.private_key[..].into(), &PKCS_ED25519);
+            let (issuer, key) =
+                (Issuer::new(issuer, key.unwrap()), KeyPair::generate_for(&PKCS_ED25519).unwrap());
+            let params = CertificateParams::new([keys::certified_name(Role::Admin)]).unwrap();
+            assert!(!counts(params.signed_by(&key, &issuer).unwrap().der()));
+        }
+    }
+
     #[test]
     fn a_receipt_needs_the_very_key_of_the_voter_that_it_names() {
         let folder = tempfile::tempdir().unwrap();

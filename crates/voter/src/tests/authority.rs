@@ -4,7 +4,7 @@ use chunkcast_placement::Command;
 use chunkcast_wire::*;
 
 use super::SECOND;
-use super::cluster::{CLUSTER, Cluster, chunk, location};
+use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
 use super::upkeep::has_five_seats_without;
 use crate::council::{Council, Lane};
 use crate::counts::Count;
@@ -42,6 +42,50 @@ fn a_voters_key_cannot_retire_a_run() {
     assert_eq!(cluster.ask(thief, Request::Retire(genuine.clone())), Reply::Done);
     let page = Reply::Retirements { first: 0, page: vec![genuine] };
     assert_eq!(cluster.ask_as(8, thief, Request::Retirements { from: 0 }), page);
+}
+
+#[test]
+fn no_clients_key_can_claim_or_vote() {
+    let mut cluster = Cluster::start(6, 6);
+    let founding = cluster.status().custody.founding.unwrap();
+    let (server, disks) = (ServerId(5), vec![Some(DiskState::default())]);
+    let claims = vec![Claim { number: 1, chunk: chunk(0), kind: ClaimKind::Holds }];
+    let key = SimulatedKey(CLUSTER, Role::Admin);
+    let receipt = Receipt::alone(&chunk(0), &Voucher::new(founding, server, &key, &[]), &key);
+    let forbidden = [
+        Message::Claims(Claims { server, session: 1, disk: 0, mark: Mark::default(), claims }),
+        Message::Register(Registration { location: location(5), nonce: 1, replaces: 1, disks }),
+        Message::Reported { session: 1, complete: true, strangers: Vec::new() },
+        Message::Proof(chunk(0), receipt),
+        PROBE.message(),
+    ];
+    for role in [Role::Reader, Role::Writer, Role::Admin] {
+        cluster.client_role = role;
+        for message in &forbidden {
+            let answer = cluster.say(CLIENT, 0, message.clone());
+            assert_eq!(answer, StreamEvent::Closed { denied: false }, "{role:?}: {message:?}");
+        }
+    }
+}
+
+/// Not even with an order that an admin has signed. Server 1 is a voter, and 5 is none.
+#[test]
+fn only_an_admins_key_can_ask_a_voter_to_drain_retire_or_recover() {
+    let mut cluster = Cluster::start(6, 7);
+    cluster.write(0..1, &[3, 4, 5]);
+    let forbidden = [
+        Request::Drain { server: ServerId(4), draining: true },
+        Request::Retire(signed(&format!("{}/", chunk(0).id.as_str().split('/').next().unwrap()))),
+        Request::Recovery(RecoveryRequest::Step(RecoveryStep::DeclareLost(vec![ServerId(4)]))),
+    ];
+    let clients = [Role::Reader, Role::Writer].map(|role| (CLIENT, role));
+    for (from, role) in clients.into_iter().chain([(1, Role::Reader), (5, Role::Reader)]) {
+        cluster.client_role = role;
+        for request in &forbidden {
+            let reply = cluster.ask_as(from, 0, request.clone());
+            assert_eq!(reply, Reply::Refused(Refusal::Denied), "{from}, {role:?}: {request:?}");
+        }
+    }
 }
 
 #[test]
