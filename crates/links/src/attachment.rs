@@ -18,6 +18,7 @@ mod link;
 mod majority;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::{
@@ -28,7 +29,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::link::{Connection, VoterLink};
-use self::majority::MajorityWatch;
+pub use self::majority::Quorum;
+use self::majority::{MajorityWatch, Proof};
 use crate::map_seeker::{MapSeeker, crowd_factor};
 
 /// Servers of the largest clusters wait at most this many times as long as a client to replace a
@@ -75,6 +77,8 @@ struct Search {
     /// The number of steps taken, which also picks the next voter.
     steps: usize,
     next_step_at: Time,
+    /// When a silent stream was last replaced.
+    replaced_at: Time,
 }
 
 /// What became of a stream event.
@@ -199,6 +203,32 @@ impl Attachment {
         self.majority.is_lost(now)
     }
 
+    /// What a write is told that was called at the start of `call`, and gives up at its end.
+    pub fn quorum(&self, now: Time, call: Range<Time>) -> Quorum {
+        self.majority.quorum(now, call)
+    }
+
+    /// Whether voters' answers, or this node's own host, have been very slow since about then. Others'
+    /// silence then does not show that they are out of reach.
+    pub fn is_strained_since(&self, since: Time) -> bool {
+        self.majority.is_strained_since(since)
+    }
+
+    /// A server has answered a datagram. If it is a voter's, their queues are the same, and this may
+    /// show them growing before any pong has come through.
+    pub fn note_answer(&mut self, now: Time, server: ServerId, took: Duration) {
+        let came_at = self.came_at(now);
+        let delay = took.saturating_sub(now - came_at);
+        if delay > timeouts::PING.max && self.links.iter().any(|link| link.voter == server) {
+            self.majority.on_queue(came_at, delay);
+        }
+    }
+
+    /// What has waited for a stalled node was not late.
+    fn came_at(&self, now: Time) -> Time {
+        now.min(self.wake_at + timeouts::OWN_STALL)
+    }
+
     /// Whether a majority is in reach, but has no leader. A call that ends then is `busy`.
     pub fn awaits_election(&self, now: Time) -> bool {
         self.route().is_none() && self.majority.is_fresh(now)
@@ -260,7 +290,11 @@ impl Attachment {
             StreamEvent::Up { peer, .. } if peer != Role::Server(self.links[index].voter) => {
                 self.disconnect(now, index, net);
             }
-            StreamEvent::Up { .. } | StreamEvent::BytesSent(_) => {}
+            StreamEvent::Up { .. } => {
+                let took = self.connection(index).silence(now);
+                self.majority.on_delay(now, took);
+            }
+            StreamEvent::BytesSent(_) => {}
             StreamEvent::Closed { denied } => {
                 self.refusers.extend(denied.then_some(self.links[index].voter));
                 if self.current == Some(stream) && self.search.steps == 0 {
@@ -316,8 +350,12 @@ impl Attachment {
         self.accepted = true;
         self.links[index].failed_dials = 0;
         if let Some(age_ms) = majority_age_ms {
-            self.majority.on_proof(Time(pinged_at.0.saturating_sub(u64::from(age_ms) * 1_000_000)));
+            let came_at = self.came_at(now);
+            let age = Duration::from_millis(age_ms.into());
+            let proof = self.connection(index).proof(now, pinged_at, came_at, age);
+            self.majority.on_proof(Proof { answered_at: self.most_vouched_at(), ..proof });
         }
+        self.majority.on_delay(now, now - pinged_at);
         if self.current == Some(stream) {
             return;
         }
@@ -332,6 +370,14 @@ impl Attachment {
         if is_better && now < self.connection(index).late_at() {
             self.switch_to(now, index, net);
         }
+    }
+
+    /// The latest time at or after which most voters were asked, and vouched for a majority.
+    fn most_vouched_at(&self) -> Option<Time> {
+        let vouched_at = |link: &VoterLink| link.connection.as_ref()?.vouched_at;
+        let mut times = Vec::from_iter(self.links.iter().map(vouched_at));
+        times.sort_by(|a, b| b.cmp(a));
+        *times.get(times.len() / 2)?
     }
 
     /// It sends nothing, so that a server which has stopped polling in order to be fenced stays silent.
@@ -396,7 +442,9 @@ impl Attachment {
             self.map.version == 0 && self.in_use().is_none_or(|it| it.status.is_none());
         let doubt_after =
             if only_has_file { timeouts::DOUBT_CLUSTER_FILE } else { timeouts::DOUBT_MAP };
-        if self.leaderless_for(now) >= doubt_after * self.crowd_factor() {
+        // Voters that show a majority have not been replaced, and handshakes would only slow them.
+        let has_voters = self.majority.is_fresh(now) || self.majority.is_slow(now);
+        if self.leaderless_for(now) >= doubt_after * self.crowd_factor() && !has_voters {
             wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
         } else {
             self.seeker.stop(net);
@@ -473,10 +521,18 @@ impl Attachment {
         let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
         let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
         let stuck_after = match self.own_server {
+            _ if self.majority.is_slow(now) => timeouts::STANDBY_STUCK,
             Some(_) if hears_some => timeouts::STANDBY_STUCK,
             _ => timeouts::VOTER_STUCK * self.crowd_factor().min(MAX_DIAL_STRETCH),
         };
-        if self.links[index].connection.as_ref().is_some_and(|it| it.silence(now) >= stuck_after) {
+        // One at a time, so that each gets longer. A starved voter needs that for its handshakes.
+        let silence = |link: &VoterLink| link.connection.as_ref().map(|it| it.silence(now));
+        let own = silence(&self.links[index]);
+        if own >= Some(stuck_after)
+            && own == self.links.iter().filter_map(silence).max()
+            && now - self.search.replaced_at >= stuck_after / 2
+        {
+            self.search.replaced_at = now;
             self.disconnect(now, index, net);
         }
         match &mut self.links[index].connection {

@@ -6,7 +6,7 @@ mod claim_window;
 mod fetcher;
 mod map_seeker;
 
-pub use attachment::{Attachment, Heard};
+pub use attachment::{Attachment, Heard, Quorum};
 pub use claim_window::ClaimWindow;
 pub use fetcher::{Fetched, Fetcher};
 

@@ -115,6 +115,12 @@ pub const LATE_PROOF: Duration = ms(1100);
 /// The node must also have been running for this much of that time, which is enough to ask every
 /// voter. A node that was frozen thus asks before it concludes anything from their silence.
 pub const ASK_FOR_PROOF: Duration = ms(600);
+/// While late proofs keep coming, a write waits this long for one, from its own start or from the
+/// newest proof. The majority may have gone since, and the promise is 2 s.
+pub const SLOW_MAJORITY: Duration = ms(1700);
+/// Voters that answer late are taken for starved while their own proofs are no older than this. Beyond
+/// it they may be cut off from each other, or unable to vote.
+pub const STARVED_PROOF: Duration = ms(4000);
 /// A node that is polled later than it asked counts as running for this much of the delay, and as
 /// frozen or starved for the rest.
 pub const OWN_STALL: Duration = ms(100);

@@ -14,7 +14,7 @@ mod roll_call;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_links::{Attachment, Fetcher, Heard};
+use chunkcast_links::{Attachment, Fetcher, Heard, Quorum};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
@@ -76,8 +76,8 @@ pub struct ClientCore {
 struct Open {
     task: Task,
     started_at: Time,
-    /// It is not told `no-majority` before this.
-    may_refuse_at: Time,
+    /// Earlier than that if it waited for its turn in the client.
+    called_at: Time,
     deadline: Time,
 }
 
@@ -295,9 +295,14 @@ impl ClientCore {
             return out.effects.push(Finished { token, result, counters });
         }
         let Some(open) = self.calls.get_mut(&token) else { return };
-        let is_outvoted = matches!(open.task, Task::Put(_)) && self.attachment.status().in_minority;
-        let majority_lost =
-            (self.attachment.majority_lost(now) || is_outvoted) && now >= open.may_refuse_at;
+        let quorum = match open.task {
+            _ if now < open.called_at + timeouts::NEW_CALL_GRACE => Quorum::Awaited,
+            Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
+            Task::Put(_) => self.attachment.quorum(now, open.called_at..open.deadline),
+            _ if self.attachment.majority_lost(now) => Quorum::Lost,
+            _ => Quorum::Awaited,
+        };
+        let majority_lost = quorum == Quorum::Lost;
         let turn = &Turn {
             now,
             token,
@@ -321,7 +326,10 @@ impl ClientCore {
         let ending = match &mut open.task {
             _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
-            Task::Put(put) => put.advance(turn, means),
+            Task::Put(put) => match put.advance(turn, means) {
+                Ending::NotBefore(_) if quorum == Quorum::Slow => Ending::Now(Err(Error::Busy)),
+                ending => ending,
+            },
             Task::Read(read) => read.advance(turn, means),
             Task::Errand(errand) => errand.advance(turn, means),
         };
@@ -407,9 +415,9 @@ impl Core for ClientCore {
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));
         self.open_writes += usize::from(matches!(task, Task::Put(_)));
-        let may_refuse_at = now + timeouts::NEW_CALL_GRACE.saturating_sub(waited);
+        let called_at = Time(now.0.saturating_sub(waited.as_nanos() as u64));
         let deadline = now + timeout;
-        self.calls.insert(token, Open { task, started_at: now, may_refuse_at, deadline });
+        self.calls.insert(token, Open { task, started_at: now, called_at, deadline });
         self.stir(token);
     }
 
@@ -470,6 +478,11 @@ impl Core for ClientCore {
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Answer { id, server, holding } => self.on_answer(now, id, server, holding),
+            Control::Status(status) if status.report.echo.is_some() => {
+                let server = status.report.server;
+                self.sender.on_control(now, from, Control::Status(status), net);
+                self.attachment.note_answer(now, server, self.sender.answer_time(server));
+            }
             control => self.sender.on_control(now, from, control, net),
         }
     }
@@ -500,10 +513,10 @@ impl Core for ClientCore {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
             self.fullness.review(now, self.attachment.map());
             // Thousands of writes may be queued, just when there is no time to advance them all.
-            let in_touch =
-                !self.attachment.majority_lost(now) && !self.attachment.status().in_minority;
+            let is_outvoted = self.attachment.status().in_minority;
             let waits = |open: &Open| {
-                in_touch
+                !is_outvoted
+                    && self.attachment.quorum(now, open.called_at..open.deadline) == Quorum::Awaited
                     && now < open.deadline
                     && !self.fullness.has_outlasted(open.started_at, now)
                     && matches!(&open.task, Task::Put(put) if put.is_sending())

@@ -187,6 +187,7 @@ impl Read {
         if means.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, means);
         }
+        let is_strained = means.attachment.is_strained_since(self.started_at);
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(Record { chunk, .. }, bytes) => {
                 Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })))
@@ -203,7 +204,7 @@ impl Read {
                     None | Some(Refusal::NoMajority) => log_is_slow,
                     Some(refusal) => refusal == Refusal::Busy,
                 } || means.fetcher.awaits_live_holder(turn.now, turn.token);
-                self.give_up(if busy && !turn.majority_lost {
+                self.give_up(if (busy && !turn.majority_lost) || is_strained {
                     Error::Busy
                 } else if self.located.is_none() {
                     unavailable(means.attachment)
@@ -265,7 +266,10 @@ impl Read {
                 self.state = State::Fetching { generation: record.placement.generation };
                 Ending::NotBefore(Time::NEVER)
             }
-            _ if searched_all && turn.majority_lost => self.give_up(Error::Unavailable),
+            _ if searched_all && turn.majority_lost => {
+                let is_strained = means.attachment.is_strained_since(self.started_at);
+                self.give_up(if is_strained { Error::Busy } else { Error::Unavailable })
+            }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
     }

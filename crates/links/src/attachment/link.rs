@@ -8,6 +8,12 @@ use chunkcast_wire::{
     timeouts,
 };
 
+use super::majority::Proof;
+
+/// Ages are rounded, and two clocks drift apart. So a voter's proof is surely a new one only if it is
+/// newer than the last by this much, plus this part of the time between the pings.
+const NEWER_PROOF: (Duration, u32) = (Duration::from_millis(10), 8);
+
 /// A voter that owes this many pongs is sent no further heartbeats. Even a writer's take 2 s to
 /// reach it, by when no pong would be of use as a proof.
 const MAX_UNANSWERED_PINGS: usize = 20;
@@ -46,6 +52,10 @@ pub struct Connection {
     /// When each unanswered ping left, oldest first. Pongs come in the same order.
     pings: VecDeque<Time>,
     detector: FailureDetector,
+    /// When the ping left that last drew a proof, and the latest date that the proof can have had.
+    last_proof: Option<(Time, Time)>,
+    /// When the last ping left that the voter answered while its own proof was recent.
+    pub vouched_at: Option<Time>,
 }
 
 impl Connection {
@@ -60,6 +70,8 @@ impl Connection {
             wants_ping: false,
             pings: VecDeque::new(),
             detector: FailureDetector::new(bounds),
+            last_proof: None,
+            vouched_at: None,
         }
     }
 
@@ -79,6 +91,22 @@ impl Connection {
             self.detector.expect(now);
         }
         Some(sent_at)
+    }
+
+    /// Dates the proof in a pong, which the voter had had for `age`. `came_at` is no later than `now`.
+    pub fn proof(&mut self, now: Time, pinged_at: Time, came_at: Time, age: Duration) -> Proof {
+        let before = |at: Time| Time(at.0.saturating_sub(age.as_nanos() as u64));
+        let dated = before(pinged_at);
+        // If the voter lacked it at the last ping, it was then still on its way from the other voters.
+        let lacked_at =
+            self.last_proof.replace((pinged_at, before(now))).filter(|&(at, latest)| {
+                dated > latest + NEWER_PROOF.0 + (pinged_at - at) / NEWER_PROOF.1
+            });
+        let between_voters = lacked_at.map_or(Duration::ZERO, |(at, _)| at - dated);
+        if age <= timeouts::STARVED_PROOF {
+            self.vouched_at = Some(pinged_at);
+        }
+        Proof { dated, answered_at: None, came_at, delay: (came_at - pinged_at) + between_voters }
     }
 
     /// The voter has answered a claim or a request, so it is alive and hears us.

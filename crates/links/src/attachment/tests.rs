@@ -179,6 +179,101 @@ fn voters_that_are_a_second_late_are_not_taken_for_a_lost_majority() {
 }
 
 #[test]
+fn proofs_that_come_seconds_late_show_a_slow_majority_and_not_a_lost_one() {
+    for is_between_voters in [false, true] {
+        let mut rig = Rig::settled();
+        rig.writing = true;
+        for late in (0..=1900).step_by(100) {
+            match is_between_voters {
+                true => rig.proof_age = late,
+                false => rig.voters.iter_mut().for_each(|voter| voter.delay = late),
+            }
+            for _ in 0..500 {
+                rig.step();
+                assert!(!rig.majority_lost(), "{late} ms late");
+            }
+        }
+        let call = ms(rig.now)..Time::NEVER;
+        let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), call.clone());
+        assert_eq!(rig.until(|rig| quorum(rig) != Quorum::Awaited), 1700);
+        assert_eq!(quorum(&rig), Quorum::Slow);
+    }
+}
+
+#[test]
+fn a_write_in_a_slow_minority_ends_in_time_and_is_never_busy_two_seconds_after_the_cut() {
+    for delay in [1, 500, 900, 1900] {
+        for called_after in (0..4000).step_by(250) {
+            let mut rig = Rig::settled();
+            rig.writing = true;
+            rig.voters.iter_mut().for_each(|voter| voter.delay = delay);
+            rig.run(5000);
+            rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = Some(rig.now));
+            rig.voters[2..].iter_mut().for_each(|voter| voter.frozen = true);
+            rig.run(called_after);
+            let call = ms(rig.now)..Time::NEVER;
+            let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), call.clone());
+            assert!(rig.until(|rig| quorum(rig) != Quorum::Awaited) <= 1700);
+            let may_be_busy = delay > 500 && called_after < 1700;
+            assert!(may_be_busy || quorum(&rig) == Quorum::Lost, "{delay}, {called_after}");
+        }
+    }
+}
+
+#[test]
+fn starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed() {
+    let mut rig = Rig::settled();
+    rig.writing = true;
+    let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), ms(rig.now - 1700)..Time::NEVER);
+    for late in (0..=1600).step_by(100).chain([1600; 20]) {
+        rig.proof_age = late * 3 / 2;
+        rig.voters.iter_mut().for_each(|voter| voter.delay = late);
+        for _ in 0..500 {
+            rig.step();
+            assert_ne!(quorum(&rig), Quorum::Lost, "{late} ms late");
+        }
+    }
+    rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = Some(rig.now - 2400));
+    assert!(rig.until(|rig| quorum(rig) == Quorum::Lost) < 4000);
+}
+
+#[test]
+fn a_new_client_takes_a_late_proof_from_just_before_its_start_for_a_slow_majority() {
+    for (proof_age, expected) in [(500, Quorum::Slow), (5000, Quorum::Lost)] {
+        let mut rig = Rig::new(6, None, 0);
+        rig.attachment = Attachment::new(map_of(6), None, 0, ms(9000));
+        (rig.now, rig.writing, rig.proof_age) = (9000, true, proof_age);
+        rig.voters.iter_mut().for_each(|voter| voter.delay = 1300);
+        let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), ms(9000)..Time::NEVER);
+        assert!(rig.until(|rig| quorum(rig) != Quorum::Awaited) <= 1800);
+        assert_eq!(quorum(&rig), expected);
+    }
+}
+
+#[test]
+fn a_late_pong_shows_strain_even_without_a_proof_and_silence_does_not() {
+    let mut rig = Rig::settled();
+    rig.voters.iter_mut().for_each(|voter| voter.frozen = true);
+    rig.run(500);
+    assert!(!rig.attachment.is_strained_since(ms(3000)));
+    rig.voters[0] = Voter { frozen: false, delay: 600, cut_off_at: Some(0), ..rig.voters[0] };
+    rig.run(1000);
+    assert!(rig.attachment.is_strained_since(ms(3000)));
+}
+
+#[test]
+fn a_pong_that_waited_for_a_stalled_writer_does_not_pass_for_a_slow_majority() {
+    for phase in 0..100 {
+        let mut rig = Rig::settled();
+        rig.writing = true;
+        rig.run(1000 + phase);
+        rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = Some(rig.now));
+        rig.now += 800;
+        assert!(rig.until(Rig::majority_lost) <= 610);
+    }
+}
+
+#[test]
 fn a_log_that_owes_answers_for_long_draws_few_pings() {
     let mut rig = Rig::settled();
     (rig.waiting, rig.pings) = (true, 0);
@@ -361,3 +456,15 @@ fn a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_h
 }
 
 mod authority;
+
+// Known issue: until its first answer comes, a node cannot tell slow voters from a cut.
+#[test]
+#[should_panic(expected = "a majority that is up was called lost")]
+fn a_new_client_of_voters_that_take_over_two_seconds_to_answer_is_told_busy() {
+    let mut rig = Rig::new(6, None, 0);
+    rig.writing = true;
+    rig.voters.iter_mut().for_each(|voter| voter.delay = 2500);
+    let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), ms(0)..Time::NEVER);
+    rig.until(|rig| quorum(rig) != Quorum::Awaited);
+    assert_eq!(quorum(&rig), Quorum::Slow, "a majority that is up was called lost");
+}
