@@ -170,8 +170,9 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - Bug 73: [Behind shallow buffers, repairs take goodput below unicast's (open)](bug-73-congestion-collapse-shallow-buffers.md)
 - Bug 74: [With multicast lost, writers did not stay with unicast](bug-74-multicast-lost.md)
 - Bug 75: [Servers that heard offers but no data were not routed around](bug-75-deaf-to-data.md)
-- Bug 76: [A majority behind slow links is called `no-majority` (open)](bug-76-no-majority-behind-slow-voters.md)
-- Bug 77: [A cluster that is short of processor time says `no-majority` and `unavailable` (open)](bug-77-starved-host-says-no-majority.md)
+- Bug 76: [A majority behind slow links was called `no-majority`](bug-76-no-majority-behind-slow-voters.md)
+- Bug 77: [A cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed](bug-77-starved-host-says-no-majority.md)
+- [A majority that gives no sign for a second and a half is called `no-majority` (open, no fix possible)](bug-slow-majority-or-none.md)
 - Bug 78: [Random loss passes for overflow (open)](bug-78-random-loss-passes-for-overflow.md)
 - Bug 79: [After 36 idle minutes a writer flooded its own slow link](bug-79-stale-stamp.md)
 - Bug 80: [Clock drift passes for a queue (open)](bug-80-clock-drift-passes-for-a-queue.md)

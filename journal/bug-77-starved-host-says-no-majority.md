@@ -1,12 +1,29 @@
-# Bug 77: a cluster that is short of processor time says `no-majority` and `unavailable` (open)
+# Bug 77: a cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed
 
-**How it showed.** With no fault, on hosts with far too little processor time, writes are told `no-majority` and reads `unavailable`, where `busy` is promised. The outside check's `starved` shows it on real processes.
+**How it showed.** With no fault, on hosts with far too little processor time, writes were told `no-majority` and reads `unavailable`, where `busy` is promised. Goodput fell to about 1 MB/s or less.
+The outside check's `starved` showed it on real processes.
 
-**Cause.** By reading: a proof of a majority that is 1.1 s late counts as none, and a read is `busy` only once a holder has finished a handshake.
+**Cause.** A proof of a majority that was 1.1 s late counted as none, and a read took slow servers for servers out of reach. The overload also fed itself. Writers repeated and rerouted their writes, and every node
+replaced its silent streams and asked servers for a newer map. Those handshakes took the time that the voters lacked.
 
-**It now comes sooner.** The other fixes add work to each write. On the simulated host of `starved-host-says-no-majority.toml` with `processors.slowdown` at 1.0 and 1.15, goodput is about 5% lower than at fcecef5, with no
-violation. At 1.3, where fcecef5 collapsed on one seed of three, all three now do, to about 1 MB/s. Not replacing silent holders made no difference to that.
+**Fix.**
 
-**Fix.** Not tried yet. The lead is to say `busy` while late answers still show a majority. A true minority must still say `no-majority` within 2 s.
+- Late proofs mean `busy`, as for [bug 76](bug-76-no-majority-behind-slow-voters.md). Late pongs from most voters do too, since a starved voter's own proof is as old as its stall.
+- A call that would end as `unavailable` is `busy` if a voter's pong or handshake, or the client itself, was over 400 ms late during the call or in the 3 s before it.
+- A node replaces one silent stream at a time, none while late proofs keep coming, and seeks no map while its voters show a majority.
+- Writers of small chunks take the delay of the proofs as a sign of congestion (`sender/restraint.rs`). A late proof halves a ceiling on the window of writes, and an overdue one pauses the writer.
 
-**Test.** `scripts/repro/starved-host-says-no-majority`, which CI expects to fail.
+| In the simulator, seeds 1 to 4 | Before | Now |
+|---|---|---|
+| `starved-host-says-no-majority.toml` | about 1 MB/s | 9.4 to 9.7 MB/s, no violation |
+| `starved-host-collapses.toml` | 0.6 MB/s or less at worst | 3.8 to 3.9 MB/s, no violation |
+
+**Tried and dropped.** Holding back writers of large chunks too. After links had crawled for 1.5 s, five times as many frames were late.
+
+**Cost.** A writer whose proof is overdue sends for only 100 ms in every 1.1 s, and its window takes some seconds to grow back. A read of a chunk that is truly out of reach can say `busy` just after a stall. No format changed.
+
+**What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes, above all those of new clients,
+[still say `no-majority`](bug-slow-majority-or-none.md).
+
+**Test.** `scripts/repro/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
+and `late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it`.

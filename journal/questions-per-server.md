@@ -55,3 +55,5 @@ half-second, before any answer is late, and by first offers, which the window do
 
 At commit b6e2517, no run of 20 with 12 writers said it, and 11 of 20 with 32 did. Spacing a transfer's repeats by the last delay of any member whose window is full made that 10 of 20, so we
 left it out. No bound that each writer keeps by itself seems able to hold for any number of writers. The next thing to try is a class of their own for the voters' streams, or the data's class for repeated offers.
+
+Writers now [hold back while proofs come late](bug-76-no-majority-behind-slow-voters.md), which is a signal that they all share.

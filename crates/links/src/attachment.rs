@@ -229,6 +229,12 @@ impl Attachment {
         now.min(self.wake_at + timeouts::OWN_STALL)
     }
 
+    /// The date of the newest proof of a majority, and when a healthy cluster would bring the next.
+    pub fn newest_proof(&self, now: Time) -> Option<(Time, Time)> {
+        let majority = &self.majority;
+        majority.has_proof().then(|| (majority.proven_at(), majority.proof_due_at(now)))
+    }
+
     /// Whether a majority is in reach, but has no leader. A call that ends then is `busy`.
     pub fn awaits_election(&self, now: Time) -> bool {
         self.route().is_none() && self.majority.is_fresh(now)

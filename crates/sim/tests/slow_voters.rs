@@ -34,6 +34,11 @@ fn repeated_offers_do_not_bury_the_proofs_of_a_slow_majority() {
 }
 
 #[test]
+fn dozens_of_writers_do_not_bury_the_proofs_of_a_slow_majority() {
+    keeps_its_majority(&["writers.count=64"]);
+}
+
+#[test]
 fn offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority() {
     keeps_its_majority(&["writers={count=4, chunks_per_s=1500, sizes=[[1000, 1]]}"]);
 }

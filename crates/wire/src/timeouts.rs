@@ -241,6 +241,15 @@ pub const WRITE_WINDOW_DELAY: Duration = ms(50);
 /// 100 MB/s, which keeps every disk busy, and it leaves time to replace a disk that slows down.
 pub const DISK_WINDOW_DELAY: Duration = ms(150);
 
+/// A proof of a majority that is this much older than usual when it comes has waited in a queue. It is
+/// more than a [`WRITER_HEARTBEAT`], which is how long a new proof may wait to be asked for.
+pub const PROOF_QUEUE_DELAY: Duration = ms(150);
+/// A writer whose proof is overdue sends nothing for at most this long, and then has a turn.
+pub const LONGEST_WRITER_PAUSE: Duration = ms(1000);
+pub const WRITER_TURN: Duration = ms(100);
+/// After its second pause in a row it waits up to this much longer, and the range doubles with each more.
+pub const WRITER_RESUME: Duration = ms(100);
+
 /// The longest that a small chunk waits for others to share its transfer.
 pub const BATCH_DELAY_MAX: Duration = ms(50);
 

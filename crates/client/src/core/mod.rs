@@ -499,6 +499,9 @@ impl Core for ClientCore {
             self.retired_runs.set_founding(map.founding);
         }
         self.foreign.follow(now, &self.attachment, &mut out.net);
+        if let Some((dated, next_due_at)) = self.attachment.newest_proof(now) {
+            self.sender.note_proof(now, dated, next_due_at);
+        }
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();
         if has_leader && !self.had_leader {
