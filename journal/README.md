@@ -211,6 +211,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
 - [A server whose address changed went on running, out of reach](bug-server-gets-new-address.md)
 - [A new leader that found six seats removed a healthy one](bug-new-leader-unseats-a-healthy-voter.md)
+- [Under storm control, a writer flooded its link with repairs](bug-throttled-multicast.md)
 - [A read over a slow link failed, with time to spare](bug-read-over-a-slow-link.md)
 - [A successor that was still shut acknowledged retries and retirements](bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](bug-shut-successor-confirms-placements.md)

@@ -20,7 +20,7 @@ to a probe does not end. It is never ruled out, so a wrong verdict cannot leave 
 The rule holds with `--transport fanout` too, and so on a unicast cluster. At first it did not, because overloaded servers then passed for deaf and
 [a backlog that was slow to clear](bug-backlog-starves-the-voters.md) got slower. The span now [grows with the time that the member takes to answer](bug-crawling-links-pass-for-deafness.md).
 
-Multicast that is only throttled, as by storm control, still delivers some pieces. It is not taken for deafness, and writes stay slow. `status` and `doctor` [find a small MTU](bug-healthy-without-multicast.md).
+Multicast that is only throttled, as by storm control, still delivers some pieces, and has [a rule of its own](bug-throttled-multicast.md). `status` and `doctor` [find a small MTU](bug-healthy-without-multicast.md).
 
 ## Cost
 

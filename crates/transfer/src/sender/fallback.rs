@@ -13,6 +13,8 @@ pub struct Fallback {
     next_trial: Time,
     /// How many trials have begun since groups last worked.
     trials: u32,
+    /// When a write last found its group throttled.
+    pub throttled_at: Time,
 }
 
 impl Fallback {
@@ -55,7 +57,7 @@ impl Fallback {
         }
     }
 
-    /// A group got its offers, but none of its members got pieces of this size.
+    /// A group got its offers, but its members got few or no pieces of this size.
     pub fn on_data_lost(&mut self, now: Time, piece_bytes: usize) {
         self.lost_from = Some(piece_bytes);
         self.put_off_trial(now);

@@ -24,6 +24,8 @@ const PREFIX_SECONDS: f64 = 0.001;
 const BURST_SECONDS: f64 = 0.0005;
 const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
+/// A few pieces may be lost again and again by chance.
+const FEWEST_PIECES_JUDGED: u32 = 16;
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,9 +48,13 @@ pub struct Leg {
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
     repairs: Repairs,
+    /// How many pieces have been sent as repairs.
+    resent: u32,
+    first_repair_at: Option<Time>,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
     serial: u32,
+    opened_at: Time,
     offered_at: Time,
     data_stamp: Stamp,
     first_stamp: Stamp,
@@ -101,8 +107,11 @@ impl Leg {
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
             repairs: Repairs::default(),
+            resent: 0,
+            first_repair_at: None,
             small,
             serial: 0,
+            opened_at: now,
             offered_at: now,
             data_stamp: Stamp::of(now),
             first_stamp: Stamp::of(now),
@@ -244,6 +253,8 @@ impl Leg {
         let payload = bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.counters.repair_bytes += payload.len() as u64;
+            self.resent = self.resent.saturating_add(run.end - run.start);
+            self.first_repair_at.get_or_insert(now);
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
@@ -311,6 +322,29 @@ impl Leg {
             self.owed = Some(Occasion::Poll);
         }
         found
+    }
+
+    /// Whether even the best member has cost more in repairs than three unicasts of what it has, for
+    /// longer than one burst of loss explains. A switch that throttles multicast does that.
+    pub fn is_throttled(&self) -> bool {
+        let repairs_per_copy = self.resent / REPLICAS as u32;
+        let lacks_most = |member: &Member| {
+            member.step == Step::Receiving
+                && member.have.max(FEWEST_PIECES_JUDGED) < repairs_per_copy
+        };
+        self.is_multicast()
+            && self.resent > self.sent
+            && self.first_repair_at.is_some_and(|at| self.last_burst_at >= at + MEMBER_DEAF)
+            && !self.members.is_empty()
+            && self.members.iter().all(lacks_most)
+    }
+
+    /// Whether it went to a group before `at`, has needed repairs, and is whole at no member.
+    pub fn is_ailing_since(&self, at: Time) -> bool {
+        self.is_multicast()
+            && self.opened_at < at
+            && self.resent > 0
+            && self.members.iter().all(|member| member.step == Step::Receiving)
     }
 
     /// Finds the members to do without. Returns whether one has fallen silent.

@@ -66,6 +66,26 @@ fn a_writer_turns_to_unicast_while_multicast_loses_large_packets() {
     });
 }
 
+/// From under a hundredth of the load to a quarter of it.
+#[test]
+fn a_writer_turns_to_unicast_while_multicast_is_throttled() {
+    for_each_seed(|| {
+        for quota in [2, 15, 60] {
+            let mut world = World::new(Setup { chunks_per_s: 5.0, ..Setup::idle(8) });
+            world.run(ms(1000));
+            world.servers.iter_mut().for_each(|server| server.multicast_quota = quota);
+            for _ in 0..40 {
+                world.run(ms(250));
+                assert!(world.longest_open() < ms(2000), "a write is late at a quota of {quota}");
+            }
+            world.servers.iter_mut().for_each(|server| server.multicast_quota = usize::MAX);
+            world.run(ms(10_000));
+            assert!(multicast_share(&mut world, 2000) > 0.99);
+            world.finish();
+        }
+    });
+}
+
 /// Three servers of eight have too small an MTU for 20 s, at 40% or 48% of the writer's bound.
 fn route_around_deaf_servers(transport: Transport) {
     let setup = Setup { chunks_per_s: 5.0, ..Setup::idle(8) }.by(transport);

@@ -38,8 +38,20 @@ pub struct Server {
     pub kept: u64,
     /// Pieces of over this many bytes are lost on the way to it: by multicast, and by unicast.
     pub largest_piece: (usize, usize),
+    /// Storm control: only so many multicast pieces reach it in each tenth of a second.
+    pub multicast_quota: usize,
+    /// The present tenth, and the pieces that have come in it.
+    multicast_seen: (u64, usize),
     life: u32,
     disk_free_at: Time,
+}
+
+impl Server {
+    fn passes_storm_control(&mut self, now: Time) -> bool {
+        let (tenth, (last, seen)) = (now.0 / 100_000_000, self.multicast_seen);
+        self.multicast_seen = (tenth, if tenth == last { seen + 1 } else { 1 });
+        self.multicast_seen.1 <= self.multicast_quota
+    }
 }
 
 #[derive(Default)]
@@ -183,6 +195,8 @@ impl World {
             log_from,
             kept: 0,
             largest_piece: (usize::MAX, usize::MAX),
+            multicast_quota: usize::MAX,
+            multicast_seen: (0, 0),
             life: 0,
             disk_free_at,
         });
@@ -421,7 +435,9 @@ impl World {
                         let largest = if is_multicast { by_group } else { direct };
                         let pieces = pieces.take(delivery.packets.len());
                         for data in pieces.filter(|data| data.payload.len() <= largest) {
-                            server.receiver.on_data(now, from, data);
+                            if !is_multicast || server.passes_storm_control(now) {
+                                server.receiver.on_data(now, from, data);
+                            }
                         }
                     }
                 }
