@@ -5,7 +5,7 @@ use raft::eraftpb::MessageType;
 
 use super::engine::{Echo, raft_message};
 use super::recovery::Standing;
-use super::{Contact, Replica};
+use super::{Contact, Kept, Replica};
 use crate::Output;
 use crate::log::LogId;
 use crate::message::{Body, Boot, PeerMessage};
@@ -97,8 +97,8 @@ impl Replica {
                 self.on_leader_heard(from);
             }
             Body::Heartbeat { round, commit, to_boot, in_touch_ns } => {
-                let (now, patience) = (self.now(), self.timing.patience);
-                self.kept.take_if(|(_, asked_at)| now - *asked_at >= patience);
+                let now = self.now();
+                self.kept.take_if(|kept| kept.on_heartbeat(now, &self.timing));
                 let mut beat = raft_message(MessageType::MsgHeartbeat, from.seat, from.term);
                 if to_boot == Some(self.boot) && commit <= self.last_index() {
                     beat.commit = commit;
@@ -114,7 +114,7 @@ impl Replica {
             Body::Resigned if current && self.leader_seat() == Some(from.seat) => {
                 self.on_leader_gone(from.seat);
             }
-            Body::Keep { after } if current => self.kept = Some((after, self.now())),
+            Body::Keep { after } if current => self.kept = Some(Kept::new(self.now(), after)),
             Body::StandNow if current => self.on_stand_now(from),
             Body::AskVote { kind, last, commit } => self.on_ask_vote(from, kind, last, commit),
             Body::Vote { pre, granted, commit } => self.on_vote(from, pre, granted, commit),

@@ -227,7 +227,7 @@ impl Replica {
             joint: self.incoming_seats().map(Joint::new),
         });
         tracing::info!(seat = self.me.0, term = self.raft.term, leads = term.is_some(), "new role");
-        let stored = self.kept.map_or(0, |(after, _)| after).max(self.log().base().index);
+        let stored = self.kept.map_or(0, |kept| kept.after).max(self.log().base().index);
         match &mut self.leading {
             Some(leading) => {
                 leading.track(&self.seats, self.me, now, stored);
@@ -472,8 +472,8 @@ impl Replica {
     fn ask_to_keep_log(&mut self) {
         let is_far = |index: &u64| self.log().bytes_after(*index) > self.config.retain_bytes / 2;
         let Some(after) = self.oldest_index_stored().filter(is_far) else { return };
-        let live = self.seats.voters.keys().copied().filter(|seat| self.hears(*seat));
-        for seat in live.collect::<Vec<_>>() {
+        let others = self.seats.voters.keys().copied().filter(|seat| *seat != self.me);
+        for seat in others.collect::<Vec<_>>() {
             self.send(seat, Body::Keep { after });
         }
     }

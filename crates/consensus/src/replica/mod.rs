@@ -8,6 +8,7 @@ mod recovery;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use chunkcast_disk::Disk;
 use chunkcast_wire::plant::{Flaw, planted};
@@ -57,12 +58,32 @@ pub struct Replica {
     /// The last entry that the caller took.
     taken: Position,
     checkpoint: u64,
-    /// The index after which some seat needs the log, and when a leader last said so. Any voter may
-    /// lead next, so each keeps it.
-    kept: Option<(u64, Time)>,
+    kept: Option<Kept>,
     has_room: bool,
     outputs: VecDeque<Output>,
     stopped: bool,
+}
+
+/// The log that some seat still needs. Any voter may lead next, so each keeps it.
+#[derive(Clone, Copy)]
+struct Kept {
+    after: u64,
+    /// How long heartbeats have come with no request to keep it. Time out of touch does not count.
+    unasked_for: Duration,
+    counted_at: Time,
+}
+
+impl Kept {
+    fn new(now: Time, after: u64) -> Kept {
+        Kept { after, unasked_for: Duration::ZERO, counted_at: now }
+    }
+
+    /// Returns whether the leader has stopped asking for it.
+    fn on_heartbeat(&mut self, now: Time, timing: &Timing) -> bool {
+        self.unasked_for += (now - self.counted_at).min(timing.heartbeat);
+        self.counted_at = now;
+        self.unasked_for >= timing.patience
+    }
 }
 
 /// A seat that has been heard from, whether or not it is among the seats known here.
@@ -130,7 +151,7 @@ impl Replica {
             reads: Reads::default(),
             writes: Writes::new(on_disk),
             checkpoint: taken.index,
-            kept: Some((0, now)),
+            kept: Some(Kept::new(now, 0)),
             has_room: true,
             taken,
             outputs: VecDeque::new(),
@@ -278,8 +299,9 @@ impl Replica {
     }
 
     fn trim(&mut self) {
-        self.kept = self.oldest_index_stored().map(|index| (index, self.now())).or(self.kept);
-        let kept = self.kept.map_or(u64::MAX, |(after, _)| after);
+        self.kept =
+            self.oldest_index_stored().map(|index| Kept::new(self.now(), index)).or(self.kept);
+        let kept = self.kept.map_or(u64::MAX, |kept| kept.after);
         let log = self.log();
         let wanted = log.reach_back(self.checkpoint, self.config.retain_bytes);
         let wanted = wanted.min(self.oldest_index_needed());
