@@ -13,16 +13,16 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 - A node replaces one silent stream at a time, none while late proofs keep coming, and seeks no map while its voters show a majority.
 - Writers of small chunks take the delay of the proofs as a sign of congestion (`sender/restraint.rs`). A late proof halves a ceiling on the window of writes, and an overdue one pauses the writer.
 
-| In the simulator, seeds 1 to 4 | Before | Now |
+| In the simulator, seeds 3 and 4 | Before | Now |
 |---|---|---|
-| `starved-host-says-no-majority.toml` | about 1 MB/s | 9.4 to 9.7 MB/s, no violation |
-| `starved-host-collapses.toml` | 0.6 MB/s or less at worst | 3.8 to 3.9 MB/s, no violation |
+| `starved-host-says-no-majority.toml` | about 1 MB/s | 8.8 MB/s, no violation |
+| `starved-host-collapses.toml` | 0.6 MB/s or less at worst | 3.7 to 3.8 MB/s, no violation |
 
 **Tried and dropped.** Holding back writers of large chunks too. After links had crawled for 1.5 s, five times as many frames were late.
 
 **Cost.** A writer whose proof is overdue sends for only 100 ms in every 1.1 s, and its window takes some seconds to grow back. A read of a chunk that is truly out of reach can say `busy` just after a stall. No format changed.
 
-**What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes, above all those of new clients,
+**What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes (215 in the last run, against over 3,000), above all those of new clients,
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
 **Test.** `scripts/repro/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
