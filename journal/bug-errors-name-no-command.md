@@ -19,3 +19,5 @@ One more byte in a voter's status, and a new version of streams. In Rust these e
 ## Test
 
 `each_wait_for_servers_names_the_command_that_ends_it`, and new demands in `restored_voters_are_noticed_and_recover_brings_every_chunk_back` and `old_voters_that_were_only_cut_off_are_shut_out`. The last again gives the refusal 2 s.
+
+Reviewed independently: that bound is real, since at its deadline a client that has seen the successor's majority says `unavailable`, and the test demands `no-majority`.

@@ -19,3 +19,6 @@ None.
 ## Test
 
 Both were seen to fail with their fixes taken out.
+
+Reviewed independently: `is_caught_in` is stricter than both of its earlier forms, since each of four seeds must be clean without the flaw and catch it with it.
+The checker's rules for a starved write and for room only add a violation and take excuses away.
