@@ -180,6 +180,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [The checker knew of no roll call](bug-checker-knew-of-no-roll-call.md)
 - [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast (partly open)](bug-crawling-links-pass-for-deafness.md)
+- [Voters of two histories passed for a majority, and `status` said `busy` for good](bug-diverged-voters-pass-for-a-majority.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [One server's key could give a reader false bytes (open for copies that are older than receipts)](bug-false-record-for-a-reader.md)
 - [A foreign server that lacked a disk called that disk's IDs free](bug-foreign-server-lacks-a-disk.md)

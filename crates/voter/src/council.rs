@@ -30,7 +30,8 @@ pub(crate) enum Council {
     /// Answered by `Echo` on the same stream, to tell a quiet stream from a stuck one.
     Probe(Count),
     Echo {
-        /// The oldest log for which the sender may vote, once it has learnt that.
+        /// The oldest log for which the sender may vote, once it has learnt that. None too if it
+        /// does not hear the prober.
         floor: Option<LogId>,
     },
     Raft(PeerMessage),

@@ -45,7 +45,7 @@ impl Replica {
                 self.on_diverged(sender.seat)
             }
             (Body::Diverged { .. }, _) => {}
-            _ if self.contacts[&sender.seat].has_diverged => {
+            _ if self.has_diverged(sender.seat) => {
                 self.send(sender.seat, Body::Diverged { to_boot: sender.boot });
             }
             // A joiner, or a very old disk, may know of no present voter but this one.
@@ -69,6 +69,11 @@ impl Replica {
             Contact { server, boot: sender.boot, epoch: self.epochs, has_diverged: false };
         self.contacts.insert(sender.seat, contact);
         self.forget_progress(sender.seat);
+    }
+
+    /// Whether the seat has commits that this voter lacks, or the reverse, and so is not heard.
+    pub fn has_diverged(&self, seat: SeatId) -> bool {
+        self.contacts.get(&seat).is_some_and(|contact| contact.has_diverged)
     }
 
     /// The seat is heard no more, so the side that has a majority goes on, and replaces the other.

@@ -300,12 +300,18 @@ impl VoterCore {
                 }
             }
             Council::Probe(_) => {
-                net.send(stream, Council::Echo { floor: self.replica.floor() }.message());
+                let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));
+                net.send(stream, Council::Echo { floor }.message());
             }
             // The replica checks the seat itself, and tells a removed one that it was.
-            Council::Raft(message) => self.replica.on_message(now, from, message),
+            Council::Raft(message) => {
+                self.unheard.remove(&from);
+                self.replica.on_message(now, from, message);
+            }
             // Old disks can elect a second leader for a term, and Raft cannot tell the two apart.
-            Council::RaftInDoubt(_, Some(at), _) if self.machine.ledger.has_diverged_from(at) => {}
+            Council::RaftInDoubt(_, Some(at), _) if self.machine.ledger.has_diverged_from(at) => {
+                self.unheard.insert(from);
+            }
             Council::RaftInDoubt(doubts, _, message) => {
                 self.doubts.add(doubts);
                 self.on_council(now, stream, from, Council::Raft(message), net);

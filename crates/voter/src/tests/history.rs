@@ -327,6 +327,51 @@ fn voters_that_get_their_folders_back_after_a_restore_deny_no_chunk() {
     }
 }
 
+/// With a third, neither history can have a leader. Clients must not be told that one is on its way.
+#[test]
+fn voters_that_have_other_commits_make_no_majority() {
+    let mut cluster = Cluster::start_with(9, 60, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2, 3, 4]);
+    (0..20).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+    let newer = back_up(&cluster, &[0, 1, 2]);
+    restore(&mut cluster, backup);
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+    for number in 50..150 {
+        cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+        cluster.run(SECOND / 100);
+    }
+    restore(&mut cluster, newer);
+    assert_no_majority(&mut cluster);
+}
+
+/// The two that were only paused do not hear the trusted ones at all, so no leader finds it out.
+#[test]
+fn voters_that_do_not_hear_a_wrongly_trusted_log_make_no_majority_with_it() {
+    let mut cluster = Cluster::start_with(9, 61, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2]);
+    (0..20).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+    cluster.run(SECOND);
+    let newer = back_up(&cluster, &[2]);
+    cluster.paused.extend([3, 4]);
+    restore(&mut cluster, backup);
+    (0..3).for_each(|voter| cluster.restart_voter(voter, true));
+    cluster.run(SECOND * 5);
+    restore(&mut cluster, newer);
+    [3, 4].into_iter().for_each(|voter| cluster.restart_voter(voter, false));
+    cluster.paused.clear();
+    assert_no_majority(&mut cluster);
+}
+
+fn assert_no_majority(cluster: &mut Cluster) {
+    cluster.run(SECOND * 10);
+    for voter in 0..5 {
+        let proven_at = cluster.voters[&voter].core.majority_proven_at(cluster.now);
+        assert!(proven_at.is_none_or(|at| cluster.now - at > SECOND * 2), "voter {voter}");
+    }
+}
+
 #[test]
 fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
     let mut cluster = Cluster::start_with(10, 4, HOUR);
