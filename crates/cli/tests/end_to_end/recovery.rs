@@ -783,3 +783,31 @@ fn random_schedules_of_recoveries_never_deny_or_change_a_chunk() {
     let (first, end) = seeds.split_once("..").expect("a range, like 10..50");
     (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| Schedule::run(seed, 6));
 }
+
+/// The three have retired a run, and have more copies to note than their journals have room for.
+#[test]
+fn three_full_disks_do_not_hold_up_a_recovery() {
+    let site = Site::new();
+    let lab = &site.lab;
+    site.start(0..9);
+    let folder = lab.dir().join("many");
+    fs::create_dir(&folder).unwrap();
+    (0..6000).for_each(|n| fs::write(folder.join(n.to_string()), b"frame").unwrap());
+    lab.run("put many many").ok();
+    (0..60).for_each(|n| drop(lab.put(&format!("older/{n}"), b"retired")));
+    lab.run("retire older --yes").ok();
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
+
+    lab.run(&format!("dev fault . power_loss {}", names(0..9))).ok();
+    (0..5).for_each(|n| {
+        fs::remove_dir_all(lab.dir().join(format!("server-{n}/data/voter"))).unwrap()
+    });
+    lab.run(&format!("dev fault . disk_full {}", names(6..9))).ok();
+    site.start(0..9);
+    let mut recover = lab.command("recover --yes").stderr(Stdio::null()).spawn().unwrap();
+    eventually("recover ends", || recover.try_wait().unwrap().is_some());
+    assert!(recover.wait().unwrap().success());
+    assert_eq!(lab.run("ls many/").ok().text().lines().count(), 6000);
+    (0..CHUNKS).for_each(|n| lab.assert_holds(&format!("run/{n:02}"), &frame(n, SIZE)));
+    lab.put("new/0", b"writes are back");
+}

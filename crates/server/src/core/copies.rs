@@ -35,6 +35,9 @@ const MAX_DAMAGED_REMEMBERED: usize = 2048;
 /// Word of a replaced copy is ignored while this many copies are in progress, so that it never
 /// crowds out writes. A later walk over the disk frees that copy.
 const MAX_COPIES_TO_RELEASE: usize = 4096;
+/// Beyond this a reported copy whose new note the disk refuses is forgotten. Its old note still says
+/// that it is committed.
+const MAX_REFUSED_NOTES: usize = 2048;
 /// Further writes of one chunk are refused as busy while this many wait for a job on it. If the bytes
 /// are wrong, each is checked in turn.
 const MAX_DEFERRED_WRITES: usize = 16;
@@ -90,6 +93,8 @@ struct Copy {
     /// Whether the last check found no such copy on any disk.
     is_absent: bool,
     inherited: Option<Inherited>,
+    /// Whether the log has settled it, and the disk has refused to record that.
+    was_refused: bool,
     /// Came while a job was open. Each source of wants but the writers bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -233,7 +238,7 @@ impl Copies {
                 Phase::Unnoted { .. },
                 want @ (Want::Keep { .. } | Want::Reclaim | Want::Report(_)),
             )
-            | (Phase::Unfreed, want @ Want::Keep { .. }) => {
+            | (Phase::Unfreed, want @ (Want::Keep { .. } | Want::Report(_))) => {
                 self.check_again(chunk, want, jobs);
             }
             (
@@ -306,6 +311,7 @@ impl Copies {
                 suspects,
                 is_absent: false,
                 inherited,
+                was_refused: false,
                 deferred: VecDeque::new(),
             },
         );
@@ -370,9 +376,15 @@ impl Copies {
             }
             (Phase::Noting { record, verdict }, Err(_)) => {
                 self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::NoSpace));
-                Some(Phase::Unnoted { record: record.clone(), verdict: *verdict })
+                copy.was_refused = true;
+                let is_marked = matches!(copy.inherited, Some(Inherited::Marked(_)));
+                (!is_marked || self.table.len() < MAX_REFUSED_NOTES)
+                    .then(|| Phase::Unnoted { record: record.clone(), verdict: *verdict })
             }
-            (Phase::Freeing, Err(Failure::Full)) => Some(Phase::Unfreed),
+            (Phase::Freeing, Err(Failure::Full)) => {
+                copy.was_refused = true;
+                Some(Phase::Unfreed)
+            }
             // A failed disk cannot record the end of a lapse either, so the next start claims again.
             _ => None,
         };

@@ -151,7 +151,10 @@ impl Patrol {
     /// The errand and number of the walk, if it has just ended.
     pub fn take_finished(&mut self, now: Time, copies: &Copies) -> Option<(Errand, u64)> {
         let walk = self.walk.as_mut()?;
-        walk.open.retain(|chunk| copies.in_progress(chunk));
+        walk.open.retain(|chunk| match walk.errand {
+            Errand::Report { .. } => copies.holds_up_report(chunk),
+            _ => copies.in_progress(chunk),
+        });
         let walk = self
             .walk
             .take_if(|walk| walk.listed_all && walk.page.is_empty() && walk.open.is_empty())?;

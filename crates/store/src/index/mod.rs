@@ -85,6 +85,8 @@ struct State {
     /// On its way to the table.
     frozen: Option<Arc<Checkpoint>>,
     usages: Usages,
+    /// The retired runs that are not forgotten yet, and may be from before this incarnation.
+    outdated: BTreeSet<Run>,
     /// Changes since the table's checkpoint, and how many of them are frozen.
     backlog: usize,
     frozen_backlog: usize,
@@ -317,6 +319,18 @@ impl Index {
         is_clearing || !state.usages.sweeps.is_empty() || !state.usages.swept.is_empty()
     }
 
+    /// Takes the present retirements for an earlier log's, whose names may be free again.
+    pub fn outdate_retirements(&self) {
+        let State { frozen, usages, outdated, .. } = &mut *lock(&self.state);
+        let clearing = frozen.iter().flat_map(|it| &it.cleared);
+        *outdated = clearing.chain(usages.sweeps.keys()).chain(&usages.swept).cloned().collect();
+    }
+
+    pub fn has_outdated_retirement_of(&self, id: &ChunkId) -> bool {
+        let outdated = &lock(&self.state).outdated;
+        ancestors(id.as_str()).any(|directory| outdated.contains(directory))
+    }
+
     /// A retired run that may still have copies.
     pub fn next_sweep(&self) -> Option<(Run, Sweep)> {
         let state = lock(&self.state);
@@ -382,7 +396,9 @@ impl Index {
         let ranges = |run| [COPY, RECEIPT, UNDECIDED].map(|kind| rows::run_range(kind, run));
         let cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
         self.table.clear_and_commit(&cleared, checkpoint.changes())?;
-        let mut state = lock(&self.state);
+        let state = &mut *lock(&self.state);
+        let Usages { sweeps, swept, .. } = &state.usages;
+        state.outdated.retain(|run| sweeps.contains_key(run) || swept.contains(run));
         state.frozen = None;
         state.backlog -= state.frozen_backlog;
         Ok(())

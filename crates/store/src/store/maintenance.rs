@@ -73,7 +73,10 @@ impl Store {
         while self.index.has_retirements() {
             self.recycle_dead_segments(compactor)?;
             let all_swept = !self.sweep_retired_run()?;
-            self.checkpoint(all_swept)?;
+            match self.checkpoint(all_swept) {
+                Err(Failure::Full) if !all_swept => {}
+                result => drop(result?),
+            }
             job.advance();
         }
         Ok(())

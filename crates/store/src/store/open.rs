@@ -94,6 +94,7 @@ impl Store {
         let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
         let checkpointed = index.occupancies();
         index.replay(&tail)?;
+        index.outdate_retirements();
         let unused_file = index.head().unused_file;
         let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused_file)?;
         segments.set_index_bytes(index.table_bytes());

@@ -273,3 +273,39 @@ fn a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks() {
     disk.set_full(true);
     (0..300).for_each(|n| assert_eq!(one(&store, retire(&format!("run{n}"))), Ok(Done::Saved)));
 }
+
+/// A full disk cannot save the checkpoint by which it forgets a name, and `recover` waits for it.
+#[test]
+fn a_full_disk_that_has_retired_a_run_takes_a_new_incarnation_and_frees_no_later_chunk() {
+    for restarts in 0..8 {
+        let disk = SimDisk::new(0);
+        let restart_if = |store, wanted: bool| match wanted {
+            true => {
+                disk.power_loss();
+                open(&disk).0
+            }
+            false => store,
+        };
+        let second = |session| Job::SaveIdentity(Identity { incarnation: 2, ..identity(session) });
+        let (store, _) = open(&disk);
+        one(&store, Job::SaveIdentity(identity(1))).unwrap();
+        let [old, new, kept] = ["scan/old", "scan/new", "kept/0"].map(|id| Frame::named(id, 1000));
+        [&old, &kept].into_iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+        one(&store, retire("scan")).unwrap();
+        disk.set_full(true);
+
+        let store = restart_if(store, restarts & 1 > 0);
+        assert_eq!(one(&store, second(2)), Ok(Done::Saved), "restarts {restarts:b}");
+        assert_eq!((old.read(&store), kept.read(&store)), (Err(Failure::Missing), Ok(false)));
+        assert_eq!(one(&store, new.keep()), Err(Failure::Full));
+
+        let store = restart_if(store, restarts & 2 > 0);
+        one(&store, second(3)).unwrap();
+        disk.set_full(false);
+        one(&store, new.keep()).unwrap();
+        let store = restart_if(store, restarts & 4 > 0);
+        one(&store, second(4)).unwrap();
+        one(&store, Job::Measure).unwrap();
+        assert_eq!((old.read(&store), new.read(&store)), (Err(Failure::Missing), Ok(false)));
+    }
+}

@@ -2,7 +2,7 @@
 
 use chunkcast_wire::{Chunk, Placement};
 
-use super::{Copies, Phase, Want};
+use super::{Copies, MAX_COPIES_TO_RELEASE, Phase, Want};
 use crate::core::jobs::Jobs;
 
 #[derive(Clone, Copy)]
@@ -40,7 +40,16 @@ impl Copies {
 
     /// Whether the log has yet to settle a copy from before the recovery.
     pub fn has_unsettled_inherited(&self) -> bool {
-        self.table.iter().any(|(chunk, copy)| copy.inherited.is_some() && self.in_progress(chunk))
+        let mut inherited = self.table.iter().filter(|(_, copy)| copy.inherited.is_some());
+        inherited.any(|(chunk, _)| self.holds_up_report(chunk))
+    }
+
+    /// All writes wait for the report, so it does not wait for a full disk to record what the log
+    /// has decided. Only too many refused releases stop it, since those may not be forgotten.
+    pub fn holds_up_report(&self, chunk: &Chunk) -> bool {
+        let waits_for_room = |copy: &super::Copy| copy.was_refused && copy.deferred.is_empty();
+        let has_room = self.table.len() < MAX_COPIES_TO_RELEASE;
+        self.in_progress(chunk) && !(has_room && waits_for_room(&self.table[chunk]))
     }
 
     /// For a copy that is about to be checked.

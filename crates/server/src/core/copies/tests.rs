@@ -197,3 +197,52 @@ fn a_copy_is_not_freed_on_older_evidence_than_its_own_note() {
         assert_eq!(bench.copies.unexplained, u64::from(!freed));
     }
 }
+
+impl Bench {
+    /// Reports a marked copy from a disk that refuses to record the outcome.
+    fn report_from_a_full_disk(&mut self, index: usize, outcome: Outcome) {
+        self.copies.want(chunk(index), Want::Report(placement()), &mut self.jobs);
+        self.copies.on_done(chunk(index), 0, Ok(Done::Saved), &mut self.jobs);
+        let (number, _) = self.claim().unwrap();
+        assert!(self.copies.holds_up_report(&chunk(index)));
+        self.outcome(number, outcome);
+        if let Outcome::Surplus { .. } = outcome {
+            self.copies.on_done(chunk(index), 0, Ok(Done::Listed(Vec::new())), &mut self.jobs);
+        }
+        self.copies.on_done(chunk(index), 0, Err(Failure::Full), &mut self.jobs);
+        self.jobs.drain_new().for_each(drop);
+    }
+}
+
+#[test]
+fn a_report_does_not_wait_while_a_refused_note_or_release_is_tried_again() {
+    let held = Outcome::Holder { placement: placement(), whole: true, existing: true };
+    for outcome in [held, Outcome::Surplus { placement: placement() }] {
+        let mut bench = Bench::default();
+        bench.copies.begin_report(&mut bench.jobs);
+        bench.report_from_a_full_disk(1, outcome);
+        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
+        assert!(!bench.copies.has_unsettled_inherited(), "{outcome:?}");
+
+        // The next successor must hear of the copy all the same.
+        bench.copies.want(chunk(1), Want::Report(placement()), &mut bench.jobs);
+        assert!(bench.copies.has_unsettled_inherited());
+        bench.finish(Err(Failure::Full));
+        assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Verify(_)));
+        assert!(bench.claim().is_some() && bench.copies.has_unsettled_inherited());
+    }
+}
+
+#[test]
+fn a_full_disk_is_reported_in_bounded_memory() {
+    let mut bench = Bench::default();
+    let held = Outcome::Holder { placement: placement(), whole: true, existing: true };
+    (0..3 * MAX_REFUSED_NOTES).for_each(|index| bench.report_from_a_full_disk(index, held));
+    assert_eq!(bench.copies.len(), MAX_REFUSED_NOTES);
+    let surplus = Outcome::Surplus { placement: placement() };
+    let waits = (100_000..100_000 + MAX_COPIES_TO_RELEASE).any(|index| {
+        bench.report_from_a_full_disk(index, surplus);
+        bench.copies.holds_up_report(&chunk(index))
+    });
+    assert!(waits, "the walk goes on however many releases are refused");
+}
