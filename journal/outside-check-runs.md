@@ -56,6 +56,45 @@ Every scenario was staged, and none had wrong bytes, a second content, not-found
 - **The tests that they came with** are all in the repository by name, but for the two of bug 31, which tests that count reads replace. Those two passed unchanged on 2149260.
   The two of bug 78 and the one of bug 80 are expected to fail.
 
+## On 73309cf
+
+| Run | Seed | Scenarios | The machine's load, on 32 cores |
+|---|---|---|---|
+| 8 | 301 | the 23 that the check had at fcecef5, with the judge of that time | 40 to 95 |
+| 9 | 301 | the 12 from `doomed-holders` to `multicast`, and nine of the ten newest; not `recover-with-full-disks` | 20 to 250 |
+
+Each had 8 cores, which it shared with builds and with the trials below. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk.
+
+| Promise | Run 8 | Run 9 | Where, and why |
+|---|---|---|---|
+| B5 | **412** | held | `starved`: reads are `unavailable` (bug 77) |
+| B8 | **1,006** | held | `slow-voters`: `no-majority` (bug 76) |
+| B10 | **14** | held | `partitions`, `one-old-voter`: chunks that were committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md) |
+| B11 | **3,351** | held | `starved`: `no-majority`, and one `unavailable` (bug 77) |
+| D6, D15 | held | **2, 89** | `second-init`, while the load was near 200: late answers, all in the two processes that make a client for each call. Most likely they lacked a processor; that is not proved |
+| B1 to B4, B6, B7, B9, B14 to B16, B18, B19, D2 to D5, D7 to D10, D12 to D14, D18, D19 | held | held | B15: 544,369 and 293,002 chunks were read back. B18 only in part |
+| B12, B13, B17, D11, D16, D20, D22 to D25 | held | not checked | D23 to D25 only in part |
+| D17, D21, D26 | not checked | held | D21: 20,000 replays at most after a power cut changed no count, and a flooded server stayed under 100 MB. No flaw was planted to show that these two rules can fail |
+| D1 | no breach | no breach | as above |
+
+The 78 scripts that the known bugs came with, unchanged: 73 said `ok:`, those of bugs 73, 76, 77 and 78 said `BUG:`, and `recover-fails-with-many-server-names` said `setup:`, all as before.
+The judge caught all 49 lies of `--spoil`.
+
+**Trials of the ten newest scenarios**, on 73309cf unless it says otherwise:
+
+| Scenario | Seed | Outcome |
+|---|---|---|
+| `recover-with-full-disks` | 1 | **`recover` did not end** ([a new bug](bug-full-disk-after-a-retirement-holds-up-recover.md)), and 3 calls ended late (D15). It did not end with half of the fix either, nor in two shorter trials |
+| The same, with the fix, in a debug build | 1, 301 | `recover` ended all four times. **16 and 15 calls ended late** (D15), in the processes and at the load of run 9's |
+| `slow-fsyncs`, first form | 1 | **A write was still `busy` after 60 s.** The load began two runs every 8 s, and each takes two fsyncs, so the disk was past its capacity. Over 170 s, about one write in eight ended. Four breaches of B5 were the scenario's own fault |
+| The same with one run, and the same limit | 2 | Held |
+| `logs-put-back-beside-the-stale` | 1 | Not staged, since its cut was too short |
+| The same | 2 | **3 `busy`** (B8). Frames took over 2 s before the first fault, on cores that a build and the 78 scripts shared |
+| The other seven | 1 | Held |
+
+After run 9, `strangers` got a fifth flood, and now measures growth from the second, because the first does not fill the room for unfinished handshakes.
+That form held with seed 301. `second-init` was run once more with that seed, to see whether the late answers come back, and held; that does not undo run 9.
+
 ## Trials while the new scenarios were written
 
 All had seed 1, on 5 cores that two runs often shared, so their breaches of limits on time say little.
@@ -65,8 +104,6 @@ All had seed 1, on 5 cores that two runs often shared, so their breaches of limi
 - **c3c6a6f:** a shut successor in a minority confirmed placements (D4), which 60ad6f8 mended, and said `busy` (B9, D6). Six calls ended late (D15), and five writes were refused without cause (B8, B11).
   `multicast` (B7, B9, D4) and `exports` (B5) failed by faults of their own: `dev exec` gives all clients one place, so none can be cut off, and followers saw a run that the record had no puts for.
 - **ccc0354:** `multicast`, `exports` and `several-disks` held, and the judge caught all 49 lies of `--spoil`.
-
-No scenario yet has `--trust-disk`, `recover --lost`, or a client in a minority under real multicast.
 
 ## Simulator seeds
 
