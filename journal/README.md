@@ -204,7 +204,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
-- [One completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
+- [Partly open: one completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
+- [A report from a full disk could forget a committed copy, or undo a retirement](bug-report-from-a-full-disk-forgets-too-much.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
 - [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)

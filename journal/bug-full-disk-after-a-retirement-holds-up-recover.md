@@ -20,16 +20,21 @@ The new incarnation needs only that the retired copies are gone. The index remem
 The first chunk under such a name makes the store forget them, or is refused for want of room.
 
 A report no longer waits for a note or a release that the disk has refused. A copy whose release was refused is offered to the next successor too.
-At most 2,048 refused notes of reported copies are kept in memory; there was no bound.
+At most 2,048 refused notes and releases of reported copies are kept in memory; there was no bound. If any were forgotten, the server claims everything again once the disk has taken the others.
 
-A full disk still holds up the log if it has thousands of copies that the successor releases, or a retired run whose copies it has no pages left to free. Make room on it, or name it in `--lost`.
+The first form of this fix had [two bugs of its own](bug-report-from-a-full-disk-forgets-too-much.md), and still let thousands of refused releases hold up the log.
+
+## Still open
+
+A full disk holds up the log if a retired run has copies in segments that it shares with other runs, and the journal has no pages left to free them one by one. Make room on it.
+`a_full_disk_that_cannot_free_a_retired_run_takes_a_new_incarnation` shows this, and is expected to fail. No fix was tried. Such copies would have to be hidden from every read, list and report until they are freed.
 
 ## Cost
 
-No format changed. A copy whose note was forgotten keeps its old one, so in a minority its holder gives an old placement, marked unconfirmed. If such a server restarts before it has room, the copies whose release
-was refused stay until it next claims everything. After a restart, a late write into a run that was just retired waits for a checkpoint, once. None of this was measured.
+No format changed. A copy whose note was forgotten keeps its old one, so in a minority its holder gives an old placement, marked unconfirmed. If such a server restarts before it has room, those notes, and the copies whose release
+was refused, stay until it next claims everything. After a restart, a late write into a run that was just retired waits for a checkpoint, once. None of this was measured.
 
 ## Test
 
-`a_full_disk_that_has_retired_a_run_takes_a_new_incarnation_and_frees_no_later_chunk`, `a_report_does_not_wait_while_a_refused_note_or_release_is_tried_again`, `a_full_disk_is_reported_in_bounded_memory`,
+`a_full_disk_that_has_retired_a_run_takes_a_new_incarnation_and_frees_no_later_chunk`, `a_report_does_not_wait_while_a_refused_note_or_release_is_tried_again`, `a_full_disk_is_reported_in_bounded_memory_and_claimed_again_once_it_has_room`,
 and on real processes `three_full_disks_do_not_hold_up_a_recovery`. That one passed with the first fix alone, when the scenario still failed.

@@ -35,9 +35,9 @@ const MAX_DAMAGED_REMEMBERED: usize = 2048;
 /// Word of a replaced copy is ignored while this many copies are in progress, so that it never
 /// crowds out writes. A later walk over the disk frees that copy.
 const MAX_COPIES_TO_RELEASE: usize = 4096;
-/// Beyond this a reported copy whose new note the disk refuses is forgotten. Its old note still says
-/// that it is committed.
-const MAX_REFUSED_NOTES: usize = 2048;
+/// Beyond this a reported copy is forgotten if the disk refuses its new note or its release. Its old
+/// note still says that it is committed, so a later walk finds it.
+const MAX_REFUSALS: usize = 2048;
 /// Further writes of one chunk are refused as busy while this many wait for a job on it. If the bytes
 /// are wrong, each is checked in turn.
 const MAX_DEFERRED_WRITES: usize = 16;
@@ -56,7 +56,11 @@ pub enum Want {
     /// Verify the copy on the disk and claim it.
     Reclaim,
     /// The same for a copy from before a recovery, which is marked committed with this placement.
-    Report(Placement),
+    Report {
+        placement: Placement,
+        /// Otherwise only memory has the mark.
+        is_noted: bool,
+    },
     /// Verify the copy on the disk, and tell the log only if it is bad.
     Inspect,
     /// An admin has retired its run, and the signature is verified.
@@ -80,6 +84,8 @@ pub struct Copies {
     pub may_discard: bool,
     /// Whether a successor log has yet to hear of every copy.
     is_reporting: bool,
+    /// Whether some refused note or release is left to a later walk.
+    has_forgotten: bool,
     writers_waiting: usize,
 }
 
@@ -95,6 +101,10 @@ struct Copy {
     inherited: Option<Inherited>,
     /// Whether the log has settled it, and the disk has refused to record that.
     was_refused: bool,
+    /// Whether a report has found its note on the disk.
+    is_noted: bool,
+    /// An admin has retired it, so its mark no longer protects it.
+    is_discarded: bool,
     /// Came while a job was open. Each source of wants but the writers bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -209,6 +219,7 @@ impl Copies {
 
     pub fn want(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let Some(copy) = self.table.get_mut(&chunk) else { return self.check(chunk, want, jobs) };
+        copy.is_discarded |= matches!(want, Want::Discard);
         match (&copy.phase, want) {
             (_, Want::Keep { ticket: Some(ticket), .. })
                 if copy.deferred.len() >= MAX_DEFERRED_WRITES
@@ -216,7 +227,7 @@ impl Copies {
             {
                 self.reports.push((ticket, Stage::Failed(Refusal::Busy)));
             }
-            (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report(placement)) => {
+            (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report { placement, .. }) => {
                 copy.inherited = Some(Inherited::Marked(placement));
                 copy.claim_again(chunk, &mut self.claims);
             }
@@ -236,9 +247,9 @@ impl Copies {
             }
             (
                 Phase::Unnoted { .. },
-                want @ (Want::Keep { .. } | Want::Reclaim | Want::Report(_)),
+                want @ (Want::Keep { .. } | Want::Reclaim | Want::Report { .. }),
             )
-            | (Phase::Unfreed, want @ (Want::Keep { .. } | Want::Report(_))) => {
+            | (Phase::Unfreed, want @ (Want::Keep { .. } | Want::Report { .. })) => {
                 self.check_again(chunk, want, jobs);
             }
             (
@@ -289,11 +300,16 @@ impl Copies {
         let checking = |job| Phase::Checking { job };
         let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
         let inherited = self.inheritance(&chunk, &want);
+        let is_noted = matches!(want, Want::Report { is_noted: true, .. });
+        let is_discarded = match want {
+            Want::Report { .. } => self.table.get(&chunk).is_some_and(|copy| copy.is_discarded),
+            _ => matches!(want, Want::Discard),
+        };
         let (phase, job, ticket) = match want {
             Want::Keep { bytes, ticket, partial, .. } => {
                 (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes, partial }, ticket)
             }
-            Want::Reclaim | Want::Report(_) => {
+            Want::Reclaim | Want::Report { .. } => {
                 (checking(Check::Reclaim), Job::Verify(chunk.clone()), None)
             }
             Want::Inspect => (checking(Check::Inspect), Job::Verify(chunk.clone()), None),
@@ -312,6 +328,8 @@ impl Copies {
                 is_absent: false,
                 inherited,
                 was_refused: false,
+                is_noted,
+                is_discarded,
                 deferred: VecDeque::new(),
             },
         );
@@ -330,7 +348,9 @@ impl Copies {
             (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
                 let noted = listed.iter().find(|it| it.chunk == chunk).and_then(|it| it.noted);
-                if noted.is_some_and(|noted| held_in <= Some(noted.generation)) {
+                if !copy.is_discarded
+                    && noted.is_some_and(|noted| held_in <= Some(noted.generation))
+                {
                     // A retired copy goes when the server has the retirement and has verified it.
                     // During a report, the walk may not have reached this copy yet.
                     if !retired && (copy.inherited.is_some() || !self.is_reporting) {
@@ -376,15 +396,10 @@ impl Copies {
             }
             (Phase::Noting { record, verdict }, Err(_)) => {
                 self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::NoSpace));
-                copy.was_refused = true;
-                let is_marked = matches!(copy.inherited, Some(Inherited::Marked(_)));
-                (!is_marked || self.table.len() < MAX_REFUSED_NOTES)
-                    .then(|| Phase::Unnoted { record: record.clone(), verdict: *verdict })
+                let phase = Phase::Unnoted { record: record.clone(), verdict: *verdict };
+                self.on_refused(&mut copy, phase)
             }
-            (Phase::Freeing, Err(Failure::Full)) => {
-                copy.was_refused = true;
-                Some(Phase::Unfreed)
-            }
+            (Phase::Freeing, Err(Failure::Full)) => self.on_refused(&mut copy, Phase::Unfreed),
             // A failed disk cannot record the end of a lapse either, so the next start claims again.
             _ => None,
         };
@@ -394,6 +409,23 @@ impl Copies {
         for want in deferred {
             self.want(chunk.clone(), want, jobs);
         }
+    }
+
+    /// The phase in which the copy waits for room, unless it is left to a later walk.
+    fn on_refused(&mut self, copy: &mut Copy, phase: Phase) -> Option<Phase> {
+        copy.was_refused = true;
+        let forgets = copy.is_noted && !copy.is_discarded && self.table.len() >= MAX_REFUSALS;
+        self.has_forgotten |= forgets;
+        (!forgets).then_some(phase)
+    }
+
+    /// Whether a walk must claim the forgotten copies again, now that the disk takes changes.
+    pub fn take_forgotten(&mut self) -> bool {
+        let is_due = self.has_forgotten
+            && !self.is_reporting
+            && !self.table.values().any(|copy| copy.was_refused);
+        self.has_forgotten &= !is_due;
+        is_due
     }
 
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome, jobs: &mut Jobs) {

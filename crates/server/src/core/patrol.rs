@@ -179,7 +179,10 @@ impl Patrol {
                 Errand::Release | Errand::Reclaim { .. } | Errand::Discard => {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
-                Errand::Report { .. } => (noted.map_or(Want::Reclaim, Want::Report), u64::MAX),
+                Errand::Report { .. } => {
+                    let report = |placement| Want::Report { placement, is_noted: true };
+                    (noted.map_or(Want::Reclaim, report), u64::MAX)
+                }
             };
             self.pace.charge(now, chunk.size.max(MIN_CHARGE_BYTES), rate);
             walk.open.push(chunk.clone());

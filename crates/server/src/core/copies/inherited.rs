@@ -2,7 +2,7 @@
 
 use chunkcast_wire::{Chunk, Placement};
 
-use super::{Copies, MAX_COPIES_TO_RELEASE, Phase, Want};
+use super::{Copies, Phase, Want};
 use crate::core::jobs::Jobs;
 
 #[derive(Clone, Copy)]
@@ -30,7 +30,8 @@ impl Copies {
         }
         // The walk could pass these before their marks are in the index.
         for record in about_to_be_marked {
-            self.want(record.chunk, Want::Report(record.placement), jobs);
+            let want = Want::Report { placement: record.placement, is_noted: false };
+            self.want(record.chunk, want, jobs);
         }
     }
 
@@ -45,17 +46,16 @@ impl Copies {
     }
 
     /// All writes wait for the report, so it does not wait for a full disk to record what the log
-    /// has decided. Only too many refused releases stop it, since those may not be forgotten.
+    /// has decided.
     pub fn holds_up_report(&self, chunk: &Chunk) -> bool {
         let waits_for_room = |copy: &super::Copy| copy.was_refused && copy.deferred.is_empty();
-        let has_room = self.table.len() < MAX_COPIES_TO_RELEASE;
-        self.in_progress(chunk) && !(has_room && waits_for_room(&self.table[chunk]))
+        self.in_progress(chunk) && !waits_for_room(&self.table[chunk])
     }
 
     /// For a copy that is about to be checked.
     pub(super) fn inheritance(&self, chunk: &Chunk, want: &Want) -> Option<Inherited> {
         match want {
-            Want::Report(placement) => Some(Inherited::Marked(*placement)),
+            Want::Report { placement, .. } => Some(Inherited::Marked(*placement)),
             _ if self.table.contains_key(chunk) => self.table[chunk].inherited,
             Want::Reclaim if self.is_reporting => Some(Inherited::Unmarked),
             _ => None,

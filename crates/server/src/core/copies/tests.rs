@@ -198,10 +198,14 @@ fn a_copy_is_not_freed_on_older_evidence_than_its_own_note() {
     }
 }
 
+fn report() -> Want {
+    Want::Report { placement: placement(), is_noted: true }
+}
+
 impl Bench {
     /// Reports a marked copy from a disk that refuses to record the outcome.
     fn report_from_a_full_disk(&mut self, index: usize, outcome: Outcome) {
-        self.copies.want(chunk(index), Want::Report(placement()), &mut self.jobs);
+        self.copies.want(chunk(index), report(), &mut self.jobs);
         self.copies.on_done(chunk(index), 0, Ok(Done::Saved), &mut self.jobs);
         let (number, _) = self.claim().unwrap();
         assert!(self.copies.holds_up_report(&chunk(index)));
@@ -225,7 +229,7 @@ fn a_report_does_not_wait_while_a_refused_note_or_release_is_tried_again() {
         assert!(!bench.copies.has_unsettled_inherited(), "{outcome:?}");
 
         // The next successor must hear of the copy all the same.
-        bench.copies.want(chunk(1), Want::Report(placement()), &mut bench.jobs);
+        bench.copies.want(chunk(1), report(), &mut bench.jobs);
         assert!(bench.copies.has_unsettled_inherited());
         bench.finish(Err(Failure::Full));
         assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Verify(_)));
@@ -234,15 +238,64 @@ fn a_report_does_not_wait_while_a_refused_note_or_release_is_tried_again() {
 }
 
 #[test]
-fn a_full_disk_is_reported_in_bounded_memory() {
+fn a_full_disk_is_reported_in_bounded_memory_and_claimed_again_once_it_has_room() {
+    let held = Outcome::Holder { placement: placement(), whole: true, existing: true };
+    for outcome in [held, Outcome::Surplus { placement: placement() }] {
+        let mut bench = Bench::default();
+        bench.copies.begin_report(&mut bench.jobs);
+        for index in 0..3 * MAX_REFUSALS {
+            bench.report_from_a_full_disk(index, outcome);
+            assert!(!bench.copies.holds_up_report(&chunk(index)), "{outcome:?}");
+        }
+        assert_eq!(bench.copies.len(), MAX_REFUSALS);
+        bench.copies.end_report();
+        assert!(!bench.copies.take_forgotten());
+
+        bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
+        for index in 0..MAX_REFUSALS {
+            bench.copies.on_done(chunk(index), 0, Ok(Done::Saved), &mut bench.jobs);
+        }
+        assert!(bench.copies.take_forgotten() && !bench.copies.take_forgotten());
+    }
+}
+
+/// No walk would find it for the next successor, and no reader in a minority would be given it.
+#[test]
+fn a_committed_copy_with_no_note_on_the_disk_is_never_forgotten() {
     let mut bench = Bench::default();
     let held = Outcome::Holder { placement: placement(), whole: true, existing: true };
-    (0..3 * MAX_REFUSED_NOTES).for_each(|index| bench.report_from_a_full_disk(index, held));
-    assert_eq!(bench.copies.len(), MAX_REFUSED_NOTES);
-    let surplus = Outcome::Surplus { placement: placement() };
-    let waits = (100_000..100_000 + MAX_COPIES_TO_RELEASE).any(|index| {
-        bench.report_from_a_full_disk(index, surplus);
-        bench.copies.holds_up_report(&chunk(index))
-    });
-    assert!(waits, "the walk goes on however many releases are refused");
+    let note_is_refused = |bench: &mut Bench| {
+        bench.finish(Ok(Done::Saved));
+        let (number, _) = bench.claim().unwrap();
+        bench.outcome(number, held);
+        assert!(matches!(bench.finish(Err(Failure::Full)), Job::Note(_)));
+    };
+    bench.keep();
+    note_is_refused(&mut bench);
+    bench.copies.begin_report(&mut bench.jobs);
+    note_is_refused(&mut bench);
+    (2..2 * MAX_REFUSALS).for_each(|index| bench.report_from_a_full_disk(index, held));
+
+    // The walk goes on while the note is tried again.
+    bench.copies.want(chunk(0), report(), &mut bench.jobs);
+    bench.copies.on_tick(Time::ZERO, &mut bench.jobs);
+    bench.copies.on_done(chunk(1), 0, Err(Failure::Full), &mut bench.jobs);
+    assert!(bench.copies.unnoted_record(&chunk(1).id).is_some());
+}
+
+/// The server takes the retirement for carried out once the copy is at rest.
+#[test]
+fn a_report_does_not_undo_a_retirement_that_a_full_disk_has_refused() {
+    let mut bench = Bench::default();
+    bench.copies.begin_report(&mut bench.jobs);
+    bench.copies.want(chunk(1), Want::Discard, &mut bench.jobs);
+    bench.finish(Err(Failure::Full));
+    bench.copies.want(chunk(1), report(), &mut bench.jobs);
+    bench.finish(Ok(Done::Saved));
+    let (number, _) = bench.claim().unwrap();
+    bench.outcome(number, Outcome::Retired);
+    let marked = chunkcast_store::Copy { chunk: chunk(1), noted: Some(placement()) };
+    bench.finish(Ok(Done::Listed(vec![marked])));
+    assert!(bench.copies.in_progress(&chunk(1)), "the retired copy stays for ever");
+    assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
 }
