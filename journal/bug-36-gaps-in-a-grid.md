@@ -17,8 +17,9 @@ The names of one shape are a grid, and every hole between its lowest and highest
 names suggest another, the command exits 2 and asks for `--pattern`. Names that match a pattern are checked series by series once an index comes
 twice. Numbers are also pooled across shapes, for a series whose text varies.
 
-Nine frames of ten channels are the same names as nine rows of ten frames. So it asks whenever another number lies within what is expected and falls short of it, even one that
+Nine frames of ten channels are the same names as nine rows of ten frames. So it asks whenever another number has some of what is expected but not all, even one that
 does not vary, and it suggests the likeliest pattern. At first the number with more digits was taken for the index, which passed `1_ch01` to `2_ch03` for three frames.
+Then it asked only if that number lay wholly within what is expected, which passed `0_ch01` to `2_ch03` for `--expect 1-3`. A number that has none of what is expected is still not taken for the index, unless it varies and is later or as wide.
 
 ## Cost
 
@@ -28,7 +29,8 @@ a part of a run. With `--expect 1-3600`, whole runs such as `s1_0001` to `s2_360
 ## Test
 
 `a_grid_of_any_shape_passes_only_if_it_is_whole` in `crates/cli/src/gaps.rs` compares 5,000 random grids and ways of naming with a plain model.
-`an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked` has the ambiguous names.
+`an_index_that_is_narrower_than_a_later_number_of_the_same_range_is_checked` has the ambiguous names, and
+`a_number_that_has_only_some_of_what_is_expected_never_passes_unasked` tries all ranges of two numbers up to 5. The model lets a whole grid ask in just those cases, since it has the same names.
 
 Reviewed independently: `gaps_are_found_whatever_the_order_and_the_padding` now expects gaps outside `--expect` too, which is stricter. The model excused a
 last series that ended early, and never tried an earlier index with as many digits as the last number. Both hid gaps, and both are now checked.

@@ -199,9 +199,9 @@ impl Grid {
             false
         } else if index.span == *expect {
             // Nine frames of ten channels have the same names as nine rows of ten frames.
-            let is_within = widen(&rival.span, expect) == *expect;
+            let overlaps = rival.span.start() <= expect.end() && expect.start() <= rival.span.end();
             // Programs leave the most room for the number that counts frames.
-            !covers(rival) && (is_within || is_later || rival.digits >= index.digits)
+            !covers(rival) && (overlaps || is_later || rival.digits >= index.digits)
         } else if covers(index) {
             !covers(rival)
         } else {
@@ -539,6 +539,21 @@ mod tests {
     }
 
     #[test]
+    fn a_number_that_has_only_some_of_what_is_expected_never_passes_unasked() {
+        let spans = || (0..6_u64).flat_map(|first| (first..6).map(move |last| first..=last));
+        for (frames, channels) in spans().flat_map(|one| spans().map(move |it| (one.clone(), it))) {
+            let of_frame = |frame| channels.clone().map(move |it| format!("{frame}_ch{it:03}"));
+            let names = Vec::from_iter(frames.clone().flat_map(of_frame)).join(" ");
+            for expect in spans() {
+                let present = expect.clone().filter(|it| frames.contains(it)).count();
+                let passes = gaps(&names, Some(expect.clone()), None).is_empty();
+                let has_some = 0 < present && present < expect.clone().count();
+                assert!(!(passes && has_some), "{expect:?} hides a gap in {names}");
+            }
+        }
+    }
+
+    #[test]
     fn a_pattern_does_not_hide_a_series_that_lacks_every_frame() {
         let names = "s1/001 s1/002 s3/001 s3/002";
         assert_eq!(gaps(names, Some(1..=2), None), "s#/* 2-2");
@@ -584,9 +599,11 @@ mod tests {
             let whole = cells_of(&sides);
             assert_eq!(check(&whole, None, None).0, "", "seed {seed}");
             assert_eq!(check(&whole, expect.clone(), Some(&pattern)).0, "", "seed {seed}");
-            // If a number is a part of what is expected, it may be an index that lacks the rest.
+            // If a number has a part of what is expected, it may be an index that lacks the rest.
             let expected = &sides[index];
-            let is_part = |it: &_| it != expected && widen(it, expected) == *expected;
+            let is_part = |side: &RangeInclusive<u64>| {
+                widen(side, expected) != *side && expected.clone().any(|it| side.contains(&it))
+            };
             if index == last {
                 let is_widest = digits[..last].iter().all(|&it| it.max(2) < digits[last]);
                 let may_ask = !is_widest || sides.iter().any(is_part);
