@@ -191,6 +191,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A spool disk that hung stopped a receiver](bug-hung-spool-stops-a-receiver.md)
 - [A log that hung stopped a receiver](bug-hung-log-stops-a-receiver.md)
 - [A receiver gave up messages that its spool had failed to sync](bug-spool-that-fails-to-sync.md)
+- [A file was called stored although a part had been retired during its upload](bug-part-retired-during-its-upload.md)
 - [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](bug-killed-receiver-keeps-its-share.md)
 - [`status` said `healthy` while multicast or large packets were lost](bug-healthy-without-multicast.md)

@@ -1,6 +1,7 @@
 //! Files and folders that change, share parts, lose parts, or have a slow link.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
@@ -72,6 +73,25 @@ fn a_part_that_older_files_share_is_retired_only_after_the_last_of_them() {
     lab.put("b", b"zeros2");
     lab.assert_holds("b", b"zeros2");
     assert_eq!(retire_with_parts(&lab, "b"), 3);
+}
+
+#[test]
+fn a_file_whose_part_is_retired_during_its_upload_is_not_called_stored() {
+    let lab = Lab::up("--servers 3");
+    let mut put = lab.command("put movie - --timeout 60");
+    let mut put = put.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // The first part is acknowledged before so many more are read.
+    let content = [frame(1, PART_BYTES as u32), vec![0; LARGE]].concat();
+    put.stdin.as_mut().unwrap().write_all(&content).unwrap();
+    // No manifest names it yet, so it looks like what a broken upload has left.
+    let name = format!("part {} movie", Digest::of(&content[..PART_BYTES]));
+    let part = internal_id(&"movie".parse().unwrap(), Digest::of(name.as_bytes())).unwrap();
+    let retire = format!("retire {part} --chunk --yes --timeout 60");
+    eventually("the part is retired", || lab.run(&retire).code == 0);
+    let put = put.wait_with_output().unwrap();
+    let stderr = String::from_utf8_lossy(&put.stderr);
+    assert!(!put.status.success() && stderr.contains("retired"), "it was called stored: {stderr}");
+    lab.run("locate movie --timeout 60").exits(3);
 }
 
 #[test]
