@@ -20,6 +20,9 @@ Chunks that were written beneath a mount point were hidden by the next restart. 
 for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data`, in the unit's `StateDirectory` and in `/dev/shm`.
 A new disk is mounted where the old one was, so replacing a disk is as before.
 
+At first any mount on a remembered point counted. But systemd binds each of the unit's `ReadWritePaths` onto itself, so a disk on `/srv/chunkcast` always seemed to be there. A mount that shows the very folder that it covers is now no disk.
+A container's volume cannot be told from one in this way.
+
 ## Cost
 
 One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. No format changed, and there is a new file `mount-points`. To use the bare folder beneath such a mount point, the operator creates `chunks` in it.
@@ -33,4 +36,4 @@ registration and to the map. That was not tried. A folder beneath that has a sto
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
-and `scripts/repro/late-mount-is-waited-for`, which runs in CI.
+and `scripts/repro/late-mount-is-waited-for` and `scripts/repro/late-mount-beneath-the-unit`, which run in CI.

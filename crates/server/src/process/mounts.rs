@@ -36,6 +36,19 @@ pub struct Mounts {
     mounted: PathBuf,
 }
 
+struct Known {
+    in_fstab: Vec<PathBuf>,
+    remembered: Vec<PathBuf>,
+}
+
+/// The mount that a path is beneath.
+struct Beneath {
+    point: PathBuf,
+    /// The same, without folders that are only bound onto themselves. systemd binds each of a unit's
+    /// `ReadWritePaths`, whether or not its disk is there.
+    disks_point: PathBuf,
+}
+
 impl Mounts {
     pub fn of(file: &ServerFile, cluster: ClusterId) -> Mounts {
         let name = format!("chunkcast-mounts-{cluster}-{}", file.id.0);
@@ -47,7 +60,7 @@ impl Mounts {
             lists: folders.map(|folder| folder.join(LIST_FILE)).chain(off_the_disks).collect(),
             cluster_file: file.cluster.clone(),
             fstab: "/etc/fstab".into(),
-            mounted: "/proc/self/mounts".into(),
+            mounted: "/proc/self/mountinfo".into(),
         }
     }
 
@@ -85,8 +98,9 @@ impl Mounts {
         let (old, stores) = (read_list(list), Vec::from_iter(stores.iter().map(|it| resolve(it))));
         let mut new = old.clone();
         new.retain(|point| !stores.iter().any(|store| store.starts_with(point)));
-        let needed_anyway = self.mount_point(&resolve(&self.cluster_file));
-        let points = stores.iter().filter_map(|store| self.mount_point(store));
+        let disks_point = |path: &PathBuf| Some(self.beneath(path)?.disks_point);
+        let needed_anyway = disks_point(&resolve(&self.cluster_file));
+        let points = stores.iter().filter_map(disks_point);
         new.extend(points.filter(|point| Some(point) != needed_anyway.as_ref()));
         if new == old {
             return Ok(());
@@ -100,24 +114,38 @@ impl Mounts {
             .inspect_err(|_| drop(fs::remove_file(&draft)))
     }
 
-    fn known(&self) -> Result<Vec<PathBuf>, ServerError> {
+    fn known(&self) -> Result<Known, ServerError> {
         let reader = |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&list)));
         let readers = self.lists.iter().cloned().map(reader).collect();
         let lists = open_side_by_side(readers, WAIT_FOR_LIST)?;
-        Ok(lists.into_iter().flatten().flatten().flatten().chain(targets(&self.fstab)).collect())
+        let remembered = lists.into_iter().flatten().flatten().flatten().collect();
+        let targets = rows(&self.fstab).into_iter().filter_map(|row| row.into_iter().nth(1));
+        Ok(Known { in_fstab: targets.filter(|it| it.is_absolute()).collect(), remembered })
     }
 
     /// A known mount point that lies between `store` and the one that it is beneath now.
-    fn missing(&self, store: &Path, known: &[PathBuf]) -> Option<PathBuf> {
+    fn missing(&self, store: &Path, known: &Known) -> Option<PathBuf> {
         let (given, real) = (std::path::absolute(store).ok()?, resolve(store));
-        let present = self.mount_point(&real)?;
-        // No other is looked up, since its disk may hang.
-        let above = known.iter().filter(|it| given.starts_with(it) || real.starts_with(it));
-        above.map(|it| resolve(it)).find(|it| real.starts_with(it) && !present.starts_with(it))
+        let missing = |points: &[PathBuf], present: &Path| {
+            // No other is looked up, since its disk may hang.
+            let above = points.iter().filter(|it| given.starts_with(it) || real.starts_with(it));
+            above.map(|it| resolve(it)).find(|it| real.starts_with(it) && !present.starts_with(it))
+        };
+        // A line of fstab may itself bind a folder onto itself, as that of a btrfs subvolume can.
+        let Beneath { point, disks_point } = self.beneath(&real)?;
+        missing(&known.in_fstab, &point).or_else(|| missing(&known.remembered, &disks_point))
     }
 
-    fn mount_point(&self, real: &Path) -> Option<PathBuf> {
-        targets(&self.mounted).into_iter().filter(|point| real.starts_with(point)).max()
+    /// See proc_pid_mountinfo(5). Of the mounts on one point, the last covers the others.
+    fn beneath(&self, real: &Path) -> Option<Beneath> {
+        let rows = rows(&self.mounted);
+        let above = Vec::from_iter(rows.iter().filter_map(|row| {
+            let [_, _, device, root, point, ..] = &row[..] else { return None };
+            Some((point, (device, root.join(real.strip_prefix(point).ok()?))))
+        }));
+        let (point, shown) = above.iter().max_by_key(|(point, _)| point)?;
+        let (disks_point, _) = above.iter().filter(|(_, it)| it == shown).min()?;
+        Some(Beneath { point: point.into(), disks_point: disks_point.into() })
     }
 }
 
@@ -129,15 +157,14 @@ fn read_list(list: &Path) -> BTreeSet<PathBuf> {
     paths.filter(|path| path.is_absolute()).collect()
 }
 
-/// The mount points in a file with the format of fstab(5).
-fn targets(table: &Path) -> Vec<PathBuf> {
+/// The fields of each line, which are escaped as in fstab(5).
+fn rows(table: &Path) -> Vec<Vec<PathBuf>> {
     let text = String::from_utf8_lossy(&fs::read(table).unwrap_or_default()).into_owned();
     let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
     let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
     let unescape =
         |field: &str| escapes.iter().fold(field.to_owned(), |it, (a, b)| it.replace(a, b));
-    let fields = lines.filter_map(|line| line.split_ascii_whitespace().nth(1));
-    fields.filter(|field| field.starts_with('/')).map(|field| unescape(field).into()).collect()
+    lines.map(|it| it.split_ascii_whitespace().map(|it| unescape(it).into()).collect()).collect()
 }
 
 /// Follows the links in as much of the path as exists.
@@ -183,14 +210,26 @@ mod tests {
                 .unwrap();
         }
 
+        /// A name that begins with `=` is bound onto itself.
+        fn mount(&self, names: &[&str]) {
+            let root = self.root.display();
+            let line = |(disk, name): (u8, &&str)| match name.strip_prefix('=') {
+                Some(name) => format!("2 1 8:0 {root}/{name} {root}/{name} rw - ext4 root rw\n"),
+                None => format!("2 1 8:{disk} / {root}/{name} rw - xfs disk rw\n"),
+            };
+            let lines = String::from_iter((1..).zip(names).map(line));
+            fs::write(&self.mounts.mounted, format!("1 0 8:0 / / rw - ext4 root rw\n{lines}"))
+                .unwrap();
+        }
+
         fn run_on(&self, mounted: &[&str]) {
-            self.list(&self.mounts.mounted, mounted);
+            self.mount(mounted);
             let stores = ["a", "b b"].map(|name| self.root.join(name).join("chunks"));
             self.mounts.lists.iter().for_each(|list| self.mounts.update(list, &stores).unwrap());
         }
 
         fn awaited(&self, mounted: &[&str], folder: &str) -> Option<PathBuf> {
-            self.list(&self.mounts.mounted, mounted);
+            self.mount(mounted);
             let store = self.root.join(folder).join("chunks");
             let point = self.mounts.missing(&store, &self.mounts.known().unwrap())?;
             Some(point.strip_prefix(&self.root).unwrap().into())
@@ -208,6 +247,17 @@ mod tests {
         }
         assert_eq!(machine.awaited(&["b\\040b/own"], "b b/own"), None);
         assert_eq!(machine.awaited(&[], "a"), None);
+    }
+
+    #[test]
+    fn a_folder_that_is_bound_onto_itself_is_no_disk_and_is_never_waited_for() {
+        let machine = Machine::new();
+        machine.run_on(&["a", "=b\\040b"]);
+        assert_eq!(machine.awaited(&["=a"], "a"), Some("a".into()));
+        assert_eq!(machine.awaited(&["=a", "a"], "a"), None);
+        assert_eq!(machine.awaited(&[], "b b"), None);
+        machine.list(&machine.mounts.fstab, &["b\\040b"]);
+        assert_eq!(machine.awaited(&["=b\\040b"], "b b"), None);
     }
 
     #[test]
