@@ -14,7 +14,8 @@ Once ZeroMQ's threads have started, the receiver goes on with a copy of the tabl
 
 ## Cost
 
-It needs Linux 5.9. On an older one the receiver warns, and must be ended with SIGTERM. The killed receiver's `--metrics` port stays taken until the disk answers, so give the next one another.
+It needs `close_range` of Linux 5.9, or else `unshare`, which containers forbid. At first only the former was tried, so the bug stayed on every older kernel. With neither, the receiver warns, and must be ended with SIGTERM.
+The killed receiver's `--metrics` port stays taken until the disk answers, so give the next one another.
 
 ## Test
 

@@ -1,11 +1,13 @@
 """The receiver, when it is killed, when its peer breaks the protocol, and when a run is retired."""
 
+import itertools
 import os
 import socket
 import stat
 import subprocess
+import sys
 import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -83,35 +85,61 @@ def test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner(
     assert modes == {0o700, 0o600}
 
 
+def with_library(cluster, folder, source):
+    """The cluster, for a receiver that has this C code in front of its C library."""
+    line = ["cc", "-w", "-shared", "-fPIC", "-x", "c", "-", "-o", folder / "first.so", "-ldl"]
+    subprocess.run(line, input=source, text=True, check=True)
+    env = cluster.env | {"LD_PRELOAD": str(folder / "first.so")}
+    return SimpleNamespace(binary=cluster.binary, env=env)
+
+
+def await_one_sooner_than(seconds, attempt):
+    """A loaded machine can make any attempt late, but none early."""
+    deadline = time.monotonic() + 120
+    for number in itertools.count(1):
+        began = time.monotonic()
+        attempt(number)
+        if time.monotonic() - began < seconds:
+            return
+        assert time.monotonic() < deadline, f"each of {number} took {seconds} s or more"
+
+
+# The threads that hash messages get no processor time at all.
+NO_HASHING = r"""
+#include <pthread.h>
+#include <string.h>
+#include <unistd.h>
+
+int pthread_setname_np(pthread_t thread, const char *name) {
+    while (!strcmp(name, "hash")) pause();
+    return 0;
+}
+"""
+
+
 def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
-    own_cluster,
+    cluster,
+    run,
     detector,  # noqa: F811
     tmp_path,
 ):
     push, port = detector
-    spool, core, sent = tmp_path / "spool", {max(os.sched_getaffinity(0))}, []
-    with (
-        receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver,
-        ExitStack() as rivals,
-    ):
+    starved, folder, sent = with_library(cluster, tmp_path, NO_HASHING), tmp_path / "spool", 0
+
+    def spool(more, size):
+        nonlocal sent
+        send(push, [message("image", image_id=sent + n, data=bytes(size)) for n in range(more)])
+        sent, deadline = sent + more, time.monotonic() + 60
+        while len(list(folder.rglob("*.message"))) < sent:
+            assert time.monotonic() < deadline, "the spool waits for the threads that hash"
+            time.sleep(0.002)
+
+    with receiving(starved, port, run, folder) as receiver:
         receiver.await_log("connected")
-        own_cluster.dev("fault", "partition", "writer:0")
-        for thread in Path(f"/proc/{receiver.process.pid}/task").iterdir():
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread.name), core)
-        for _ in range(30):
-            rival = rivals.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
-            rivals.callback(rival.kill)
-            os.sched_setaffinity(rival.pid, core)
-        for index in range(200):
-            push.send(message("image", image_id=index, data=bytes(200_000)))
-            sent.append(time.time())
-            time.sleep(0.01)
-        receiver.await_metric("spooled_total", len(sent))
-    written = sorted(path.stat().st_mtime for path in spool.rglob("*.message"))
-    delays = sorted(end - began for began, end in zip(sent, written, strict=True))
-    # The limit leaves room for a machine that has other load too.
-    assert delays[-10] < 1
+        spool(200, 200_000)
+        # The cluster is known to be silent, so a message no longer waits 50 ms for it.
+        await_one_sooner_than(0.045, lambda _: spool(1, 100))
+        assert receiver.metric("acknowledged_total") == 0
 
 
 # The spool renames each message that it has written. This holds that up while a file exists.
@@ -261,6 +289,24 @@ def test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster(
         await_acknowledged(receiver, 10)
         assert receiver.verdict()["complete"] and receiver.verdict()["complete"]
         assert receiver.process.wait() == 0
+
+
+def test_a_spool_that_hangs_delays_a_new_series_by_less_than_a_second(
+    cluster,
+    run,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+
+    def begin(number):
+        push.send(message("start", number, number_of_images=1))
+        await_acknowledged(receiver, number)
+
+    with disk.receiving(cluster, port, run) as receiver:
+        receiver.await_log("connected")
+        disk.suffer("open")
+        await_one_sooner_than(1, begin)
 
 
 @pytest.mark.parametrize(
@@ -439,8 +485,31 @@ def test_a_log_that_hangs_keeps_no_message_from_the_cluster(
         assert receiver.process.wait() == 0
 
 
-def test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection(cluster, run, tmp_path):
+# Linux before 5.9 has no close_range, whose number is 436.
+OLD_KERNEL = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+
+long syscall(long number, long a, long b, long c, long d, long e, long f) {
+    static long (*real)(long, ...);
+    if (number == 436) return errno = ENOSYS, -1;
+    if (!real) real = dlsym(RTLD_NEXT, "syscall");
+    return real(number, a, b, c, d, e, f);
+}
+"""
+
+
+@pytest.mark.parametrize("kernel", ["new", "old"])
+def test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection(
+    cluster, run, tmp_path, kernel
+):
     """scripts/repro/killed-receiver-keeps-its-share shows why, and needs root."""
+    if kernel == "old":
+        unshare_files = "import ctypes; exit(ctypes.CDLL(None).unshare(0x400))"
+        if subprocess.run([sys.executable, "-c", unshare_files]).returncode:
+            pytest.skip("this container forbids unshare")
+        cluster = with_library(cluster, tmp_path, OLD_KERNEL)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
         with receiving(cluster, port, run, tmp_path) as receiver, listener.accept()[0] as peer:

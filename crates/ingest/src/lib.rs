@@ -88,8 +88,9 @@ pub struct Receiver {
 struct Threads(Option<Runtime>);
 
 impl Threads {
-    fn start(count: usize) -> io::Result<Threads> {
-        Ok(Threads(Some(Builder::new_multi_thread().worker_threads(count).enable_time().build()?)))
+    fn start(name: &str, count: usize) -> io::Result<Threads> {
+        let mut builder = Builder::new_multi_thread();
+        Ok(Threads(Some(builder.thread_name(name).worker_threads(count).enable_time().build()?)))
     }
 }
 
@@ -113,7 +114,8 @@ impl Receiver {
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
-        let (runtime, writers) = (Threads::start(1)?, Threads::start(WORKER_THREADS)?);
+        let runtime = Threads::start("spool", 1)?;
+        let writers = Threads::start("hash", WORKER_THREADS)?;
         let (files, disk) = (Files::new(client), Disk::new(folder.clone()));
         let delivery = runtime.block_on(async {
             let (tracker, writers) = (Tracker::new(run.clone()), writers.handle().clone());
