@@ -30,13 +30,6 @@ impl Bitmap {
         new
     }
 
-    pub fn remove(&mut self, piece: u32) {
-        if self.contains(piece) {
-            self.words[piece as usize / 64] &= !(1 << (piece % 64));
-            self.count -= 1;
-        }
-    }
-
     pub fn clear(&mut self) {
         self.words.clear();
         self.count = 0;
@@ -61,9 +54,9 @@ mod tests {
     #[test]
     fn absent_pieces_are_listed_across_words() {
         let (mut have, mut asked) = (Bitmap::default(), Bitmap::default());
-        (0..130).for_each(|piece| assert!(have.insert(piece)));
+        let arrived = (0..130).filter(|piece| ![3, 64, 129].contains(piece));
+        arrived.for_each(|piece| assert!(have.insert(piece)));
         assert!(!have.insert(7));
-        [3, 64, 129].into_iter().for_each(|piece| have.remove(piece));
         asked.insert(64);
         assert_eq!(have.count(), 127);
         assert_eq!(have.absent_from_both(&asked, 132).collect::<Vec<_>>(), [3, 129, 130, 131]);

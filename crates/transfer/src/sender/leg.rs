@@ -246,6 +246,7 @@ impl Leg {
         (self.data_stamp, self.last_burst_at) = (stamp, now);
         self.first_stamp = if self.sent == 0 { stamp } else { self.first_stamp };
         let repair = !self.repairs.is_empty();
+        let only_to = self.repairs.next_only_to();
         let run = self.repairs.next_run(most, stamp);
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
         let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
@@ -261,10 +262,11 @@ impl Leg {
             shared.chunks_sent += usize::from(self.sent == self.pieces);
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
-        let wire_bytes = shared.outlet.burst(now, self.to, burst, net);
+        let wire_bytes = shared.outlet.burst(now, self.address(only_to, shared), burst, net);
         shared.egress.on_burst(now, wire_bytes);
+        shared.repair_rate.on_burst(wire_bytes, repair);
         shared.last_sent_to.clear();
-        for member in self.paced() {
+        for member in self.paced().filter(|it| only_to.is_none_or(|only| only == it.server)) {
             shared.last_sent_to.push(member.server);
             shared.peers[member.server].on_burst(shared.due, wire_bytes);
         }
@@ -275,15 +277,32 @@ impl Leg {
         self.repairs.is_empty() && !self.has_credit()
     }
 
-    pub fn on_nack(&mut self, now: Time, nack: &Nack, shared: &mut Shared, net: &mut NetOut) {
+    pub fn on_nack(
+        &mut self,
+        now: Time,
+        from: Addr,
+        nack: &Nack,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) {
         if shared.egress.is_queued(now, nack.settled) {
             return;
         }
-        let pieces = self.repairs.on_nack(nack, self.sent);
+        // Repairs by unicast would hide that a member gets nothing from the group. One piece does
+        // not show that it does, as the last may be short enough to pass where the others do not.
+        let asker = self.members.iter().find(|member| shared.peers[member.server].addr == from);
+        let only_to = asker
+            .filter(|asker| self.is_multicast() && asker.have > 1 && shared.repair_rate.is_high())
+            .map(|asker| asker.server);
+        let pieces = self.repairs.on_nack(nack, self.sent, only_to);
         if !pieces.bits.is_empty() {
             let echo = Control::Repairing { transfer: self.id, pieces };
-            shared.outlet.control(now, self.to, echo, net);
+            shared.outlet.control(now, self.address(only_to, shared), echo, net);
         }
+    }
+
+    fn address(&self, only_to: Option<ServerId>, shared: &Shared) -> Addr {
+        only_to.map_or(self.to, |server| shared.peers[server].addr)
     }
 
     /// Drops the members that go on answering, but get no data however often it is sent. Their NACKs

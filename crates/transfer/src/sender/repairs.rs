@@ -1,19 +1,43 @@
 //! Merges the members' requests, so that a lost piece is sent again once however many ask.
+//!
+//! A repair that goes to the whole group costs every member's port, and mostly only one needs it. That
+//! is nothing while repairs are rare, and it answers an outage that struck all members with one NACK.
+//! But under lasting loss each port would carry three times the repairs that unicast costs it. So
+//! frequent repairs go only to the member that asked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Nack, PieceSet, Stamp};
+use chunkcast_wire::{Nack, PieceSet, ServerId, Stamp};
 
-use crate::bitmap::Bitmap;
+/// Repairs are frequent while they are over this part of a writer's recent bytes.
+const FREQUENT_REPAIRS: f64 = 0.04;
+const RECENT_BYTES: f64 = 2e6;
+
+/// The part of a writer's recent bytes that were repairs.
+#[derive(Default)]
+pub struct RepairRate(f64);
+
+impl RepairRate {
+    pub fn on_burst(&mut self, bytes: usize, repair: bool) {
+        self.0 += (f64::from(u8::from(repair)) - self.0) * bytes as f64 / RECENT_BYTES;
+    }
+
+    pub fn is_high(&self) -> bool {
+        self.0 > FREQUENT_REPAIRS
+    }
+}
+
+/// A piece, and the one member that it goes to. With none, it goes where the transfer goes.
+type Repair = (u32, Option<ServerId>);
 
 #[derive(Default)]
 pub struct Repairs {
-    /// Bounded by the chunk: no piece is in it twice.
-    queue: VecDeque<u32>,
-    queued: Bitmap,
-    resent_at: BTreeMap<u32, Stamp>,
+    /// Bounded by the chunk and its members: no repair is in it twice.
+    queue: VecDeque<Repair>,
+    queued: BTreeSet<Repair>,
+    resent_at: BTreeMap<Repair, Stamp>,
 }
 
 impl Repairs {
@@ -23,24 +47,33 @@ impl Repairs {
 
     /// Queues and returns what `nack` adds. A piece whose last repair may still be on its way to
     /// the asker is left out, which the stamps tell exactly, whatever the delays are.
-    pub fn on_nack(&mut self, nack: &Nack, sent: u32) -> PieceSet {
+    pub fn on_nack(&mut self, nack: &Nack, sent: u32, only_to: Option<ServerId>) -> PieceSet {
         let before = self.queue.len();
         for piece in nack.pieces.iter().take_while(|&piece| piece < sent) {
-            let under_way = self.resent_at.get(&piece).is_some_and(|at| at.since(nack.settled) > 0);
-            if (!under_way && self.queued.insert(piece)) || planted(Flaw::NoNackSuppression) {
-                self.queue.push_back(piece);
+            let is_under_way = |to| {
+                self.queued.contains(&(piece, to))
+                    || self.resent_at.get(&(piece, to)).is_some_and(|at| at.since(nack.settled) > 0)
+            };
+            if !(is_under_way(None) || is_under_way(only_to)) || planted(Flaw::NoNackSuppression) {
+                self.queued.insert((piece, only_to));
+                self.queue.push_back((piece, only_to));
             }
         }
-        PieceSet::of(self.queue.range(before..).copied())
+        PieceSet::of(self.queue.range(before..).map(|&(piece, _)| piece))
+    }
+
+    /// The one member that the next run goes to, if it does not go where the transfer goes.
+    pub fn next_only_to(&self) -> Option<ServerId> {
+        self.queue.front()?.1
     }
 
     /// The next run of consecutive pieces, `most` at most.
     pub fn next_run(&mut self, most: u32, stamp: Stamp) -> Option<Range<u32>> {
-        let first = *self.queue.front()?;
+        let (first, to) = *self.queue.front()?;
         let mut end = first;
-        while end - first < most && self.queue.pop_front_if(|piece| *piece == end).is_some() {
-            self.queued.remove(end);
-            self.resent_at.insert(end, stamp);
+        while end - first < most && self.queue.pop_front_if(|next| *next == (end, to)).is_some() {
+            self.queued.remove(&(end, to));
+            self.resent_at.insert((end, to), stamp);
             end += 1;
         }
         Some(first..end)
@@ -56,7 +89,7 @@ mod tests {
     fn added(repairs: &mut Repairs, settled: u32, pieces: &[u32]) -> Vec<u32> {
         let pieces = PieceSet::of(pieces.iter().copied());
         let nack = Nack { transfer: TransferId(1), settled: Stamp(settled), pieces };
-        repairs.on_nack(&nack, 10).iter().collect()
+        repairs.on_nack(&nack, 10, None).iter().collect()
     }
 
     #[test]
@@ -67,5 +100,19 @@ mod tests {
         assert_eq!(repairs.next_run(8, Stamp(20)), Some(1..4));
         assert!(added(&mut repairs, 19, &[2]).is_empty());
         assert_eq!(added(&mut repairs, 20, &[2]), [2]);
+    }
+
+    #[test]
+    fn a_repair_to_one_member_answers_no_other_but_one_to_all_does() {
+        let mut repairs = Repairs::default();
+        added(&mut repairs, 5, &[1]);
+        let pieces = PieceSet::of([1, 2]);
+        let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces };
+        for member in [7, 8, 7] {
+            repairs.on_nack(&nack, 10, Some(ServerId(member)));
+        }
+        let next = || Some((repairs.next_only_to(), repairs.next_run(8, Stamp(20))?));
+        let runs: Vec<_> = std::iter::from_fn(next).collect();
+        assert_eq!(runs, [(None, 1..2), (Some(ServerId(7)), 2..3), (Some(ServerId(8)), 2..3)]);
     }
 }
