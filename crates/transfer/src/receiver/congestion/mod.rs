@@ -20,6 +20,7 @@
 mod signal;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::time::Duration;
 
@@ -66,6 +67,9 @@ const PROBE_PER_PACKET: f64 = 0.002;
 const MOST_PROBE_PACKETS: f64 = 50.0;
 const PROBE_PER_SECOND: f64 = 6.0;
 const MOST_PROBE_SECONDS: f64 = 0.2;
+/// On a lossy path, growth raises the loss at which it and the cuts balance. So there it is only this
+/// times the geometric mean of packets and seconds, which still helps a slow port more than a fast one.
+const LOSSY_PROBE: f64 = 0.04;
 /// A limit that no congestion confirms grows by this part in a second, so that a slow link that has
 /// been mended comes back into use although writers avoid it.
 const EXPIRY_PER_SECOND: f64 = 0.25;
@@ -93,6 +97,9 @@ const LEAST_BACKOFF_FACTOR: f64 = 0.125;
 /// How fast both factors return to 1. A port that is held far down has few intervals, so time counts too.
 const RELEASE_PER_INTERVAL: f64 = 0.1;
 const RELEASE_PER_SECOND: f64 = 2.0;
+
+/// Loss is steady from this fraction of the recent packets on. Outages alone stay under it.
+const STEADY_LOSS: f64 = 0.0075;
 
 /// The wait expected at our own port is worked out for a load of at most this.
 const MOST_MODELLED_LOAD: f64 = 0.9;
@@ -143,6 +150,11 @@ impl CongestionController {
         self.path.peak_delay()
     }
 
+    /// Whether packets are lost all the time, and not just in an outage now and then.
+    pub fn loses_steadily(&self) -> bool {
+        self.path.trial.recent_loss() > STEADY_LOSS
+    }
+
     /// Sets how many writers still have data for us.
     pub fn set_writers(&mut self, writers: usize) {
         self.writers = writers;
@@ -154,6 +166,11 @@ impl CongestionController {
         if let Some(signal) = self.path.on_packet(now, wire_bytes, delay_us, lost) {
             self.on_signal(&signal);
         }
+    }
+
+    /// See [`PathMonitor::on_offer`].
+    pub fn on_offer(&mut self, jitter_us: u32, lost: u32) {
+        self.path.on_offer(jitter_us, lost);
     }
 
     /// See [`PathMonitor::note_blind`].
@@ -182,11 +199,24 @@ impl CongestionController {
         self.standing_intervals =
             if signal.standing_queue > 1.0 { self.standing_intervals.saturating_add(1) } else { 0 };
         let held_back_writers = (self.limit.value / self.share).min(self.writers as f64);
+        self.limit.is_lossy = self.path.is_lossy();
         self.limit.update(signal, self.standing_intervals, held_back_writers);
+        self.follow_trial();
         self.update_overbooking(signal);
         self.drain.update(signal, self.standing_intervals);
         self.path.expect_wait(self.limit.wait_at_own_port());
         self.update_share();
+    }
+
+    fn follow_trial(&mut self) {
+        let (trial, limit) = (&mut self.path.trial, &mut self.limit);
+        let cleared_rate = trial.take_cleared_rate();
+        if self.standing_intervals >= STANDING_INTERVALS {
+            trial.restart();
+        } else {
+            limit.value = limit.value.max(cleared_rate.min(limit.link));
+        }
+        trial.is_limited = limit.value < USED_WITHIN * limit.smoothed_rate;
     }
 
     /// Only the fastest transfers are held back by us, so the share that would fill the port is their
@@ -220,6 +250,8 @@ struct RateLimit {
     link: f64,
     /// No congestion has been seen yet, so the value is only how far we have got.
     in_startup: bool,
+    /// See [`PathMonitor::is_lossy`].
+    is_lossy: bool,
     smoothed_rate: f64,
     previous_rate: f64,
     seconds_since_congestion: f64,
@@ -232,6 +264,7 @@ impl RateLimit {
             value: link.map_or(INITIAL_RATE, |link| INITIAL_PART_OF_LINK * link),
             link: link.unwrap_or(f64::INFINITY),
             in_startup: true,
+            is_lossy: false,
             smoothed_rate: 0.0,
             previous_rate: 0.0,
             seconds_since_congestion: f64::INFINITY,
@@ -303,9 +336,14 @@ impl RateLimit {
             self.value *= 1.0 + EXPIRY_PER_SECOND * age.powi(2) * signal.seconds;
         }
         if is_used && !signal.busy {
+            let packets = signal.packets.min(MOST_PROBE_PACKETS);
+            let seconds = signal.seconds.min(MOST_PROBE_SECONDS);
             self.value *= 1.0
-                + PROBE_PER_PACKET * signal.packets.min(MOST_PROBE_PACKETS)
-                + PROBE_PER_SECOND * signal.seconds.min(MOST_PROBE_SECONDS);
+                + if self.is_lossy {
+                    LOSSY_PROBE * (packets * seconds).sqrt()
+                } else {
+                    PROBE_PER_PACKET * packets + PROBE_PER_SECOND * seconds
+                };
         }
         // Writers send past the limit of a server that they have left out for being slow. If all of
         // that arrives unharmed, the server is slow no longer.

@@ -11,12 +11,20 @@
 //! before a queue stands in it. But a bad cable also loses packets, and slowing down does not cure
 //! that. So the loss that happens while most packets meet no queue is taken to be the path's own
 //! (Cen, Cosman and Voelker, "End-to-End Differentiation of Congestion and Wireless Losses", 2003),
-//! and only loss well above it is reported.
+//! and only loss well above it is reported. Delay can mislead either way, so that presumption has
+//! three checks:
+//!
+//! - Offers overtake the data. If their delay varies about as much as the data's, that is jitter, and
+//!   only delay beyond it is a queue.
+//! - A buffer can be too shallow to show any delay. Its overflow spares the offers, so little more
+//!   loss is presumed to be the path's own than they suffer.
+//! - Loss that slowing down does not lessen is the path's own, whatever the delay: see [`LossTrial`].
 
 use std::time::Duration;
 
 use chunkcast_wire::Time;
 
+use super::trial::{LossBounds, LossTrial, Sample};
 use crate::LEAST_BURST_BYTES;
 
 /// An interval ends once it has this many packets and has lasted long enough.
@@ -52,6 +60,18 @@ const WAITED_MEMORY_BURSTS: f64 = 64.0;
 const WAITED_WEIGHT_SECONDS: f64 = 0.1;
 /// A quiet port has no bursts to outweigh the old ones, so there the fraction itself fades.
 const WAITED_MEMORY_SECONDS: f64 = 0.5;
+/// Waits are put down to jitter if the offers' delay varies by over this part of the data's mean delay.
+/// An offer waits for the packet that is on each wire, which alone comes to about a fifth.
+const MOST_JITTER_PART: f64 = 0.25;
+/// A packet has then waited only if it is later by this multiple of the jitter too.
+const JITTER_MARGIN: f64 = 2.0;
+const DELAY_MEMORY_PACKETS: f64 = 128.0;
+/// The means over offers start as if this many had come unharmed.
+const PRIOR_OFFERS: f64 = 2.0;
+const JITTER_MEMORY_OFFERS: f64 = 32.0;
+const LOSS_MEMORY_OFFERS: f64 = 256.0;
+/// No offer counts as later than this, so that one stall does not pass for jitter.
+const MOST_JITTER_SECONDS: f64 = 0.02;
 /// Smaller packets cross each link sooner, so only those of at least this part of the largest recent
 /// size are compared with the base delay.
 const FULL_SIZE: f64 = 0.875;
@@ -64,13 +84,18 @@ const MOST_LOSSES_IN_A_GAP: u32 = 3;
 const TOLERATED_LOSS_IF_BUSY: f64 = 0.009;
 /// The same while no queue shows. Loss this heavy comes from a policer, or a very shallow buffer.
 const TOLERATED_LOSS_IF_IDLE: f64 = 0.08;
+/// Lasting loss is presumed to be the path's own up to this, plus a multiple of the offers' loss, of
+/// which there are few. Beyond that, no more is tolerated than if the bottleneck were busy. Overflow
+/// that is taken for the path's own loss raises the tolerance, and would feed on itself without a bound.
+const LASTING_LOSS: f64 = 0.04;
+const OFFER_LOSS_MARGIN: f64 = 2.0;
 /// The path's own loss is tolerated with this margin, since it is only an estimate.
 const RANDOM_LOSS_MARGIN: f64 = 1.5;
 const RANDOM_LOSS_MEMORY_PACKETS: f64 = 2048.0;
 /// The estimate starts as if this many packets had come without loss.
 const RANDOM_LOSS_PRIOR_PACKETS: f64 = 128.0;
 /// No interval weighs more than this many packets in the estimate.
-const MOST_WEIGHT_PACKETS: f64 = 50.0;
+pub const MOST_WEIGHT_PACKETS: f64 = 50.0;
 /// Tolerance that goes unused is saved for this many packets, because losses come unevenly.
 const LOSS_BUDGET_PACKETS: f64 = 64.0;
 
@@ -111,6 +136,7 @@ struct Interval {
     blind_packets: u32,
     /// Packets whose delay is known.
     timed_packets: u32,
+    delays: f64,
     least_delay: Minimum,
     least_full_size_delay: Minimum,
     most_delay_us: u32,
@@ -137,6 +163,11 @@ struct MovingAverage {
 }
 
 impl MovingAverage {
+    /// Starts as if it had been given 0 with this `weight`.
+    fn new(weight: f64, memory: f64) -> MovingAverage {
+        MovingAverage { value: 0.0, weight, memory }
+    }
+
     fn add(&mut self, value: f64, weight: f64) {
         self.weight = (self.weight + weight).min(self.memory);
         self.value += (value - self.value) * weight / self.weight;
@@ -155,7 +186,15 @@ pub struct PathMonitor {
     least_delay_of_burst: Minimum,
     /// The fraction of bursts that have waited.
     waited: MovingAverage,
-    random_loss: MovingAverage,
+    delay: MovingAverage,
+    /// The same with the time in the two hosts.
+    lateness: MovingAverage,
+    /// How much the offers' delay varies, and the fraction of them that is lost.
+    jitter: MovingAverage,
+    offer_loss: MovingAverage,
+    /// The loss while the bottleneck is not busy.
+    idle_loss: MovingAverage,
+    pub trial: LossTrial,
     /// A token bucket of losses that are tolerated.
     loss_budget: f64,
     bunching_us: u32,
@@ -166,20 +205,22 @@ pub struct PathMonitor {
 impl PathMonitor {
     /// `link` is the port's rate, or infinity if that is not configured.
     pub fn new(link: f64) -> PathMonitor {
+        // A packet crosses its writer's link and ours.
+        let base_delay = 2.0 * LEAST_BURST_BYTES / link;
         PathMonitor {
             interval: Interval::default(),
-            // A packet crosses its writer's link and ours.
-            base_delay: 2.0 * LEAST_BURST_BYTES / link,
+            base_delay,
             expected_wait: 0.0,
             largest_packet_bytes: 0.0,
             burst_bytes: 0.0,
             least_delay_of_burst: Minimum::default(),
-            waited: MovingAverage { value: 0.0, weight: 0.0, memory: WAITED_MEMORY_BURSTS },
-            random_loss: MovingAverage {
-                value: 0.0,
-                weight: RANDOM_LOSS_PRIOR_PACKETS,
-                memory: RANDOM_LOSS_MEMORY_PACKETS,
-            },
+            waited: MovingAverage::new(0.0, WAITED_MEMORY_BURSTS),
+            delay: MovingAverage::new(0.0, DELAY_MEMORY_PACKETS),
+            lateness: MovingAverage::new(0.0, DELAY_MEMORY_PACKETS),
+            jitter: MovingAverage::new(PRIOR_OFFERS, JITTER_MEMORY_OFFERS),
+            offer_loss: MovingAverage::new(PRIOR_OFFERS, LOSS_MEMORY_OFFERS),
+            idle_loss: MovingAverage::new(RANDOM_LOSS_PRIOR_PACKETS, RANDOM_LOSS_MEMORY_PACKETS),
+            trial: LossTrial::new(if link.is_finite() { base_delay } else { f64::INFINITY }),
             loss_budget: 0.0,
             bunching_us: 0,
             peak_delay_us: 0,
@@ -191,6 +232,19 @@ impl PathMonitor {
     pub fn peak_delay(&self) -> Duration {
         let peak_us = self.peak_delay_us.max(self.interval.most_delay_us);
         Duration::from_micros(peak_us.into()).min(Duration::from_secs(1))
+    }
+
+    /// Whether it goes on losing much more than the offers do, or than a trial has shown to be its own.
+    pub fn is_lossy(&self) -> bool {
+        let proven = self.trial.own_loss() + LASTING_LOSS;
+        self.trial.recent_loss() > proven.max(self.most_presumed_loss())
+    }
+
+    /// Notes an offer of an open transfer that skipped `lost` others, and whose delay was `jitter_us`
+    /// from the transfer's base.
+    pub fn on_offer(&mut self, jitter_us: u32, lost: u32) {
+        self.jitter.add((f64::from(jitter_us) * 1e-6).min(MOST_JITTER_SECONDS), 1.0);
+        self.offer_loss.add(f64::from(lost.min(MOST_LOSSES_IN_A_GAP)), 1.0);
     }
 
     pub fn expect_wait(&mut self, seconds: f64) {
@@ -234,6 +288,7 @@ impl PathMonitor {
 
     /// Notes how late the last packet was, for whatever reason.
     pub fn note_lateness(&mut self, lateness_us: u32) {
+        self.lateness.add((f64::from(lateness_us) * 1e-6).min(LONGEST_SWITCH_DELAY_SECONDS), 1.0);
         let interval = &mut self.interval;
         interval.most_lateness_us = interval.most_lateness_us.max(lateness_us);
         interval.bunching_us = interval.bunching_us.max(interval.most_lateness_us - lateness_us);
@@ -259,6 +314,8 @@ impl PathMonitor {
             return;
         }
         self.interval.timed_packets += 1;
+        self.interval.delays += delay;
+        self.delay.add(delay, 1.0);
         self.interval.least_delay.add(delay);
         if wire_bytes < FULL_SIZE * self.largest_packet_bytes {
             return;
@@ -271,7 +328,8 @@ impl PathMonitor {
         self.burst_bytes += wire_bytes;
         if self.burst_bytes >= FULL_SIZE * LEAST_BURST_BYTES {
             self.burst_bytes = 0.0;
-            let threshold = self.base_delay + self.expected_wait + WAIT_THRESHOLD_SECONDS;
+            let jitter = if self.is_jittery() { JITTER_MARGIN * self.jitter.value } else { 0.0 };
+            let threshold = self.base_delay + self.expected_wait + WAIT_THRESHOLD_SECONDS + jitter;
             let waited = self.least_delay_of_burst.0.take().is_some_and(|least| least > threshold);
             self.waited.add(f64::from(u8::from(waited)), 1.0);
         }
@@ -315,6 +373,20 @@ impl PathMonitor {
 
         let busy = self.waited.value > BUSY_FRACTION;
         let packets = f64::from(interval.packets - interval.blind_packets);
+        let sample = Sample {
+            seconds,
+            bytes: interval.bytes as f64,
+            packets,
+            losses: interval.losses.into(),
+            timed_packets: interval.timed_packets.into(),
+            delays: interval.delays,
+        };
+        let losses = LossBounds {
+            tolerated: self.tolerated_loss(true),
+            presumable: RANDOM_LOSS_MARGIN * self.most_presumed_loss(),
+            of_offers: self.offer_loss.value,
+        };
+        self.trial.on_interval(&sample, &losses);
         CongestionSignal {
             seconds,
             packets,
@@ -323,8 +395,28 @@ impl PathMonitor {
             standing_queue: self.standing_queue(&interval, seconds, rate),
             busy,
             excess_losses: self.excess_losses(&interval, packets, busy),
-            random_loss: self.random_loss.value,
+            random_loss: self.random_loss(),
         }
+    }
+
+    /// Offers are not cleared of their time in the hosts, as data is. Either of the two that are
+    /// compared may have waited there.
+    fn is_jittery(&self) -> bool {
+        let in_hosts = (self.lateness.value - self.delay.value).max(0.0);
+        self.jitter.value - 2.0 * in_hosts > MOST_JITTER_PART * self.delay.value
+    }
+
+    fn most_presumed_loss(&self) -> f64 {
+        LASTING_LOSS + OFFER_LOSS_MARGIN * self.offer_loss.value
+    }
+
+    fn random_loss(&self) -> f64 {
+        self.idle_loss.value.min(self.most_presumed_loss()).max(self.trial.own_loss())
+    }
+
+    fn tolerated_loss(&self, busy: bool) -> f64 {
+        RANDOM_LOSS_MARGIN * self.random_loss()
+            + if busy { TOLERATED_LOSS_IF_BUSY } else { TOLERATED_LOSS_IF_IDLE }
     }
 
     /// Also updates the base delay.
@@ -345,10 +437,9 @@ impl PathMonitor {
     /// Also updates the estimate of the path's own loss.
     fn excess_losses(&mut self, interval: &Interval, packets: f64, busy: bool) -> f64 {
         let losses = f64::from(interval.losses);
-        let tolerated = RANDOM_LOSS_MARGIN * self.random_loss.value
-            + if busy { TOLERATED_LOSS_IF_BUSY } else { TOLERATED_LOSS_IF_IDLE };
+        let tolerated = self.tolerated_loss(busy || self.is_lossy());
         if !busy && interval.is_timed() && packets > 0.0 {
-            self.random_loss.add((losses / packets).min(1.0), packets.min(MOST_WEIGHT_PACKETS));
+            self.idle_loss.add((losses / packets).min(1.0), packets.min(MOST_WEIGHT_PACKETS));
         }
         let balance = self.loss_budget + tolerated * packets - losses;
         self.loss_budget = balance.clamp(0.0, tolerated * LOSS_BUDGET_PACKETS);
