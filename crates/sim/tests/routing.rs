@@ -73,9 +73,7 @@ fn links_that_crawl_for_less_than_the_deadline_make_few_frames_late() {
     assert!(late <= 20, "{late} frames were late");
 }
 
-// Known issue: behind full uplinks of 200 Mb/s, three unicasts carry more.
 #[test]
-#[should_panic(expected = "of fanout's goodput")]
 fn narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
     let text = include_str!("../../../workloads/full-uplink.toml");
     let settings = ["fabric.uplink_mbit=200", "duration_s=12"];

@@ -296,8 +296,11 @@ pub struct Peers {
     pub heard_at: Time,
     pub last_heard: Option<ServerId>,
     /// The load of the ports that we send to, smoothed over their reports.
-    pub load: f64,
-    /// The same for their [`Peer::crowd`].
+    mean_load: f64,
+    /// The same with each report weighted by the time that a byte takes at its share, and the mean weight.
+    weighted_load: f64,
+    load_weight: f64,
+    /// The mean of their [`Peer::crowd`].
     pub crowd: f64,
     /// The same for the seconds that a byte takes at our share.
     seconds_per_byte: f64,
@@ -382,6 +385,22 @@ impl Peers {
         1.0 / self.seconds_per_byte
     }
 
+    /// The load of the ports that we send to. A multicast goes at its slowest port's pace. So while
+    /// the ports hold us far under our own `bound`, the slow ones count for more.
+    pub fn load(&self, bound: f64) -> f64 {
+        let is_held_back = bound.is_finite() && self.leaves_room_for_unicast(bound);
+        let weighted = if is_held_back { self.weighted_load } else { 0.0 };
+        self.mean_load.max(weighted)
+    }
+
+    /// The middle one of the capacities that servers have reported.
+    pub fn median_capacity(&self) -> f64 {
+        let heard = self.peers.iter().filter(|peer| peer.heard_at.is_some());
+        let mut capacities: Vec<f64> = heard.map(|peer| peer.capacity).collect();
+        capacities.sort_by(f64::total_cmp);
+        capacities.get(capacities.len() / 2).copied().unwrap_or(f64::INFINITY)
+    }
+
     /// Whether the ports hold us so far under our own `bound` that unicasts would delay nothing else.
     pub fn leaves_room_for_unicast(&self, bound: f64) -> bool {
         SHARES_FOR_UNICAST * self.usual_share() < bound
@@ -400,7 +419,10 @@ impl Peers {
     ) -> Option<Duration> {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
-        self.load += (load - self.load) / 64.0;
+        self.mean_load += (load - self.mean_load) / 64.0;
+        let weight = 1.0 / f64::from(report.share_kb_s.max(1));
+        self.load_weight += (weight - self.load_weight) / 64.0;
+        self.weighted_load += (load - self.weighted_load) * weight / self.load_weight / 64.0;
         if report.refusal == Some(Refusal::NoMajority) {
             self.log_relief.on_no_majority(now, report.server);
         }

@@ -40,7 +40,7 @@ impl Survey {
     ) -> Option<Survey> {
         let (bytes, wait) = (payload.bytes.len(), shared.timing.retry());
         let duration = Duration::from_secs_f64(bytes as f64 / shared.peers.usual_share());
-        if shared.peers.load < LEAST_LOAD
+        if shared.peers.load(shared.outlet.rate()) < LEAST_LOAD
             || bytes < LEAST_BYTES
             || duration < LEAST_DURATION_IN_SURVEYS * wait
         {

@@ -41,6 +41,9 @@ const INITIAL_PART_OF_LINK: f64 = 0.25;
 const STARTUP_GAIN: f64 = 3.0;
 /// Loss ends the startup once it has brought the limit under this multiple of the rate.
 const STARTUP_EXIT: f64 = 2.0;
+/// Writers that all begin at once send their prefixes unasked. So loss in this many intervals after a
+/// silence does not end the startup, and its floor is their own rate and not that of the silence.
+const UNPACED_INTERVALS: u32 = 2;
 const RATE_MEMORY_SECONDS: f64 = 0.2;
 
 /// A queue must stand for this many intervals. One may be a process that did not run.
@@ -254,6 +257,8 @@ struct RateLimit {
     is_lossy: bool,
     smoothed_rate: f64,
     previous_rate: f64,
+    /// The intervals that have ended since the last that had no data.
+    intervals_with_data: u32,
     seconds_since_congestion: f64,
 }
 
@@ -267,6 +272,7 @@ impl RateLimit {
             is_lossy: false,
             smoothed_rate: 0.0,
             previous_rate: 0.0,
+            intervals_with_data: 0,
             seconds_since_congestion: f64::INFINITY,
         }
     }
@@ -276,6 +282,10 @@ impl RateLimit {
         self.smoothed_rate += gain * (signal.rate - self.smoothed_rate);
         // The smoothed rate lags behind a sudden load, which two intervals in a row confirm.
         let rate = self.smoothed_rate.max(signal.rate.min(self.previous_rate));
+        self.intervals_with_data =
+            if signal.rate > 0.0 { self.intervals_with_data.saturating_add(1) } else { 0 };
+        let is_unpaced = self.in_startup && self.intervals_with_data <= UNPACED_INTERVALS;
+        let rate = if is_unpaced { rate.max(signal.rate) } else { rate };
         // What the path loses by itself was sent too. Only a limit that is far down counts it, since
         // overflow that is mistaken for such loss would otherwise raise the limit further.
         let lost = if self.value < INITIAL_RATE { signal.random_loss } else { 0.0 };
@@ -286,6 +296,7 @@ impl RateLimit {
             self.on_standing_queue(signal.rate.max(self.previous_rate));
         } else if lost_too_many || (signal.busy && is_used) {
             self.follow_loss(signal, rate, writers);
+            self.in_startup |= is_unpaced;
         }
         if standing_intervals > 0 || (signal.busy && lost_too_many) {
             self.seconds_since_congestion = 0.0;
