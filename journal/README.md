@@ -167,13 +167,13 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - Bug 70: [Overload ended writes with `unavailable`](bug-70-overload-says-unavailable.md)
 - Bug 71: [One slow receiver stalled writes for up to 17 s](bug-71-slow-receiver-throttles-its-half.md)
 - Bug 72: [One dead server of eight took goodput to 43% of unicast's](bug-72-dead-server-halves-goodput.md)
-- Bug 73: [Behind shallow buffers, repairs take goodput below unicast's (open)](bug-73-congestion-collapse-shallow-buffers.md)
+- Bug 73: [Behind shallow buffers, repairs take goodput below unicast's](bug-73-congestion-collapse-shallow-buffers.md)
 - Bug 74: [With multicast lost, writers did not stay with unicast](bug-74-multicast-lost.md)
 - Bug 75: [Servers that heard offers but no data were not routed around](bug-75-deaf-to-data.md)
 - Bug 76: [A majority behind slow links was called `no-majority`](bug-76-no-majority-behind-slow-voters.md)
 - Bug 77: [A cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed](bug-77-starved-host-says-no-majority.md)
 - [A majority that gives no sign for a second and a half is called `no-majority` (open, no fix possible)](bug-slow-majority-or-none.md)
-- Bug 78: [Random loss passes for overflow (open)](bug-78-random-loss-passes-for-overflow.md)
+- Bug 78: [Random loss passes for overflow](bug-78-random-loss-passes-for-overflow.md)
 - Bug 79: [After 36 idle minutes a writer flooded its own slow link](bug-79-stale-stamp.md)
 - Bug 80: [Clock drift passes for a queue (open)](bug-80-clock-drift-passes-for-a-queue.md)
 - Bug 81: [The cluster said that it was full while two servers were 90% empty](bug-81-room-left-unused.md)
@@ -200,7 +200,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
 - [What one server's key can do to a `recover`](bug-lies-to-a-successor.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
-- [Behind uplinks of 200 Mb/s, goodput is below unicast's (open)](bug-narrow-uplinks-fall-below-unicast.md)
+- [Behind uplinks of 200 Mb/s, goodput is below unicast's](bug-narrow-uplinks-fall-below-unicast.md)
+- [Ports share a full uplink unequally (open)](bug-ports-share-an-uplink-unequally.md)
 - [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)
 - [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)

@@ -1,10 +1,20 @@
-# Bug 73: behind shallow buffers, repairs take goodput below unicast's (open)
+# Bug 73: behind shallow buffers, repairs take goodput below unicast's
 
-**How it showed.** With gigabit ports, uplinks of 4 Gb/s and 512 KiB for each switch, 65% of the writers' bytes are repairs, and goodput is 66% of `fanout`'s.
-After the other fixes to the transport it is 566 MB/s against fcecef5's 635, on one seed. That difference was not traced.
+**How it showed.** With gigabit ports, uplinks of 4 Gb/s and 512 KiB for each switch, 65% of the writers' bytes were repairs, and goodput was 60% of `fanout`'s.
 
-**Cause.** A buffer that overflows before 200 µs of delay shows never counts as busy, so its loss is learnt as the path's own and tolerated (`transfer/src/receiver/congestion/signal.rs`).
+**Cause.** A buffer that overflows before 200 µs of delay shows never counts as busy, so its loss was learnt as the path's own. That raised the tolerance, and so the loss.
+Each repair then went to the whole group, through uplinks that had lost nothing.
 
-**Fix.** Not tried yet. The lead is an experiment: when the learnt loss passes about 2%, cut the rate for a while, and keep the estimate only if the loss does not fall.
+**Fix.** Overflow spares the offers, so no more than 4% plus twice their loss is presumed to be the path's own. More must be shown by [a trial](bug-78-random-loss-passes-for-overflow.md).
+While repairs are over 4% of a writer's bytes, each goes only to the member that asked.
 
-**Test.** `scripts/repro/congestion-collapse-shallow-buffers`, which CI expects to fail.
+| Simulated MB/s | Before, one seed | Now, three seeds | `fanout` before | `fanout` now |
+|---|---|---|---|---|
+| Link rates configured | 576 | 919 to 921 | 961 | 967 to 971 |
+| Not configured | 756 | 895 to 918 | 980 | 949 to 957 |
+
+**Cost.** `fanout` shares the controller. It had kept such uplinks full by sending 5 to 6 bytes for each byte, and now sends 3.3. With no rates configured that costs it 3%, and with
+half the cluster and 150 to 256 KiB it cost 4 to 8%, on one seed. Switches that give offers no priority weaken the bound. No message changed. Real machines were not measured.
+[Still smaller buffers](bug-ports-share-an-uplink-unequally.md) are open.
+
+**Test.** `scripts/repro/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` in the transport's tests.

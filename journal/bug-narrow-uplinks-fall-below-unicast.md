@@ -1,9 +1,16 @@
-# Behind uplinks of 200 Mb/s, goodput is below unicast's (open)
+# Behind uplinks of 200 Mb/s, goodput is below unicast's
 
-**How it showed.** `full-uplink.toml` with `fabric.uplink_mbit=200` for 12 s gives 38.9 MB/s in the simulator, against `fanout`'s 47.4.
+**How it showed.** `full-uplink.toml` with `fabric.uplink_mbit=200` for 12 s gave 39 MB/s in the simulator, against `fanout`'s 47.
 
-**Cause.** Not traced.
+**Cause.** The cold start. The unasked prefixes of 64 writers overflowed the uplinks. That ended most ports' startup at a third of their part, because the floor of the cut came from the
+silence before. A multicast goes at its slowest port's pace, so the uplinks were far from full for 2 s. The few ports that had escaped reported little load and a high capacity. So
+writers went on sending six wide, and with shallower buffers they also widened hundreds of writes, as ordinary ports seemed to crawl beside those.
 
-**Fix.** Not tried yet.
+**Fix.** Loss in the first two intervals after a silence does not end the startup, and its floor is their own rate. A writer that is held under a sixth of its bound weights each
+port's load by how slow its share is. A write is widened only for a port under 0.3 of the median. On three seeds goodput is 44.1 to 45.1 MB/s, or 91 to 94% of `fanout`'s, with link rates configured or not.
 
-**Test.** `narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in crates/sim/tests/routing.rs, which CI expects to fail.
+Ignoring that first loss gave as much, but repairs of 6.8% in a test that allows 5. Weighting the loads for every writer made them narrow where their own links were the bottleneck.
+
+**Cost.** Fewer writes have spares behind full uplinks. Writers with no bound do not weight the loads. No message changed. Real machines were not measured.
+
+**Test.** `narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in crates/sim/tests/routing.rs.

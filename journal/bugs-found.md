@@ -596,12 +596,12 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](files-in-parts.md
   it at its own full rate. That lengthened the queue, and the others followed.
 - **Fix:** a port that is nearly full, mostly with others' data, may hold a transfer up for 100 ms longer.
 
-## Open: overflow that shows no delay passes for random loss
+## Overflow that shows no delay passes for random loss
 
 - **Showed:** the collapse workload on gigabit ports with uplinks of 4 Gb/s, in its first 2.5 s. With 512 KiB for each switch, 35% of the bytes
   are repairs, and with 150 KiB 64%. No test has this shape.
 - **Cause:** in a trace with 2 Gb/s uplinks, few packets waited 200 µs, so ports were seldom busy. They learnt losses of up to 0.6 for each packet received as the path's own.
-- **Not mended.** Delay cannot tell the two apart there. The controller would have to test whether loss falls when its rate does.
+- **Fix:** see [bug 73](bug-73-congestion-collapse-shallow-buffers.md).
 
 ## With unicast on separate machines, three of twelve servers took most of the copies
 
@@ -835,7 +835,7 @@ Mended later, as [bug 81](bug-81-room-left-unused.md).
 - **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../docs/three-failures.md)).
 - **Cause:** in the first, the hosts' jitter makes brief outages pass for overflow and stalls for standing queues, so half-idle ports cut their limits to about 60% of their links
   ([the trace](congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
-- **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed. One at the first restored the limits, but lowered goodput on a crowded host.
+- **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed, which was mended later as [bug 78](bug-78-random-loss-passes-for-overflow.md). One at the first restored the limits, but lowered goodput on a crowded host.
 
 ## Open: a port that overestimates its capacity can still be flooded
 

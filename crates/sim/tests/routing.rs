@@ -1,11 +1,12 @@
 //! A server that is slow, dead or full is routed around, and its healthy partners stay in use.
 
 use chunkcast_lab::{Report, Workload};
-use chunkcast_sim::{Transport, run};
+use chunkcast_sim::{Hazards, Transport, run, run_with};
 
 const SLOW: &str = include_str!("../../../scripts/repro/slow-receiver-throttles-its-half.toml");
 const DEAD: &str = include_str!("../../../scripts/repro/dead-server-halves-goodput.toml");
 const FULL: &str = include_str!("../../../scripts/repro/room-left-unused.toml");
+const FULL_UPLINK: &str = include_str!("../../../workloads/full-uplink.toml");
 /// Two writers at two thirds of their links, which cannot carry three copies. For 1.5 s the servers'
 /// links crawl, so that offers pass and data waits.
 const CRAWL: &str = r#"
@@ -79,4 +80,28 @@ fn narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
     let settings = ["fabric.uplink_mbit=200", "duration_s=12"];
     let part = part_of_fanout(text, &settings, |report| report.goodput_mb_s);
     assert!(part >= 0.9, "{part:.2} of fanout's goodput");
+}
+
+// Known issue: a buffer of a dozen packets overflows while the uplink is far from full, and a multicast
+// goes at the pace of the port that this has cut most.
+#[test]
+#[should_panic(expected = "of fanout's goodput")]
+fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() {
+    let settings = ["fabric.buffer_kib=128", "duration_s=12"].map(String::from);
+    let workload = Workload::parse(FULL_UPLINK, &settings).unwrap();
+    let hazards = Hazards { untold_servers: true, ..Hazards::default() };
+    let [ours, fanout] = [Transport::Multicast, Transport::Fanout]
+        .map(|by| run_with(&workload, by, hazards).unwrap().0.goodput_mb_s);
+    assert!(ours >= 0.9 * fanout, "{:.2} of fanout's goodput", ours / fanout);
+}
+
+// Known issue: ports behind one full uplink take unequal parts of it, and a write to the least crawls.
+#[test]
+#[should_panic(expected = "with no write settled")]
+fn no_writer_starves_behind_full_uplinks() {
+    for seed in 1..=12 {
+        let settings = ["fabric.buffer_kib=256", "duration_s=12", &format!("seed={seed}")];
+        let report = report(FULL_UPLINK, &settings, Transport::Multicast);
+        assert_eq!(report.first_violations, [], "seed {seed}");
+    }
 }
