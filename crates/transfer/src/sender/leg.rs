@@ -288,11 +288,12 @@ impl Leg {
         if shared.egress.is_queued(now, nack.settled) {
             return;
         }
-        // Repairs by unicast would hide that a member gets nothing from the group. One piece does
-        // not show that it does, as the last may be short enough to pass where the others do not.
+        // Repairs by unicast would hide that a member gets little or nothing from the group, as under
+        // storm control. So they go only to one that has most of what was sent.
         let asker = self.members.iter().find(|member| shared.peers[member.server].addr == from);
         let only_to = asker
-            .filter(|asker| self.is_multicast() && asker.have > 1 && shared.repair_rate.is_high())
+            .filter(|_| self.is_multicast() && shared.repair_rate.is_high())
+            .filter(|asker| asker.have > self.sent / 2)
             .map(|asker| asker.server);
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
         if !pieces.bits.is_empty() {

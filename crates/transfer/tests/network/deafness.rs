@@ -67,23 +67,33 @@ fn a_writer_turns_to_unicast_while_multicast_loses_large_packets() {
 }
 
 /// From under a hundredth of the load to a quarter of it.
+fn throttle_multicast(setup: Setup) {
+    for quota in [2, 15, 60] {
+        let mut world = World::new(Setup { chunks_per_s: 5.0, ..setup.clone() });
+        world.run(ms(1000));
+        world.servers.iter_mut().for_each(|server| server.multicast_quota = quota);
+        for _ in 0..40 {
+            world.run(ms(250));
+            assert!(world.longest_open() < ms(2000), "a write is late at a quota of {quota}");
+        }
+        world.servers.iter_mut().for_each(|server| server.multicast_quota = usize::MAX);
+        world.run(ms(10_000));
+        assert!(multicast_share(&mut world, 2000) > 0.99);
+        world.finish();
+    }
+}
+
 #[test]
 fn a_writer_turns_to_unicast_while_multicast_is_throttled() {
-    for_each_seed(|| {
-        for quota in [2, 15, 60] {
-            let mut world = World::new(Setup { chunks_per_s: 5.0, ..Setup::idle(8) });
-            world.run(ms(1000));
-            world.servers.iter_mut().for_each(|server| server.multicast_quota = quota);
-            for _ in 0..40 {
-                world.run(ms(250));
-                assert!(world.longest_open() < ms(2000), "a write is late at a quota of {quota}");
-            }
-            world.servers.iter_mut().for_each(|server| server.multicast_quota = usize::MAX);
-            world.run(ms(10_000));
-            assert!(multicast_share(&mut world, 2000) > 0.99);
-            world.finish();
-        }
-    });
+    for_each_seed(|| throttle_multicast(Setup::idle(8)));
+}
+
+/// On these seeds, such repairs once kept the writer on the group while the ports' limits collapsed.
+#[test]
+fn repairs_by_unicast_do_not_hide_that_multicast_is_throttled() {
+    for seed in [28, 42, 75, 89, 92, 114] {
+        throttle_multicast(Setup { seed, ..Setup::idle(8) });
+    }
 }
 
 /// Three servers of eight have too small an MTU for 20 s, at 40% or 48% of the writer's bound.
