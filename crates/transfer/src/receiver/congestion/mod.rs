@@ -284,19 +284,20 @@ impl RateLimit {
         let rate = self.smoothed_rate.max(signal.rate.min(self.previous_rate));
         self.intervals_with_data =
             if signal.rate > 0.0 { self.intervals_with_data.saturating_add(1) } else { 0 };
-        let is_unpaced = self.in_startup && self.intervals_with_data <= UNPACED_INTERVALS;
-        let rate = if is_unpaced { rate.max(signal.rate) } else { rate };
+        let lost_too_many = signal.excess_losses > 0.0;
+        let is_unpaced_loss =
+            lost_too_many && self.in_startup && self.intervals_with_data <= UNPACED_INTERVALS;
+        let rate = if is_unpaced_loss { rate.max(signal.rate) } else { rate };
         // What the path loses by itself was sent too. Only a limit that is far down counts it, since
         // overflow that is mistaken for such loss would otherwise raise the limit further.
         let lost = if self.value < INITIAL_RATE { signal.random_loss } else { 0.0 };
         let is_used = self.value * (1.0 - lost) < USED_WITHIN * rate;
-        let lost_too_many = signal.excess_losses > 0.0;
 
         if standing_intervals >= STANDING_INTERVALS {
             self.on_standing_queue(signal.rate.max(self.previous_rate));
         } else if lost_too_many || (signal.busy && is_used) {
             self.follow_loss(signal, rate, writers);
-            self.in_startup |= is_unpaced;
+            self.in_startup |= is_unpaced_loss;
         }
         if standing_intervals > 0 || (signal.busy && lost_too_many) {
             self.seconds_since_congestion = 0.0;
