@@ -6,7 +6,8 @@
 Each repair then went to the whole group, through uplinks that had lost nothing.
 
 **Fix.** Overflow spares the offers, so no more than 4% plus twice their loss is presumed to be the path's own. More must be shown by [a trial](bug-78-random-loss-passes-for-overflow.md).
-While repairs are over 4% of a writer's bytes, each goes only to the member that asked.
+While repairs are over 4% of a writer's bytes, each goes only to the member that asked, if that has over half of what was sent.
+Without that condition, such repairs hid [storm control](bug-throttled-multicast.md): writes crept on while the ports' limits collapsed, and were late on 6 seeds of 150.
 
 | Simulated MB/s | Before, one seed | Now, three seeds | `fanout` before | `fanout` now |
 |---|---|---|---|---|
@@ -17,4 +18,4 @@ While repairs are over 4% of a writer's bytes, each goes only to the member that
 half the cluster and 150 to 256 KiB it cost 4 to 8%, on one seed. Switches that give offers no priority weaken the bound. No message changed. Real machines were not measured.
 [Still smaller buffers](bug-ports-share-an-uplink-unequally.md) are open.
 
-**Test.** `scripts/repro/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` in the transport's tests.
+**Test.** `scripts/repro/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` and `repairs_by_unicast_do_not_hide_that_multicast_is_throttled` in the transport's tests.

@@ -10,6 +10,8 @@ writers went on sending six wide, and with shallower buffers they also widened h
 port's load by how slow its share is. A write is widened only for a port under 0.3 of the median. On three seeds goodput is 44.1 to 45.1 MB/s, or 91 to 94% of `fanout`'s, with link rates configured or not.
 
 Ignoring that first loss gave as much, but repairs of 6.8% in a test that allows 5. Weighting the loads for every writer made them narrow where their own links were the bottleneck.
+At first the floor applied to intervals with no loss too, and so changed how every port starts. [A lone writer with no bound](bug-unbounded-writer-floods-its-link.md) then failed its test on seed 1.
+That writer's weakness is older, and this does not mend it: of 150 seeds it failed on 4 before this fix, on 3 with the first version, and on 2 with this one.
 
 **Cost.** Fewer writes have spares behind full uplinks. Writers with no bound do not weight the loads. No message changed. Real machines were not measured.
 
