@@ -8,7 +8,7 @@
 before it concludes. A write does not wait longer than 1.7 s for a proof. It then ends as `busy` if it began within 1.7 s of the newest one, and otherwise as `no-majority`.
 Writers also [hold back while proofs are late](bug-77-starved-host-says-no-majority.md), which bounds the queue for any number of them.
 
-**Cost.** If a cut comes while proofs are already late by over half a second, the writes of its first 1.7 s can end as `busy`, though still within 2 s. No format changed.
+**Cost.** If a cut comes while proofs are already late by over half a second, the writes of its first 1.7 s [can end as `busy`](bug-busy-in-a-slow-minority.md), though still within 2 s. No format changed.
 
 **What is left.** Of 64 runs of the script's workload, with 32 and 64 writers, none says `no-majority`. But a queue that grows faster still can silence every answer, and [then it must be said](bug-slow-majority-or-none.md).
 

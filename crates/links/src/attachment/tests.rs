@@ -468,3 +468,19 @@ fn a_new_client_of_voters_that_take_over_two_seconds_to_answer_is_told_busy() {
     rig.until(|rig| quorum(rig) != Quorum::Awaited);
     assert_eq!(quorum(&rig), Quorum::Slow, "a majority that is up was called lost");
 }
+
+// Known issue: the pongs that are on their way at a cut look like those of a slow majority.
+#[test]
+#[should_panic(expected = "a minority was called slow")]
+fn a_write_that_begins_just_after_slow_voters_are_cut_off_is_told_no_majority() {
+    let mut rig = Rig::settled();
+    rig.writing = true;
+    rig.voters.iter_mut().for_each(|voter| voter.delay = 900);
+    rig.run(5000);
+    rig.voters.iter_mut().for_each(|voter| voter.cut_off_at = Some(rig.now));
+    rig.voters[2..].iter_mut().for_each(|voter| voter.frozen = true);
+    let call = ms(rig.now + 1)..Time::NEVER;
+    let quorum = |rig: &Rig| rig.attachment.quorum(ms(rig.now), call.clone());
+    rig.until(|rig| quorum(rig) != Quorum::Awaited);
+    assert_eq!(quorum(&rig), Quorum::Lost, "a minority was called slow");
+}
