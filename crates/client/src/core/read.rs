@@ -5,17 +5,17 @@
 //! and the servers themselves.
 //!
 //! Each of those can say that a chunk is committed, but none that there is no such chunk. One server
-//! may have a stolen key and make up both a record and its bytes, so its word needs a second, or a
-//! voter's receipt. Only a copy that is older than receipts or than the keys can lack one. If the
-//! cluster may have such copies, a reader in a minority takes one server's word as a last resort.
+//! may have a stolen key and make up both a record and its bytes, so its word needs a second. In a
+//! minority a voter's receipt will do. Only a copy that is older than receipts or than the keys can lack
+//! one. If the cluster may have such copies, a reader there takes one server's word as a last resort.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use chunkcast_links::Fetched;
 use chunkcast_wire::{
-    Chunk, ChunkId, Message, Record, Refusal, Reply, Request, ServerId, StreamId, Time, Trust,
-    timeouts,
+    Chunk, ChunkId, Message, REPLICAS, Record, Refusal, Reply, Request, ServerId, StreamId, Time,
+    Trust, timeouts,
 };
 
 use super::fallback::SearchId;
@@ -31,11 +31,11 @@ pub struct Read {
     wants_bytes: bool,
     started_at: Time,
     question: Question,
-    /// The records that single nodes have told of, by generation, and how often each has been fetched.
+    /// The records that single nodes have told of, and how often each has been fetched.
     /// An old one counts too: a holder that was cut off has been replaced, but still has its copy.
-    unconfirmed: BTreeMap<u32, (Record, u32)>,
-    /// The generations that a holder has told of. It is in reach, so these are tried first.
-    told_by_holders: BTreeSet<u32>,
+    unconfirmed: BTreeMap<Lead, (Record, u32)>,
+    /// Those that holders have told of. These are in reach, so their records are tried first.
+    told_by_holders: BTreeMap<ServerId, Record>,
     /// What each server has said, until it is believed.
     found: BTreeMap<ServerId, Record>,
     /// The chunk that a majority has located.
@@ -48,14 +48,29 @@ pub struct Read {
     state: State,
 }
 
+/// A generation and its holders. Neither a receipt nor a second server vouches for those, so a false
+/// list must not take the place of the true one.
+type Lead = (u32, [ServerId; REPLICAS]);
+
+fn lead(record: &Record) -> Lead {
+    (record.placement.generation, record.placement.servers())
+}
+
+/// One server may name only holders that stay silent, so those that have told of the chunk are asked too.
+fn with_holders_in_reach(record: &Record, told: &BTreeMap<ServerId, Record>) -> Record {
+    let has_told = |server: &ServerId| told.get(server).is_some_and(|it| it.chunk == record.chunk);
+    let unnamed = told.keys().filter(|it| has_told(it) && !record.placement.names(**it));
+    let mut asked = record.clone();
+    let unheard = asked.placement.holders.iter_mut().filter(|it| !has_told(&it.server));
+    unheard.zip(unnamed).for_each(|(holder, &server)| holder.server = server);
+    asked
+}
+
 enum State {
     Locating,
     Confirmed(Option<Record>),
     Retired,
-    /// From the holders of this generation of the placement.
-    Fetching {
-        generation: u32,
-    },
+    Fetching(Lead),
     Fetched(Record, Bytes),
 }
 
@@ -80,7 +95,7 @@ impl Read {
             wants_bytes,
             started_at: now,
             unconfirmed: BTreeMap::new(),
-            told_by_holders: BTreeSet::new(),
+            told_by_holders: BTreeMap::new(),
             found: BTreeMap::new(),
             located: None,
             fallback: Fallback::NotNeeded,
@@ -102,7 +117,7 @@ impl Read {
     pub fn on_reply(&mut self, reply: Reply) {
         match (&self.state, reply) {
             (State::Locating, Reply::Located(record)) => self.on_located(record),
-            (&State::Fetching { generation }, Reply::Located(Some(record)))
+            (&State::Fetching((generation, _)), Reply::Located(Some(record)))
                 if record.placement.generation > generation =>
             {
                 self.on_located(Some(record));
@@ -140,7 +155,9 @@ impl Read {
         let one_will_do =
             !has_majority && has_heard_all && !trust.is_some_and(Trust::expects_receipts);
         for server in Vec::from_iter(self.found.keys().copied()) {
-            let receipt = self.found.get_mut(&server).and_then(|record| record.receipt.take());
+            // A receipt shows only that the ID once had these bytes, so a majority's word comes first.
+            let counts = !has_majority && self.located.is_none();
+            let receipt = self.found.get_mut(&server).and_then(|it| it.receipt.take_if(|_| counts));
             let chunk = &self.found[&server].chunk;
             let others = self.found.iter().filter(|(other, _)| **other != server).map(|it| it.1);
             let believed = self.unconfirmed.values().map(|(record, _)| record);
@@ -150,20 +167,20 @@ impl Read {
                 || trust.zip(receipt).is_some_and(|(trust, it)| trust.is_committed(map, chunk, &it))
             {
                 let record = self.found.remove(&server).expect("it was just seen");
-                self.told_by_holders.insert(record.placement.generation);
+                self.told_by_holders.insert(server, record.clone());
                 self.on_unconfirmed(record);
             }
         }
     }
 
     fn on_unconfirmed(&mut self, record: Record) {
-        let generation = record.placement.generation;
-        if record.chunk.id != self.id || self.unconfirmed.contains_key(&generation) {
+        let lead = lead(&record);
+        if record.chunk.id != self.id || self.unconfirmed.contains_key(&lead) {
             return;
         }
-        self.unconfirmed.insert(generation, (record, 0));
+        self.unconfirmed.insert(lead, (record, 0));
         // The holders that are being asked may all be out of reach. They can still answer.
-        if matches!(self.state, State::Fetching { generation: asked } if asked != generation) {
+        if matches!(self.state, State::Fetching(asked) if asked != lead) {
             self.state = State::Locating;
         }
     }
@@ -213,12 +230,12 @@ impl Read {
                 })
             }
             State::Confirmed(Some(record)) => {
-                self.state = State::Fetching { generation: record.placement.generation };
+                self.state = State::Fetching(lead(&record));
                 means.fetcher.start(turn.token, record, None);
                 Ending::NotBefore(Time::NEVER)
             }
             State::Locating => self.locate(turn, means),
-            state @ State::Fetching { .. } => {
+            state @ State::Fetching(_) => {
                 self.state = state;
                 // The chunk may have been moved or retired, and a silent holder would never say so.
                 let repeat_at = match means.fetcher.is_placement_in_doubt(turn.token) {
@@ -253,7 +270,8 @@ impl Read {
             if means.fallback.is_exhausted(search) && now - since >= timeouts::FALLBACK_LOOKUP);
         // A placement is tried as soon as it is known, and once more when the search has ended.
         let fetches_allowed = if searched_all { MAX_UNCONFIRMED_FETCHES } else { 1 };
-        let is_told = |it: &Record| self.told_by_holders.contains(&it.placement.generation);
+        let is_told =
+            |it: &Record| self.told_by_holders.values().any(|told| lead(told) == lead(it));
         match self
             .unconfirmed
             .values_mut()
@@ -262,8 +280,12 @@ impl Read {
         {
             Some((record, fetches)) if *fetches < fetches_allowed => {
                 *fetches += 1;
-                means.fetcher.start(turn.token, record.clone(), None);
-                self.state = State::Fetching { generation: record.placement.generation };
+                let asked = match is_told(record) {
+                    true => with_holders_in_reach(record, &self.told_by_holders),
+                    false => record.clone(),
+                };
+                means.fetcher.start(turn.token, asked, None);
+                self.state = State::Fetching(lead(record));
                 Ending::NotBefore(Time::NEVER)
             }
             _ if searched_all && turn.majority_lost => {
@@ -559,6 +581,35 @@ mod tests {
                 let read = read_in_minority(has_old_copies, Some(lie.clone()), Some(truth.clone()));
                 assert_eq!(read, Some("frame".into()));
             }
+        }
+    }
+
+    /// The receipt is for bytes that the ID had before its run was retired or its holders were declared
+    /// lost, or it is made with the key of a former voter.
+    #[test]
+    fn a_receipt_does_not_overrule_a_majority_that_is_in_reach() {
+        let stale = signed_by(VOTER, forged());
+        for is_located in [false, true] {
+            let result = get(5100, Some(1), |request, server| match (request, server) {
+                (Request::Locate(_), _) if is_located => {
+                    Some(Reply::Located(Some(record(1, [2, 3, 4]))))
+                }
+                (Request::Lookup(_), 1) => Some(Reply::Unconfirmed(vec![stale.clone()])),
+                (Request::Read(_), 1) => Some(Reply::Bytes("false".into())),
+                (Request::Read(_), _) => Some(Reply::Refused(Refusal::Busy)),
+                _ => None,
+            });
+            assert!(matches!(result, Some(Err(_))), "{is_located}: {result:?}");
+        }
+    }
+
+    #[test]
+    fn a_true_chunk_with_false_holders_does_not_hide_the_holder_in_reach() {
+        let truth = signed_by(VOTER, record(1, [2, 3, 4]));
+        let misplaced = record(1, [3, 4, 5]);
+        for lie in [Record { receipt: truth.receipt.clone(), ..misplaced.clone() }, misplaced] {
+            let read = read_in_minority(false, Some(lie), Some(truth.clone()));
+            assert_eq!(read, Some("frame".into()));
         }
     }
 

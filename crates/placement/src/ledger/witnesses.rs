@@ -31,13 +31,15 @@ impl Ledger {
         is_awaited.then_some(entry.placement.holders[0].server)
     }
 
+    /// The key of any former voter can make a receipt, so the servers in touch have their say first.
     pub(super) fn on_proven(
         &mut self,
         Chunk { id, digest, size }: Chunk,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        if !records.is_retired(id.as_str())?
+        if self.allows_healing()
+            && !records.is_retired(id.as_str())?
             && let Some(entry) = records.get(&id)?
             && (entry.digest, entry.size, entry.testimony()) == (digest, size, Testimony::Lone)
         {

@@ -411,6 +411,19 @@ fn a_last_copy_is_shown_with_its_receipt_or_once_nobody_is_awaited_and_no_lateco
     }
 }
 
+/// The key of any former voter can make a receipt.
+#[test]
+fn a_receipt_does_not_forestall_the_honest_copies_of_servers_in_touch() {
+    let mut log = Log::successor(0..SERVERS);
+    log.claim(7, "run/1", b"made up", MARKED);
+    log.apply(Command::Proven(Chunk::of("run/1".parse().unwrap(), b"made up").unwrap()));
+    assert_eq!(log.shows("run/1", b"made up"), None, "readers get made-up bytes");
+    for server in [0, 1] {
+        log.claim(server, "run/1", b"frame", MARKED);
+    }
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+}
+
 #[test]
 fn a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar() {
     let mut log = Log::successor(0..SERVERS);
