@@ -184,6 +184,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](bug-diverged-voters-pass-for-a-majority.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [One server's key could give a reader false bytes (open for copies that are older than receipts)](bug-false-record-for-a-reader.md)
+- [A receipt counted for more than a majority, or than three true copies](bug-receipt-overrules-the-living.md)
+- [After `recover`, a last copy was `unavailable` until the healer came to it](bug-last-copies-wait-their-turn.md)
 - [A foreign server that lacked a disk called that disk's IDs free](bug-foreign-server-lacks-a-disk.md)
 - [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)

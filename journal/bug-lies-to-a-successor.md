@@ -23,7 +23,7 @@ A successor learns from single servers, because any one may be the last that kno
    `recover --force --lost` with the liar stopped brings it back. Do not `discard` before that.
 
    A true last copy need not wait for servers that are off. The healer asks its holder for the [receipt](bug-false-record-for-a-reader.md), a voter checks that, and `Command::Proven` settles the record.
-   Only lone records cost a signature, at most 800 a second.
+   Only lone records cost a signature, at most 800 a second, and one that a reader asks for [goes first](bug-last-copies-wait-their-turn.md).
 
 A missing receipt only costs time, so this holds for old folders and after new keys too.
 

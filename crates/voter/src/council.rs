@@ -103,7 +103,7 @@ pub(crate) enum Council {
     Crawling(Duration),
     /// Means nothing. The probe that follows it times the path.
     Padding(Bytes),
-    /// From the leader, to be passed on to an attached server.
+    /// To be passed on if the server is attached.
     ShowReceipts(ServerId, Vec<ChunkId>),
 }
 

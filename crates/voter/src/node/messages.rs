@@ -377,7 +377,7 @@ impl VoterCore {
             Council::Advice(server, records) if leads => {
                 self.guests.tell(server, Message::Rebuild(records), net);
             }
-            Council::ShowReceipts(server, ids) if leads => {
+            Council::ShowReceipts(server, ids) if seated => {
                 self.guests.tell(server, Message::ShowReceipts(ids), net);
             }
             Council::Page { transfer, number, rows, last } if leads => {

@@ -9,6 +9,7 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
+use crate::council::Council;
 use crate::queries::Asker;
 
 const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
@@ -100,6 +101,19 @@ impl VoterCore {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !ledger.owes_report(server) {
             self.guests.tell(server, Message::ReportTaken, net);
+        }
+    }
+
+    /// A reader must not wait until the healer has come to its chunk. Only the leader knows which voter
+    /// a server uses, so all are told.
+    pub(super) fn demand_wanted_receipts(&mut self, now: Time, net: &mut NetOut) {
+        let map = self.machine.ledger.map();
+        for (server, ids) in std::mem::take(&mut self.queries.wanted_receipts) {
+            let demand = Council::ShowReceipts(server, ids.clone());
+            for seat in map.seats.iter().filter(|seat| seat.server != self.config.me) {
+                self.peers.send(now, seat.server, &demand, map, net);
+            }
+            self.guests.tell(server, Message::ShowReceipts(ids), net);
         }
     }
 
