@@ -15,7 +15,7 @@ The list is now of what a write may say (`crates/s3/src/asked.rs`). A parameter 
 parameters of a URL and fields of a form become headers, and each header is heeded or refused.
 
 A form's `tagging` field cannot be refused, since `test_post_object_tags_authenticated_request` is in our pinned list of ceph/s3-tests. So its tags are kept in a hidden chunk beside the object
-(`crates/s3/src/tags.rs`), and `GetObjectTagging` gives them back. Tags with a CDATA section are refused: the XML reader skips its text, so they were kept empty.
+(`crates/s3/src/tags.rs`), and `GetObjectTagging` gives them back. Tags with a CDATA section are refused: the XML reader skips its text, so they were kept empty. So is a carriage return, which came back as a line feed.
 
 ## Cost
 

@@ -374,6 +374,7 @@ def test_a_forms_tags_are_kept_or_refused(s3, run):
 
     assert post_form(s3, run, "0", b"frame", {"tagging": "<Tagging/>"}) == 501
     assert post("0", ("a", "<![CDATA[1]]>")) == 501
+    assert post("0", ("a", "1&#13;")) == 501
     assert post("0", ("a", "1"), ("a", "2")) == 400
     assert post("d" * 200 + "/0", ("a", "1")) == 400
     assert refusal(s3.get_object_tagging, Bucket=run, Key="0")[0] == 404

@@ -47,6 +47,8 @@ impl Tags {
         }
         let mut xml = Vec::new();
         tagging.serialize(&mut Serializer::new(&mut xml)).map_err(|_| s3_error!(InvalidTag))?;
+        // `s3s` does not escape it, so a client would read a line feed.
+        refuse_if(xml.contains(&b'\r'), "carriage return in a tag")?;
         Ok(Some(Tags { chunk: chunk_for(id).map_err(|why| to_s3(why.into()))?, xml }))
     }
 
