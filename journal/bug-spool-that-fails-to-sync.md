@@ -13,6 +13,8 @@ A message left memory as soon as it had a file and its write to the cluster had 
 
 Each file remembers how its first sync ended. A message leaves memory only if that succeeded. If it failed, the message is spooled anew.
 
+At first the old file was removed at once. If no new one could be made, a kill then lost a message that had been in the spool. Now it stays until it is replaced, or the message is acknowledged.
+
 A message that finds memory full has no other place, and still goes to the spool without waiting for a sync.
 
 ## Cost
@@ -21,4 +23,4 @@ While the cluster is away and syncs fail or hang, memory fills, and a receiver t
 
 ## Test
 
-`test_messages_stay_in_memory_if_the_spool_fails_to_sync_them` in `python/tests/test_receiver_faults.py`.
+`test_messages_stay_in_memory_if_the_spool_fails_to_sync_them` and the test after it in `python/tests/test_receiver_faults.py`.

@@ -433,6 +433,33 @@ def test_messages_stay_in_memory_if_the_spool_fails_to_sync_them(
         assert receiver.stop() == 0
 
 
+def test_a_file_whose_sync_failed_stays_until_another_takes_its_place(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    messages = series(1, 20)
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        send(push, messages[:1])
+        await_acknowledged(receiver, 1)
+        disk.suffer("sync fail")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages[1:])
+        receiver.await_metric("spooled_total", len(messages) - 1)
+        disk.suffer("sync open fail")
+        receiver.await_log("writes fail")
+        # Time for every write to fail again. Then the receiver is killed.
+        time.sleep(4)
+    disk.suffer("")
+    own_cluster.dev("heal")
+    with disk.receiving(own_cluster, port, "run") as receiver:
+        await_acknowledged(receiver, len(messages) - 1)
+        receiver.await_metric("spool_messages", 0)
+    with own_cluster.connect() as client:
+        assert len(list(client.list("run/1-X/"))) == len(messages)
+
+
 @pytest.mark.parametrize("recovers", [True, False])
 def test_a_spooled_message_that_could_not_be_read_is_tried_again(
     own_cluster,

@@ -216,6 +216,11 @@ impl Delivery {
     async fn send_live(self: Arc<Self>, mut live: Live, _room: Option<OwnedSemaphorePermit>) {
         let late_at = Instant::now() + LATE_AFTER;
         let (mut unsynced, mut is_counted) = (None, false);
+        // A file whose sync failed may still outlast a kill, so it stays until it is replaced.
+        let mut doubtful: Option<Entry> = None;
+        let forget = |entry: Option<Entry>| {
+            entry.into_iter().for_each(|entry| self.remove(ready(Some(entry))));
+        };
         for failures in 0.. {
             let mut write = self.writers.spawn({
                 let (delivery, note) = (self.clone(), live.pending.note.clone());
@@ -231,6 +236,7 @@ impl Delivery {
                 biased;
                 outcome = &mut write => (outcome, unsynced.take()),
                 file = self.spool(&mut live, SPOOL_AFTER), if unsynced.is_none() => {
+                    forget(doubtful.take());
                     self.is_cluster_silent.store(true, Relaxed);
                     let early = timeout_at(late_at, &mut write).await.ok();
                     if !matches!(early, Some(Ok(Ok(()) | Err(Error::Retired)))) {
@@ -242,13 +248,18 @@ impl Delivery {
             };
             match (outcome.unwrap_or(Err(Error::Stopped)), file) {
                 (Ok(()), Some(file)) => return self.remove(ready(Some(file.entry))),
-                (Ok(()), None) => return self.call_off(live),
+                (Ok(()), None) => {
+                    forget(doubtful);
+                    return self.call_off(live);
+                }
                 (Err(Error::Retired), Some(file)) => {
                     return self.keep_retired(&live.id, Some(file));
                 }
                 (Err(Error::Retired), None) => {
                     let file = timeout(DISK_PATIENCE, self.offer(&mut live, false)).await;
-                    self.keep_retired(&live.id, file.ok().flatten());
+                    let file = file.ok().flatten().or_else(|| Some(self.unsent(doubtful.take()?)));
+                    self.keep_retired(&live.id, file);
+                    forget(doubtful);
                     return self.call_off(live);
                 }
                 (Err(_), Some(file)) => match file.entry.sync_outcome() {
@@ -257,7 +268,7 @@ impl Delivery {
                         return self.enqueue(Spooled { file, pending, failures });
                     }
                     // The kernel never writes those pages again, so it takes a new file.
-                    Some(false) => self.remove(ready(Some(file.entry))),
+                    Some(false) => doubtful = Some(file.entry),
                     None => unsynced = Some(file),
                 },
                 (Err(_), None) => {}
