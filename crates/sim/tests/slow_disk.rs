@@ -35,3 +35,17 @@ fn a_note_that_takes_longer_than_a_stall_is_waited_for() {
     let stall = longest_stall(5.0);
     assert!(stall < 50.0, "a write waited for ten fsyncs and more: {stall:.0} s");
 }
+
+/// Fsyncs take 20 s. One write comes while they do, and one after. A disk with shorter fsyncs is as slow if
+/// each batch has chunks of many runs.
+#[test]
+fn a_write_ends_although_a_disk_takes_a_minute_for_it() {
+    let fault =
+        "fault=[{at_s=0, for_s=400, kind='slow_disk', target='non_leaders:1', factor=0.0015}]";
+    let keys = [fault, "seed=1", "duration_s=490", "writers.stages=[[40,1],[410,0.001]]"]
+        .map(String::from);
+    let (report, _) =
+        run(&Workload::parse(THREE_SERVERS, &keys).unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.acked), (0, 2), "{report}");
+    assert!(report.longest_stall_ms < 300_000.0, "the write waited for a fast disk: {report}");
+}
