@@ -210,6 +210,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
 - [Partly open: one completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
+- [Open: `recover` waits while fewer than four servers have room for a voter](bug-full-disks-leave-too-few-voters.md)
 - [A report from a full disk could forget a committed copy, or undo a retirement](bug-report-from-a-full-disk-forgets-too-much.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
@@ -224,7 +225,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A successor that was still shut acknowledged retries and retirements](bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](bug-shut-successor-confirms-placements.md)
 - [A successor could give a disk the incarnation that its sibling had given it](bug-sibling-repeats-an-incarnation.md)
-- [Open: with only three servers, one whose fsyncs take 3 s stops writes](bug-slow-disk-among-three-servers.md)
+- [With only three servers, one whose fsyncs took 3 s stopped writes](bug-slow-disk-among-three-servers.md)
+- [With three servers, a write never ended if one disk took over 30 s for it](bug-write-never-ends-on-a-very-slow-disk.md)
 - [The `slow_disk` fault could outlast its end by a minute](bug-slow-disk-fault-outlasts-heal.md)
 - [With a low limit on open files, the stores took the voter's descriptors](bug-stores-take-the-voters-descriptors.md)
 - [After a restore, a voter that got its own folder back denied chunks](bug-two-leaders-after-a-restore.md)

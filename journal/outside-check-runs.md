@@ -95,6 +95,15 @@ The judge caught all 49 lies of `--spoil`.
 After run 9, `strangers` got a fifth flood, and now measures growth from the second, because the first does not fill the room for unfinished handshakes.
 That form held with seed 301. `second-init` was run once more with that seed, to see whether the late answers come back, and held; that does not undo run 9.
 
+**A review of the three drafts that were changed,** by someone who did not write them, from the records and the code. No scenario was run again.
+
+- **`slow-fsyncs`: the limit was wrong, but the change also hid a bug.** B18 is about a slow receiver that a group can do without. Among three servers every write needs it, `busy` is a fair answer, and nothing promises 60 s.
+  But the load was only four small writes a second, and the trace shows batches of up to 50 s. On so slow a disk [a write could never end](bug-write-never-ends-on-a-very-slow-disk.md), which is now mended and has a test in the simulator.
+  The form with one run is weaker than the first, and no longer covers many runs on a slow disk. The first form would most likely still miss its 60 s.
+- **`strangers`: the change is fair.** Each of a server's two ports keeps up to 2,048 unfinished handshakes, and a flood opens 1,500 at each, so only the second fills them. Three floods still follow the baseline, against the same 32 MB, and the first form had
+  held in run 9. Neither form bounds the level itself, or would see a leak of under about 100 bytes for each datagram.
+- **`logs-put-back-beside-the-stale`: the draft was wrong.** Its cut of 5 s ended while the logs were still being put back, so the scenario said that it was not staged. No rule had been broken, and no limit or rule changed. The stale voters now miss more.
+
 ## Trials while the new scenarios were written
 
 All had seed 1, on 5 cores that two runs often shared, so their breaches of limits on time say little.

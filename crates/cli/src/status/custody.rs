@@ -69,7 +69,10 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     if recovery.stage == RecoveryStage::InheritingRetirements {
         reasons = vec!["`chunkcast recover` is at work, or must be run again".into()];
     } else if recovery.lacks_only_voters() {
-        reasons.push(format!("too few servers vote so far. Start any that are down, {REMEDY}"));
+        reasons.push(format!(
+            "too few servers vote so far. Start any that are down, make room on any that are \
+             full, {REMEDY}"
+        ));
     }
     Some(reasons.join("; "))
 }
