@@ -105,3 +105,19 @@ fn no_writer_starves_behind_full_uplinks() {
         assert_eq!(report.first_violations, [], "seed {seed}");
     }
 }
+
+// Known issue: with a dozen packets of buffer in front of uplinks as narrow as one port, some writes
+// take over 10 s while later ones pass them.
+#[test]
+#[should_panic(expected = "no-write-starves")]
+fn no_write_starves_behind_tiny_buffers() {
+    for seed in 1..=12 {
+        let seed = format!("seed={seed}");
+        let cluster = ["cluster.servers=12", "writers.count=12", "duration_s=12", "warmup_s=2"];
+        let fabric = ["fabric.uplink_mbit=100", "fabric.buffer_kib=128", &seed];
+        let report = report(FULL_UPLINK, &[&cluster[..], &fabric].concat(), Transport::Multicast);
+        let starved =
+            report.first_violations.iter().find(|it| it.rule.to_string() == "no-write-starves");
+        assert!(starved.is_none(), "{seed}: {}", starved.unwrap());
+    }
+}
