@@ -16,6 +16,19 @@ Without that condition, such repairs hid [storm control](bug-throttled-multicast
 
 **Cost.** `fanout` shares the controller. It had kept such uplinks full by sending 5 to 6 bytes for each byte, and now sends 3.3. With no rates configured that costs it 3%, and with
 half the cluster and 150 to 256 KiB it cost 4 to 8%, on one seed. Switches that give offers no priority weaken the bound. No message changed. Real machines were not measured.
+
+With 24 servers and 200 KiB, on two seeds, `fanout` fell from 487 to 452 MB/s. Faster growth on lossy paths, a bound of 10%, and tolerating 8% more loss gave 458, 465 and 468, each with more repairs.
+None won the loss back, so none was kept. There the default transport has 93% of what `fanout` has now, but 86% of what it had.
+
+With processes on the relay, 12 servers and 100 Mb/s links, one run of 7 s each on a busy machine, in MB/s:
+
+| | b1c0774 | Now | `fanout` at b1c0774 | `fanout` now |
+|---|---|---|---|---|
+| Full uplinks, 512 KiB | 20.8 | 19.8 | 17.6 | 19.4 |
+| Full uplinks, 128 KiB | 8.5 | 12.9 | 18.1 | 15.1 |
+| 5% loss and 2 ms of jitter | 4.3 | 14.3 | 8.6 | 8.5 |
+
+In the simulator, `fanout` has a mean of 18.4 MB/s on twelve seeds of the second row, both before and now.
 [Still smaller buffers](bug-ports-share-an-uplink-unequally.md) are open.
 
 **Test.** `scripts/repro/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` and `repairs_by_unicast_do_not_hide_that_multicast_is_throttled` in the transport's tests.
