@@ -174,6 +174,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - Bug 77: [A cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed](bug-77-starved-host-says-no-majority.md)
 - [A majority that gives no sign for a second and a half is called `no-majority` (open, no fix possible)](bug-slow-majority-or-none.md)
 - [A cut that comes while the voters are slow can be called `busy` for 1.7 s (open, no fix keeps both promises)](bug-busy-in-a-slow-minority.md)
+- [A writer took its own stalls for a queue at the voters, and lost frames](bug-writer-holds-back-for-its-own-stalls.md)
 - Bug 78: [Random loss passes for overflow](bug-78-random-loss-passes-for-overflow.md)
 - Bug 79: [After 36 idle minutes a writer flooded its own slow link](bug-79-stale-stamp.md)
 - Bug 80: [Clock drift passes for a queue (open)](bug-80-clock-drift-passes-for-a-queue.md)

@@ -22,7 +22,7 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 
 **Cost.** A writer whose proof is overdue sends for only 100 ms in every 1.1 s, and its window takes some seconds to grow back. A read of a chunk that is truly out of reach can say `busy` just after a stall. No format changed.
 
-**What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes (215 in the last run, against over 3,000), above all those of new clients,
+**What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes (215 in one run and 1,252 in another on a crowded machine, against over 3,000)
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
 **Test.** `scripts/repro/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,

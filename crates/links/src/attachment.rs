@@ -229,10 +229,12 @@ impl Attachment {
         now.min(self.wake_at + timeouts::OWN_STALL)
     }
 
-    /// The date of the newest proof of a majority, and when a healthy cluster would bring the next.
-    pub fn newest_proof(&self, now: Time) -> Option<(Time, Time)> {
+    /// The date of the newest proof of a majority, for how long this node has stalled since, and when a
+    /// healthy cluster would bring the next to a node that had not.
+    pub fn newest_proof(&self, now: Time) -> Option<(Time, Duration, Time)> {
         let majority = &self.majority;
-        majority.has_proof().then(|| (majority.proven_at(), majority.proof_due_at(now)))
+        let stalled = majority.stalled_since_proof();
+        majority.has_proof().then(|| (majority.proven_at(), stalled, majority.proof_due_at(now)))
     }
 
     /// Whether a majority is in reach, but has no leader. A call that ends then is `busy`.

@@ -84,3 +84,23 @@ fn repeats_by_unicast_do_not_hide_that_a_member_has_left_its_group() {
         assert_eq!((report.violations, report.frames_lost), (0, 0), "with seed {seed}: {report}");
     }
 }
+
+/// The cluster is sound, and only the writer's own host stops now and then.
+const STALLING_WRITER: &str = r#"
+duration_s = 14
+drain_s = 10
+cluster.servers = 8
+fabric = { writer_link_mbit = 2000, server_link_mbit = 2000 }
+disk.fsync_us = 15000
+writers = { count = 1, chunks_per_s = 80, sizes = [[200000, 1]] }
+fault = [{ at_s = 2, for_s = 0.2, every_s = 1, kind = "pause", target = "writer:0" }]"#;
+
+#[test]
+fn a_writer_does_not_take_its_own_stalls_for_a_queue_at_the_voters() {
+    for (seed, stall) in [(1, 0.2), (2, 0.2), (3, 0.1), (4, 0.35)] {
+        let settings = [format!("seed={seed}"), format!("fault.0.for_s={stall}")];
+        let workload = Workload::parse(STALLING_WRITER, &settings).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!((report.violations, report.frames_lost), (0, 0), "with {settings:?}: {report}");
+    }
+}

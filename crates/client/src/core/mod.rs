@@ -499,8 +499,8 @@ impl Core for ClientCore {
             self.retired_runs.set_founding(map.founding);
         }
         self.foreign.follow(now, &self.attachment, &mut out.net);
-        if let Some((dated, next_due_at)) = self.attachment.newest_proof(now) {
-            self.sender.note_proof(now, dated, next_due_at);
+        if let Some((dated, stalled, next_due_at)) = self.attachment.newest_proof(now) {
+            self.sender.note_proof(now, dated, stalled, next_due_at);
         }
         let standing = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();

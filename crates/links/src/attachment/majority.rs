@@ -27,6 +27,8 @@ pub struct MajorityWatch {
     writing: Range<Time>,
     /// The majority does not count as lost before this, because the node itself was stalled.
     asks_until: Time,
+    /// The latest period for which the node was due to run, and did not.
+    stall: Range<Time>,
     /// Until then a newer proof may be on its way, judging by how long the earlier ones were.
     expects_until: Time,
     /// When a voter's answer, a proof or the node itself was last very late.
@@ -62,6 +64,7 @@ impl MajorityWatch {
             newest: None,
             writing: now..now,
             asks_until: now,
+            stall: now..now,
             expects_until: now,
             strained_at: None,
         }
@@ -151,6 +154,9 @@ impl MajorityWatch {
     /// A stall does not count as time spent asking for a proof. But it does not undo the asking that
     /// came before it, so a writer on a starved host still refuses in time.
     pub fn on_polled(&mut self, now: Time, due_at: Time) {
+        if now - due_at > timeouts::PING.min {
+            self.stall = due_at..now;
+        }
         if now - due_at > timeouts::OWN_STALL {
             self.on_delay(now, now - due_at);
             let stalled_from = due_at + timeouts::OWN_STALL;
@@ -158,6 +164,11 @@ impl MajorityWatch {
             let left = asked_enough_at.max(self.asks_until) - stalled_from;
             self.asks_until = now + left.min(timeouts::ASK_FOR_PROOF);
         }
+    }
+
+    /// How much of the newest proof's age is due to the node's own latest stall.
+    pub fn stalled_since_proof(&self) -> Duration {
+        self.stall.end - self.stall.start.max(self.proven_at)
     }
 
     pub fn is_fresh(&self, now: Time) -> bool {

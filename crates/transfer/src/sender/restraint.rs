@@ -74,8 +74,15 @@ impl Restraint {
         }
     }
 
-    /// Takes the date of the newest proof. `open_weight` is `None` if the writer has nothing to write.
-    pub fn on_proof(&mut self, now: Time, dated: Time, open_weight: Option<usize>) {
+    /// Takes the date of the newest proof, and the writer's own stall since then, which shows no queue.
+    /// `open_weight` is `None` if the writer has nothing to write.
+    pub fn on_proof(
+        &mut self,
+        now: Time,
+        dated: Time,
+        stalled: Duration,
+        open_weight: Option<usize>,
+    ) {
         let age = now - dated;
         self.usual_age = match self.proof {
             Some((known, _)) if known >= dated => return,
@@ -87,7 +94,7 @@ impl Restraint {
         if dated <= self.adjusted_at {
             return;
         }
-        if age > self.usual_age + PROOF_QUEUE_DELAY {
+        if age > self.usual_age + stalled + PROOF_QUEUE_DELAY {
             let Some(open_weight) = open_weight.filter(|_| self.writes_small()) else { return };
             self.ceiling = match self.ceiling > WEIGHT_UNITS {
                 true => (self.ceiling.min(open_weight) / 2).max(WEIGHT_UNITS),
@@ -167,7 +174,7 @@ mod tests {
         let rng = &mut SmallRng::seed_from_u64(1);
         let is_paused = |&now: &u64| {
             let dated = at(now / 100 * 100 - age);
-            restraint.on_proof(at(now), dated, Some(8 * WEIGHT_UNITS));
+            restraint.on_proof(at(now), dated, Duration::ZERO, Some(8 * WEIGHT_UNITS));
             restraint.review(at(now), dated + Duration::from_millis(300), rng);
             restraint.paused_until(at(now)).is_some()
         };
