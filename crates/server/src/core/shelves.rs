@@ -318,6 +318,8 @@ fn combine(
         // The disks that lack the copy succeed too, so only a failure tells anything.
         (Job::Free(_) | Job::Retire(_), (_, Ok(_)), later) => later,
         (Job::Free(_) | Job::Retire(_), earlier, _) => earlier,
+        // A disk that was dropped before it answered may have the copy.
+        (Job::Lookup(_), (_, Ok(Done::Found(None))), later) => later,
         (_, earlier, later) if worth(&later.1) > worth(&earlier.1) => later,
         (_, earlier, _) => earlier,
     }
@@ -382,6 +384,21 @@ mod tests {
         assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
         let verify = run(&mut shelves, Job::Verify(chunk(1)), only_on_1);
         assert_eq!(verify, (vec![0], Err(Failure::Missing)));
+    }
+
+    #[test]
+    fn a_lookup_fails_if_a_disk_is_dropped_before_it_has_answered() {
+        for lost in 0..2 {
+            let mut shelves = Shelves::new(0..2);
+            shelves.submit(1, None, Job::Lookup(chunk(1).id));
+            while let Some((tag, disk, _)) = shelves.to_run.pop() {
+                match disk == lost {
+                    true => shelves.on_read_only(disk),
+                    false => shelves.on_done(Time::ZERO, tag, Ok(Done::Found(None))),
+                }
+            }
+            assert!(matches!(shelves.finished[..], [(1, _, Err(_))]), "{:?}", shelves.finished);
+        }
     }
 
     #[test]
