@@ -25,7 +25,7 @@ pub use api::*;
 pub use folder::{SEAT_FILE, abandon, found, join, seat_on};
 pub use log::LogId;
 pub use message::PeerMessage;
-pub use note::{BLANK_NOTE, BootNote, MemoryNote, NoteBytes};
+pub use note::{BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes};
 pub use replica::Replica;
 pub use seats::Seats;
 pub use segments::{LogWriter, Work, Worked};

@@ -10,6 +10,9 @@ pub type NoteBytes = [u8; crate::segments::HEADER_BYTES];
 /// Names no record.
 pub const BLANK_NOTE: NoteBytes = [0; _];
 
+/// The room that a note has for [`BootNote::write_counts`].
+pub const NOTED_COUNTS_BYTES: usize = 2048;
+
 /// A few bytes that outlast the voter's process, and that no copy of its disk brings back.
 ///
 /// They name the newest synced record, and are written before any promise that rests on it leaves.
@@ -19,11 +22,16 @@ pub trait BootNote: Debug + Send + Sync {
     /// Blank if it cannot be read.
     fn read(&self) -> NoteBytes;
     fn write(&self, note: NoteBytes) -> io::Result<()>;
+
+    /// What was last written with `write_counts`, if anything, and perhaps other bytes after it.
+    fn read_counts(&self) -> Vec<u8>;
+    /// The voter's counts of round trips, which are as safe to lose as the rest. The log has no use for them.
+    fn write_counts(&self, counts: &[u8]) -> io::Result<()>;
 }
 
 /// The note of a simulated machine.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryNote(Arc<Mutex<NoteBytes>>);
+pub struct MemoryNote(Arc<Mutex<(NoteBytes, Vec<u8>)>>);
 
 impl MemoryNote {
     pub fn shared(&self) -> Arc<dyn BootNote> {
@@ -31,17 +39,26 @@ impl MemoryNote {
     }
 
     pub fn power_loss(&self) {
-        *self.0.lock().expect("no holder panics") = BLANK_NOTE;
+        *self.0.lock().expect("no holder panics") = (BLANK_NOTE, Vec::new());
     }
 }
 
 impl BootNote for MemoryNote {
     fn read(&self) -> NoteBytes {
-        *self.0.lock().expect("no holder panics")
+        self.0.lock().expect("no holder panics").0
     }
 
     fn write(&self, note: NoteBytes) -> io::Result<()> {
-        *self.0.lock().expect("no holder panics") = note;
+        self.0.lock().expect("no holder panics").0 = note;
+        Ok(())
+    }
+
+    fn read_counts(&self) -> Vec<u8> {
+        self.0.lock().expect("no holder panics").1.clone()
+    }
+
+    fn write_counts(&self, counts: &[u8]) -> io::Result<()> {
+        counts.clone_into(&mut self.0.lock().expect("no holder panics").1);
         Ok(())
     }
 }

@@ -5,8 +5,8 @@
 //! claims, keeps the seats filled and advises servers what to rebuild. `docs/placement.md` lists
 //! its messages and timers.
 //!
-//! The core writes nothing itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
-//! single records, which the table mostly answers from memory.
+//! The core writes nothing to disk itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
+//! single records, which the table mostly answers from memory, and keeps counts in its [`BootNote`].
 
 mod comparison;
 mod council;
@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use chunkcast_consensus::{
-    BLANK_NOTE, BootNote, MemoryNote, NoteBytes, OpenError, SEAT_FILE, seat_on,
+    BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes, OpenError, SEAT_FILE, seat_on,
 };
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, WarrantSigner};
 pub use folder::{Genesis, found, inherit, join, succeed};

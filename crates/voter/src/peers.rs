@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::council::{Allegiance, Council, Lane};
-use crate::counts::Count;
+use crate::counts::{Count, OwnCounts};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
@@ -75,9 +75,7 @@ impl Stream {
 
 pub(crate) struct Peers {
     me: ServerId,
-    boot: u64,
-    /// See [`Count`]. Each outlasts its streams, as the peers' memory of them does.
-    round_trips: BTreeMap<(ServerId, Lane), u64>,
+    pub counts: OwnCounts,
     pub allegiance: Option<Allegiance>,
     links: BTreeMap<(ServerId, Lane), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
@@ -91,8 +89,7 @@ impl Peers {
     pub fn new(me: ServerId, seed: u64) -> Peers {
         Peers {
             me,
-            boot: seed,
-            round_trips: BTreeMap::new(),
+            counts: OwnCounts::new(seed),
             allegiance: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -179,13 +176,13 @@ impl Peers {
             if let Some(mine) = map.location(self.me) {
                 net.send(id, Council::Hello(mine.voter_addr(), lane).message());
             }
-            let round_trips = self.round_trips.get(&(to, lane)).copied().unwrap_or(0);
+            let round_trips = self.counts.round_trips.get(&(to, lane)).copied().unwrap_or(0);
             link.stream = Some(Stream {
                 id,
                 opened_at: now,
                 up: false,
                 told: None,
-                count: Count { boot: self.boot, lane, round_trips },
+                count: Count { boot: self.counts.boot, lane, round_trips },
                 probes: VecDeque::new(),
                 unechoed_bytes: 0,
                 bytes_since_probe: 0,
@@ -231,7 +228,7 @@ impl Peers {
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
         stream.unechoed_bytes -= own_bytes;
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
-        self.round_trips.insert((server, lane), stream.count.round_trips);
+        self.counts.round_trips.insert((server, lane), stream.count.round_trips);
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
             stream.detector.expect(now);

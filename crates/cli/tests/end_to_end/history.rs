@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -99,6 +100,36 @@ fn voters_whose_folders_are_put_back_while_they_are_paused_lose_no_chunk() {
         });
     }
     lab.put("last/0", b"frame");
+}
+
+/// A machine that is resumed from a snapshot, and whose process then restarts, finds just this.
+#[test]
+fn a_voter_that_starts_on_an_old_folder_and_its_note_is_told_so_by_voters_that_have_restarted() {
+    let lab = Lab::up("--servers 5 --repair-after 600");
+    let start = |name: &str| drop(lab.run(&format!("dev start . {name}")).ok());
+    let in_folder = |line: &str| {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("note=$(ls $notes/chunkcast-voter-*) && {line}")]);
+        shell.env("notes", lab.dir().join("notes/0")).current_dir(lab.data("server:0"));
+        shell.status().unwrap().success()
+    };
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
+    VOTERS[3..].iter().for_each(|name| lab.kill(name));
+    lab.put("run/0", b"frame");
+    eventually("its note is not blank", || in_folder("! cmp -s -n 16 $note /dev/zero"));
+    lab.kill("server:0");
+    assert!(in_folder("cp -a voter backup && rm backup/seat && cp $note old-note"));
+    start("server:0");
+    lab.put("run/1", b"frame");
+    // Several probes pass.
+    std::thread::sleep(Duration::from_secs(3));
+    VOTERS[..3].iter().for_each(|name| lab.kill(name));
+    assert!(in_folder("find voter -mindepth 1 ! -name seat -delete && mv backup/* voter"));
+    assert!(in_folder("cat old-note > $note"));
+    VOTERS.iter().for_each(|name| start(name));
+    await_log_line(&lab, 0, "resumed from a snapshot");
+    eventually("it is read", || lab.run("get run/1").stdout == b"frame");
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
 }
 
 fn await_log_line(lab: &Lab, server: usize, words: &str) {

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use chunkcast_voter::{BLANK_NOTE, BootNote, NoteBytes, SEAT_FILE};
+use chunkcast_voter::{BLANK_NOTE, BootNote, NOTED_COUNTS_BYTES, NoteBytes, SEAT_FILE};
 use chunkcast_wire::{ClusterId, ServerId};
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_NOW};
 
@@ -15,9 +15,11 @@ pub const USUAL_FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "chunkcast-voter-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_BYTES: u64 = 8 << 10;
+/// They end with the file's first page, so writing them takes no more memory, and cannot fail for want of it.
+const COUNTS_AT: usize = 4096 - NOTED_COUNTS_BYTES;
 
 /// The note's bytes, then a line that says what they hold for: this boot of the kernel, and this very
-/// `seat` file as it now is. Then that file's path.
+/// `seat` file as it now is. Then that file's path, and after some zeros the voter's counts.
 ///
 /// The file is locked while its voter runs.
 #[derive(Debug)]
@@ -45,11 +47,12 @@ impl NotePlace {
     /// The note of the voter in `voter_folder`, which is blank unless it was written for that.
     pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
         let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
-        let wanted = unless_short(subject(&seat, self.generation))?;
+        let wanted = unless_short(subject(&seat, self.generation))?.filter(|it| fits(it));
         let mut found = None;
         for (path, file, bytes) in self.notes()? {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
             let subject = bytes.get(BLANK_NOTE.len()..).unwrap_or_default();
+            let subject = subject.split(|byte| *byte == 0).next().unwrap_or_default();
             if !self.owns(&path) {
                 // No note outlasts its folder for long, although nothing runs when that is deleted.
                 // Trying a lock would make its owner, if that is just starting, take it for in use.
@@ -71,7 +74,8 @@ impl NotePlace {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
         rustix::fs::utimensat(CWD, seat, &times, AtFlags::empty())?;
-        let bytes = [&BLANK_NOTE[..], &subject(seat, self.generation)?].concat();
+        let subject = Some(subject(seat, self.generation)?).filter(|it| fits(it));
+        let bytes = [&BLANK_NOTE[..], &subject.ok_or(io::ErrorKind::InvalidFilename)?].concat();
         let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
         let file =
             File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
@@ -130,6 +134,10 @@ fn subject(seat: &Path, generation: Option<u64>) -> io::Result<Vec<u8>> {
     Ok([line.as_bytes(), seat.as_os_str().as_bytes()].concat())
 }
 
+fn fits(subject: &[u8]) -> bool {
+    BLANK_NOTE.len() + subject.len() < COUNTS_AT
+}
+
 fn names_a_missing_file(subject: &[u8]) -> bool {
     let path = subject.splitn(2, |byte| *byte == b'\n').nth(1).map(std::ffi::OsStr::from_bytes);
     path.is_some_and(|path| matches!(Path::new(path).try_exists(), Ok(false)))
@@ -143,6 +151,17 @@ impl BootNote for NoteFile {
 
     fn write(&self, note: NoteBytes) -> io::Result<()> {
         self.0.write_all_at(&note, 0)
+    }
+
+    fn read_counts(&self) -> Vec<u8> {
+        let mut counts = vec![0; NOTED_COUNTS_BYTES];
+        let read = self.0.read_at(&mut counts, COUNTS_AT as u64).unwrap_or(0);
+        counts.truncate(read);
+        counts
+    }
+
+    fn write_counts(&self, counts: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(counts, COUNTS_AT as u64)
     }
 }
 
@@ -190,6 +209,19 @@ mod tests {
     fn a_note_outlasts_its_process() {
         let (notes, voter) = noted();
         assert_eq!([says(&notes, &voter), says(&notes, &voter)], [SAID; 2]);
+        assert_eq!(paths(&notes).len(), 1);
+    }
+
+    #[test]
+    fn counts_outlast_the_process_and_leave_the_rest_as_it_was() {
+        let (notes, voter) = noted();
+        let open = || place(&notes, 1).open(voter.path()).unwrap();
+        assert!(open().read_counts().is_empty());
+        open().write_counts(&[b'\n'; NOTED_COUNTS_BYTES]).unwrap();
+        assert_eq!(open().read_counts(), [b'\n'; NOTED_COUNTS_BYTES]);
+        assert_eq!(says(&notes, &voter), SAID);
+        drop(voter);
+        place(&notes, 2).open(voter_folder().path()).unwrap();
         assert_eq!(paths(&notes).len(), 1);
     }
 

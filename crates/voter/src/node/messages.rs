@@ -38,6 +38,7 @@ impl VoterCore {
                 Some(Council::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     let trial = self.peers.on_echo(now, server, lane, can_vote);
+                    self.counts_are_saved = false;
                     if let Some((comparison, took)) = self.comparison.as_mut().zip(trial) {
                         comparison.on_trial_ended(now, server, took);
                     }
@@ -300,6 +301,7 @@ impl VoterCore {
                 }
             }
             Council::Probe(_) => {
+                self.counts_are_saved = false;
                 let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));
                 net.send(stream, Council::Echo { floor }.message());
             }

@@ -1,5 +1,8 @@
 //! Voters that are resumed from a snapshot of their memory and disk.
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 
 /// A cluster and its voters, the leader first. Runs are repeatable, so a second one with the same
@@ -56,6 +59,51 @@ fn a_snapshot_of_an_earlier_process_is_noticed_too() {
 }
 
 #[test]
+fn a_snapshot_from_before_a_power_cut_is_noticed_too() {
+    let cut_power = |cluster: &mut Cluster, old| {
+        cluster.stop_voter(old);
+        cluster.open_voter(old);
+        cluster.run(SECOND * 2);
+    };
+    (0..4).for_each(|seed| lose_a_vote(seed, cut_power, |_, _| {}));
+}
+
+#[test]
+fn voters_that_have_heard_a_voter_since_its_snapshot_remember_it_when_they_restart() {
+    let restart_the_others = |cluster: &mut Cluster, old| {
+        (0..5).filter(|&it| it != old).for_each(|voter| cluster.restart_voter(voter, false));
+    };
+    (0..4).for_each(|seed| lose_a_vote(seed, run_on, restart_the_others));
+}
+
+#[test]
+fn a_resumed_voter_that_restarts_before_it_has_reached_another_is_noticed() {
+    let restart = |cluster: &mut Cluster, old| cluster.restart_voter(old, false);
+    (0..4).for_each(|seed| lose_a_vote(seed, run_on, restart));
+}
+
+// Known issue: counts do not outlast a power cut.
+#[test]
+#[should_panic(expected = "Located(None)")]
+fn voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_power_cuts() {
+    let cut_power_in_turn = |cluster: &mut Cluster, old| {
+        run_on(cluster, old);
+        cluster.paused.insert(old);
+        for voter in [1, 2].map(|n| (old + n) % 5) {
+            cluster.stop_voter(voter);
+            cluster.open_voter(voter);
+            cluster.run(SECOND * 2);
+        }
+        cluster.paused.clear();
+    };
+    lose_a_vote(0, cut_power_in_turn, |_, _| {});
+}
+
+fn run_on(cluster: &mut Cluster, _: u16) {
+    cluster.run(SECOND / 2);
+}
+
+#[test]
 fn the_hypervisors_word_is_enough_when_no_voter_in_reach_can_know() {
     (0..4).for_each(|seed| lose_a_vote(seed, |_, _| {}, Cluster::tell_resumed));
 }
@@ -90,5 +138,31 @@ fn pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots() {
         cluster.paused.clear();
         cluster.cut.clear();
         cluster.write(round..round + 1, &[6, 7, 8]);
+    }
+}
+
+/// The rig fails if a voter stops. Messages of dead processes wait at the cuts and pauses.
+#[test]
+fn kills_and_power_cuts_at_any_moment_are_not_taken_for_snapshots() {
+    for seed in 0..4 {
+        let ((mut cluster, _), mut rng) = (settled(seed), SmallRng::seed_from_u64(seed));
+        for _ in 0..300 {
+            let voter = rng.random_range(0..5);
+            match rng.random_range(0..12) {
+                0 => _ = cluster.cut.insert(voter),
+                1 => _ = cluster.paused.insert(voter),
+                2..5 => (cluster.cut, cluster.paused) = Default::default(),
+                5 => {
+                    cluster.stop_voter(voter);
+                    cluster.open_voter(voter);
+                }
+                _ => cluster.restart_voter(voter, false),
+            }
+            let longest = if rng.random() { 5 } else { 600 };
+            cluster.run(SECOND / 1000 * rng.random_range(0..longest));
+        }
+        (cluster.cut, cluster.paused) = Default::default();
+        cluster.run(SECOND * 5);
+        cluster.write(0..1, &[6, 7, 8]);
     }
 }
