@@ -9,9 +9,9 @@ so the writer sent three copies on a link that was the bottleneck already. The s
 **Fix.** A writer with no bound needs evidence: a survey, as before those fixes, or that it has lately had data confirmed at twice its usual rate (`Egress::has_shown_room`).
 Writers with a bound decide exactly as they did.
 
-**Cost.** For writers with no bound, bug 72 is only partly mended. In the transport's model, one run each, in MB/s:
+**Cost.** For writers with no bound, that left bug 72 only partly mended. In the transport's model, one run each, in MB/s:
 
-| Writers, link | Before bug 72's fix | With it | Now |
+| Writers, link | Before bug 72's fix | With it | With this fix |
 |---|---|---|---|
 | 1, 1 Gb/s | 120 | 57 | 120 |
 | 4, 1 Gb/s | 120 | 205 | 120 |
@@ -21,5 +21,30 @@ Writers with a bound decide exactly as they did.
 Giving each writer its link's rate as its bound avoids that. Laxer rules (three quarters of the best rate, or the age of unconfirmed data) all left the lone writer at 60 to 76 MB/s on some seeds.
 Real processes were not measured. No format changed.
 
+## Several writers had no way to show room
+
+**How it showed.** Five such writers got 120 MB/s together, 59% of `fanout`'s.
+
+**Cause.** All shared the one half that was left, so none ever sent faster than its share, and none had evidence of room.
+
+**Fix.** A writer that shares a port with two others or more takes its own link to be as fast as that port, or as the best that it has seen. It has room while it uses under three quarters of that.
+A lone writer decides as it did. The transport's model, with servers at 1 Gb/s and chunks of 1 MB, in MB/s:
+
+| Writers at 1 Gb/s | Before, range of 12 seeds | Now | `fanout`, one seed |
+|---|---|---|---|
+| 1 | 103 to 123 | 103 to 123 | 40 |
+| 2 | 114 to 243 | 106 to 243 | 80 |
+| 3 | 121 to 241 | 124 to 163 | 119 |
+| 4 | 119 to 238 | 132 to 229 | about 160 |
+| 5 | 120 to 238 | 200 to 241 | 203 |
+| 8 | 123 to 259 | 251 to 269 | 280 |
+
+**Cost.** Where the dead server happened to leave two halves with no member in common, three writers fall from 240 to about 150. Five writers whose links are a quarter of the servers' fall from 196 to 140, against `fanout`'s 80.
+
+**Still open.** One or two writers whose links are four times the servers' get 76% and 59% of `fanout`'s goodput. Other shapes now and then get 80 to 90%: one seed of four writers above, and eight writers of 4 MB chunks.
+Trial unicasts, and trusting a best rate above the ports', mended the fast writers. But each left a lone writer with an ordinary link at 50 MB/s on many seeds, most likely since
+the queue on its own link lowers the servers' estimates of their ports, and unicast then looks ever better.
+
 **Test.** `a_writer_with_no_bound_does_not_fill_its_own_link_with_unicasts_past_a_dead_server` in crates/transfer/tests/network/faults.rs fails on 8 of 8 seeds without the fix, and passes on 40 with it.
-`writers_with_no_bound_keep_nine_tenths_of_the_goodput_of_unicast_past_a_dead_server` is expected to fail, and shows what is left.
+`writers_with_no_bound_keep_nine_tenths_of_the_goodput_of_unicast_past_a_dead_server` gives 0.59 without the second fix.
+`two_fast_writers_with_no_bound_keep_nine_tenths_of_unicast_past_a_dead_server` is expected to fail, and shows what is left.

@@ -67,14 +67,15 @@ impl Egress {
         }
     }
 
-    /// Whether the link has lately carried twice what it usually does. A writer with no bound has no
-    /// other evidence of room on it.
+    /// Whether the link has lately carried twice what it usually does. For a writer with no bound,
+    /// that is evidence of room on it.
     pub fn has_shown_room(&self, now: Time) -> bool {
         let (usual, best) = self.rates_at(now);
         2.0 * usual < best
     }
 
-    fn rates_at(&self, now: Time) -> (f64, f64) {
+    /// The usual and the best rate at which data has lately been confirmed, in bytes a second.
+    pub fn rates_at(&self, now: Time) -> (f64, f64) {
         let faded =
             |rate: f64, memory| rate * (-(now - self.moved_at).div_duration_f64(memory)).exp();
         (faded(self.rates.0, RATE_MEMORY.0), faded(self.rates.1, RATE_MEMORY.1))
