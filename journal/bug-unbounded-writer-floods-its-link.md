@@ -28,23 +28,41 @@ Real processes were not measured. No format changed.
 **Cause.** All shared the one half that was left, so none ever sent faster than its share, and none had evidence of room.
 
 **Fix.** A writer that shares a port with two others or more takes its own link to be as fast as that port, or as the best that it has seen. It has room while it uses under three quarters of that.
-A lone writer decides as it did. The transport's model, with servers at 1 Gb/s and chunks of 1 MB, in MB/s:
+It also leaves a whole group that has a full port. Without that, 2 seeds of 40 stayed at 131 and 159 MB/s: four idle ports, whose estimates had grown to twice their rates, kept the mean load too low for narrowing.
 
-| Writers at 1 Gb/s | Before, range of 12 seeds | Now | `fanout`, one seed |
+## A lone writer took its own queue for full ports
+
+**How it showed.** The first test below failed on 2 or 3 seeds of 100, with 59 to 72 MB/s in place of 120. Which seeds those were changed with every change to the transport.
+
+**Cause.** With no bound, two transfers to different servers overrun the writer's link. The servers take that queue for their own, and cut their estimates to a third. The writer then sends under half of
+its best rate, which counted as evidence of room. Its unicasts filled the link again, and kept the estimates down.
+
+**Fix.** That evidence counts only if a port of the half carries more than all that the writer sends, so that other writers are there.
+
+## Where that leaves them
+
+The transport's model, with servers at 1 Gb/s and chunks of 1 MB, in MB/s. These are the ranges of 8 to 12 seeds, and of 60 to 100 in the first row.
+
+| Writers, link | With the first fix only | Now | `fanout` |
 |---|---|---|---|
-| 1 | 103 to 123 | 103 to 123 | 40 |
-| 2 | 114 to 243 | 106 to 243 | 80 |
-| 3 | 121 to 241 | 124 to 163 | 119 |
-| 4 | 119 to 238 | 132 to 229 | about 160 |
-| 5 | 120 to 238 | 200 to 241 | 203 |
-| 8 | 123 to 259 | 251 to 269 | 280 |
+| 1, 1 Gb/s | 59 to 123 | 93 to 123 | 40 |
+| 2, 1 Gb/s | 116 to 241 | 104 to 243 | 77 |
+| 3, 1 Gb/s | 120 to 240 | 122 to 193 | 121 |
+| 4, 1 Gb/s | 119 to 238 | 144 to 227 | about 160 |
+| 5, 1 Gb/s | 119 to 236 | 207 to 247 | 203 |
+| 8, 1 Gb/s | 123 to 259 | 254 to 267 | 280 |
+| 5, 250 Mb/s | 105 to 120 | 70 to 125 | 50 |
+| 1, 4 Gb/s | 121 to 244 | 120 to 246 | 160 |
+| 2, 4 Gb/s | 121 to 240 | 153 to 240 | 277 |
 
-**Cost.** Where the dead server happened to leave two halves with no member in common, three writers fall from 240 to about 150. Five writers whose links are a quarter of the servers' fall from 196 to 140, against `fanout`'s 80.
+**Cost.** Where the dead server happened to leave two halves with no member in common, three writers fall from 240 to about 150. Writers whose links are a quarter of the servers' lose a fifth on average, and up to 40%.
+Both stay above `fanout`.
 
-**Still open.** One or two writers whose links are four times the servers' get 76% and 59% of `fanout`'s goodput. Other shapes now and then get 80 to 90%: one seed of four writers above, and eight writers of 4 MB chunks.
+**Still open.** One or two writers whose links are four times the servers' get as little as 75% and 55% of `fanout`'s goodput. Other shapes now and then get 80 to 90%, as eight writers of 4 MB chunks do.
 Trial unicasts, and trusting a best rate above the ports', mended the fast writers. But each left a lone writer with an ordinary link at 50 MB/s on many seeds, most likely since
 the queue on its own link lowers the servers' estimates of their ports, and unicast then looks ever better.
 
-**Test.** `a_writer_with_no_bound_does_not_fill_its_own_link_with_unicasts_past_a_dead_server` in crates/transfer/tests/network/faults.rs fails on 8 of 8 seeds without the fix, and passes on 40 with it.
+**Test.** `a_writer_with_no_bound_does_not_fill_its_own_link_with_unicasts_past_a_dead_server` in crates/transfer/tests/network/faults.rs fails on 8 of 8 seeds without the first fix.
 `writers_with_no_bound_keep_nine_tenths_of_the_goodput_of_unicast_past_a_dead_server` gives 0.59 without the second fix.
+`writers_with_no_bound_leave_a_crowded_port_although_the_mean_load_is_low` and `a_lone_writer_with_no_bound_does_not_take_its_own_queue_for_full_ports` run the seeds that showed the rest.
 `two_fast_writers_with_no_bound_keep_nine_tenths_of_unicast_past_a_dead_server` is expected to fail, and shows what is left.

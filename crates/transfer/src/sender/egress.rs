@@ -67,13 +67,6 @@ impl Egress {
         }
     }
 
-    /// Whether the link has lately carried twice what it usually does. For a writer with no bound,
-    /// that is evidence of room on it.
-    pub fn has_shown_room(&self, now: Time) -> bool {
-        let (usual, best) = self.rates_at(now);
-        2.0 * usual < best
-    }
-
     /// The usual and the best rate at which data has lately been confirmed, in bytes a second.
     pub fn rates_at(&self, now: Time) -> (f64, f64) {
         let faded =

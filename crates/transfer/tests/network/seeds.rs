@@ -31,9 +31,14 @@ pub fn cases(count: u64) -> Range<u64> {
 
 /// Runs `test` on every seed, and fails with the list of the seeds on which it failed.
 pub fn for_each_seed(test: impl Fn() + Sync + RefUnwindSafe) {
+    for_seeds(seeds(), test);
+}
+
+/// The same on given seeds, for a bug that few seeds show.
+pub fn for_seeds(seeds: impl IntoIterator<Item = u64>, test: impl Fn() + Sync + RefUnwindSafe) {
     let failed: Vec<u64> = thread::scope(|scope| {
         let mut runs = Vec::new();
-        for seed in seeds() {
+        for seed in seeds {
             let running = RUNNING.lock().unwrap();
             *ONE_ENDED.wait_while(running, |running| *running >= threads()).unwrap() += 1;
             let test = &test;
