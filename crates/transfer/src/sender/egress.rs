@@ -74,10 +74,11 @@ impl Egress {
         (faded(self.rates.0, RATE_MEMORY.0), faded(self.rates.1, RATE_MEMORY.1))
     }
 
-    /// What is unconfirmed is known to be lost, and not queued, so nothing need wait for it.
+    /// What is unconfirmed is taken to be lost, and not queued, so nothing need wait for it. A long
+    /// queue can look the same, so a writer that is wary stays so.
     pub fn on_lost(&mut self) {
         self.unconfirmed.clear();
-        (self.bytes, self.wary_until) = (0, Time::ZERO);
+        self.bytes = 0;
     }
 
     fn age(&self, now: Time) -> Duration {
@@ -117,4 +118,23 @@ impl Egress {
 fn time_of(now: Time, stamp: Stamp) -> Time {
     let ago_ns = i64::from(Stamp::of(now).since(stamp)) * 1000;
     Time(now.0.saturating_add_signed(1000 - ago_ns))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clogged_link_is_not_flooded_again_once_its_data_is_taken_for_lost() {
+        let (mut egress, patience) = (Egress::default(), Duration::from_millis(5));
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        egress.on_burst(at(0), 4 << 20);
+        for ms in [100, 300] {
+            egress.holds_back(at(ms), patience);
+        }
+        egress.on_lost();
+        assert!(!egress.holds_back(at(300), patience));
+        egress.on_burst(at(300), 2 * LEAST_WINDOW_BYTES);
+        assert!(egress.holds_back(at(301), patience));
+    }
 }
