@@ -159,6 +159,11 @@ impl Leg {
         }
     }
 
+    /// Does not wait for these members, until they answer.
+    pub fn take_for_silent(&mut self, servers: &[ServerId]) {
+        self.members.iter_mut().for_each(|it| it.silent |= servers.contains(&it.server));
+    }
+
     /// A write that is settled sends no more data. Repairs that stayed in the queue would make it
     /// seem busy, and put off the polls for verdicts that were lost.
     pub fn drop_repairs(&mut self) {
