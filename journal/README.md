@@ -235,6 +235,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A minority refused a chunk that was committed but never acknowledged](bug-unacknowledged-chunk-in-a-minority.md)
 - [One false finding of deafness made a writer flood its crawling link](bug-false-deafness-floods-a-crawling-link.md)
 - [A server that answered a survey late was flooded](bug-late-answer-to-a-survey-floods-a-port.md)
+- [One lost probe passed for a dead server](bug-lost-probe-passes-for-a-dead-server.md)
 - [With dozens of writers, an overload fed itself for half a minute](bug-questions-crowd-out-writes.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput (partly open)](bug-unbounded-writer-floods-its-link.md)
 - [Behind full uplinks, sound ports passed for crawling ones](bug-widening-behind-full-uplinks.md)
