@@ -50,6 +50,8 @@ pub struct Leg {
     repairs: Repairs,
     /// How many pieces have been sent as repairs.
     resent: u32,
+    /// How many of those went to all members.
+    resent_to_all: u32,
     first_repair_at: Option<Time>,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
@@ -108,6 +110,7 @@ impl Leg {
             sent_all_at: (pieces == 0).then_some(now),
             repairs: Repairs::default(),
             resent: 0,
+            resent_to_all: 0,
             first_repair_at: None,
             small,
             serial: 0,
@@ -260,6 +263,9 @@ impl Leg {
         if repair {
             shared.counters.repair_bytes += payload.len() as u64;
             self.resent = self.resent.saturating_add(run.end - run.start);
+            if only_to.is_none() {
+                self.resent_to_all = self.resent_to_all.saturating_add(run.end - run.start);
+            }
             self.first_repair_at.get_or_insert(now);
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
@@ -349,19 +355,43 @@ impl Leg {
         found
     }
 
-    /// Whether even the best member has cost more in repairs than three unicasts of what it has, for
-    /// longer than one burst of loss explains. A switch that throttles multicast does that.
-    pub fn is_throttled(&self) -> bool {
-        let repairs_per_copy = self.resent / REPLICAS as u32;
-        let lacks_most = |member: &Member| {
-            member.step == Step::Receiving
-                && member.have.max(FEWEST_PIECES_JUDGED) < repairs_per_copy
-        };
+    /// Whether its repairs to all members come to more than so many further copies.
+    pub fn repairs_exceed(&self, copies: u32) -> bool {
+        self.resent_to_all > copies * self.sent.max(FEWEST_PIECES_JUDGED)
+    }
+
+    /// Whether a group's repairs have gone on for longer than one burst of loss explains.
+    fn has_long_repaired_group(&self) -> bool {
         self.is_multicast()
-            && self.resent > self.sent
             && self.first_repair_at.is_some_and(|at| self.last_burst_at >= at + MEMBER_DEAF)
-            && !self.members.is_empty()
-            && self.members.iter().all(lacks_most)
+    }
+
+    /// Whether it has sent a group more than three unicasts would have been.
+    pub fn was_dearer_than_unicast(&self) -> bool {
+        self.has_long_repaired_group() && self.repairs_exceed(REPLICAS as u32 - 1)
+    }
+
+    /// Whether the member has cost more in repairs than three unicasts of what it has. A switch that
+    /// throttles multicast does that.
+    fn is_throttled_at(&self, member: &Member) -> bool {
+        self.has_long_repaired_group()
+            && self.resent > self.sent
+            && member.step == Step::Receiving
+            && member.have.max(FEWEST_PIECES_JUDGED) < self.resent / REPLICAS as u32
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        !self.members.is_empty() && self.members.iter().all(|it| self.is_throttled_at(it))
+    }
+
+    /// Drops the keepers whose own ports throttle multicast, as one that is whole shows.
+    pub fn dismiss_throttled(&mut self, now: Time, shared: &mut Shared) {
+        while self.members.iter().any(|it| it.step > Step::Receiving)
+            && let Some(at) = self.members.iter().position(|it| it.keep && self.is_throttled_at(it))
+        {
+            shared.peers[self.members.remove(at).server].on_deaf(now);
+            self.owed = Some(Occasion::Poll);
+        }
     }
 
     /// Whether it went to a group before `at`, has needed repairs, and is whole at no member.

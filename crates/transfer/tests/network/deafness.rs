@@ -96,6 +96,40 @@ fn repairs_by_unicast_do_not_hide_that_multicast_is_throttled() {
     }
 }
 
+/// The first `ports` servers of eight get only `quota` pieces by multicast in each tenth of a second.
+fn assert_no_write_is_late(chunks_per_s: f64, ports: usize, quota: usize) {
+    let mut world = World::new(Setup { chunks_per_s, ..Setup::idle(8) });
+    world.run(ms(1000));
+    world.servers[..ports].iter_mut().for_each(|server| server.multicast_quota = quota);
+    for _ in 0..80 {
+        world.run(ms(250));
+        assert!(world.longest_open() < ms(2000), "a write is late at a quota of {quota}");
+    }
+}
+
+#[test]
+fn a_writer_stays_with_unicast_while_a_throttle_passes_one_write_and_not_the_load() {
+    for_each_seed(|| {
+        assert_no_write_is_late(5.0, 8, 120);
+        assert_no_write_is_late(7.0, 8, 150);
+    });
+}
+
+#[test]
+fn a_writer_does_without_servers_whose_own_ports_throttle_multicast() {
+    for_each_seed(|| [1, 3].into_iter().for_each(|ports| assert_no_write_is_late(5.0, ports, 15)));
+}
+
+// Known issue: a writer does not split its load between groups and unicast, though only both
+// together could carry it (journal/bug-throttled-multicast.md).
+#[test]
+#[should_panic(expected = "a write is late")]
+fn a_throttle_makes_no_write_late_although_three_copies_overfill_the_link() {
+    for quota in [180, 240, 320] {
+        assert_no_write_is_late(12.0, 8, quota);
+    }
+}
+
 /// Three servers of eight have too small an MTU for 20 s, at 40% or 48% of the writer's bound.
 fn route_around_deaf_servers(transport: Transport) {
     let setup = Setup { chunks_per_s: 5.0, ..Setup::idle(8) }.by(transport);
