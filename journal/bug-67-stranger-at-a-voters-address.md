@@ -4,14 +4,15 @@
 
 `scripts/repro/stranger-at-a-voters-address`: with no voter in reach, puts with a good key exited 9, which callers do not retry.
 After a first fix, they still did if only the stranger answered, and so did `scrub` and `recover` whoever answered.
+The other way round, a call with a wrong key and a timeout of a second said `no-majority` or `unavailable`, although every voter had refused it.
 
 ## Cause
 
-One refused handshake at any voter's address counted as the cluster's word on the key.
+One refused handshake at any voter's address counted as the cluster's word on the key. And refusals were looked at only once the majority counted as lost.
 
 ## Fix
 
-A client says `denied` only while no node at all has accepted its key, and most voters' addresses refuse it.
+A client says `denied` only while no node at all has accepted its key, and most voters' addresses refuse it. It does so at a call's timeout at the latest.
 A refusal from one server that it asks directly is `unavailable` as soon as any node has accepted the key.
 
 ## Cost
@@ -20,4 +21,4 @@ A running client whose cluster is given new keys now says `no-majority`, and `de
 
 ## Test
 
-`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, and `scripts/repro/stranger-at-a-voters-address`.
+`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, `a_key_that_most_voters_refuse_is_denied_however_short_the_timeout`, and `scripts/repro/stranger-at-a-voters-address`.

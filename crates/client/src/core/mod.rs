@@ -324,7 +324,9 @@ impl ClientCore {
             net,
         };
         let ending = match &mut open.task {
-            _ if majority_lost && self.attachment.denied() => Ending::Now(Err(Error::Denied)),
+            _ if (majority_lost || now >= turn.deadline) && self.attachment.denied() => {
+                Ending::Now(Err(Error::Denied))
+            }
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
             Task::Put(put) => match put.advance(turn, means) {
                 Ending::NotBefore(_) if quorum == Quorum::Slow => Ending::Now(Err(Error::Busy)),
