@@ -15,7 +15,7 @@ Both now make the same probes (`cli/src/doctor/presence.rs`). Each server must r
 and `network_faults` says why. There is a metric and an alert for it.
 
 The machine that asks may be an operator's, with no multicast and a small MTU. So it sends no larger packets than its own route takes, and if a server does not hear a group, up to three other servers are
-asked to send to it. Only `doctor` says that this machine's own multicast is lost. The probes end soon after `--timeout`.
+asked to send to it. They are on different machines: at first all three could share the machine of the server in question, which was then called deaf untried. Only `doctor` says that this machine's own multicast is lost. The probes end soon after `--timeout`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ Loss of only some packets passes the probes.
 
 ## Test
 
-`scripts/repro/healthy-without-multicast`, which needs root.
+`scripts/repro/healthy-without-multicast`, which needs root, and `servers_that_share_machines_are_each_probed_from_another`.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
 use chunkcast_wire::{Lane, Location};
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
 use super::network::{self, BRISK};
@@ -111,9 +111,7 @@ fn deaf_to_groups(
         let members = servers.iter().filter(|at| group.members.contains(&at.server));
         members.for_each(|at| _ = unheard.entry(at.server).or_insert((id, at.addr)));
     }
-    for helper in
-        [None].into_iter().chain(servers.choose_multiple(&mut rand::rng(), HELPERS).map(Some))
-    {
+    for helper in [None].into_iter().chain(helpers(servers).into_iter().map(Some)) {
         let mut targets = BTreeMap::new();
         for (&server, &(id, addr)) in &unheard {
             let (to, path) = match helper {
@@ -129,6 +127,12 @@ fn deaf_to_groups(
         unheard.retain(|server, _| !heard.contains_key(server));
     }
     unheard.into_keys().collect()
+}
+
+/// A few servers, each on a machine of its own.
+fn helpers(servers: &[Location]) -> Vec<Location> {
+    let machines = BTreeMap::from_iter(servers.iter().map(|&at| (*at.addr.ip(), at)));
+    machines.into_values().choose_multiple(&mut rand::rng(), HELPERS)
 }
 
 /// Opens a stream to each server, as a reader does. Also returns those that did not answer.
@@ -152,4 +156,22 @@ pub(super) fn reads(
         Some(names) => Finding::failed("reads", format!("no stream opens to {names}"), remedy),
     };
     (finding, closed)
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::Addr;
+
+    use super::*;
+
+    #[test]
+    fn servers_that_share_machines_are_each_probed_from_another() {
+        let addr = |n: u16| Addr::new([10, 0, 0, (n / 4) as u8].into(), 7000 + n);
+        let at = |n| Location { server: ServerId(n), rack: 0, addr: addr(n) };
+        let servers = Vec::from_iter((0..12).map(at));
+        for _ in 0..100 {
+            let machines = BTreeSet::from_iter(helpers(&servers).iter().map(|at| *at.addr.ip()));
+            assert_eq!(machines.len(), HELPERS);
+        }
+    }
 }
