@@ -23,8 +23,8 @@ One more thread, and a few more messages are spooled when the cluster is slow. G
 
 ## Test
 
-`test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool` in `python/tests/test_receiver_faults.py`. It never lets the threads that hash run, and 200 messages must reach
-the spool all the same. Then one message, of as many as it takes, must get there in less than the 50 ms that it would wait for the cluster.
+`test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool` in `python/tests/test_receiver_faults.py`. It never lets the threads that hash run, and messages must reach
+the spool all the same. One message, of as many as it takes, must get there in less than the 50 ms that it would wait for the cluster. Then one burst of 200, of as many as it takes, must get there in 3 s.
 
 At first it put 30 busy processes on the receiver's core and allowed 1 s from the detector's send. Four copies on one core took 2.5 to 3.4 s. ZeroMQ's thread had then run for 35 ms and waited 5 s for the processor,
 so the test measured how long messages lay unread, which depends on the machine's other load.

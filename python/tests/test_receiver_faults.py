@@ -136,9 +136,11 @@ def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_it
 
     with receiving(starved, port, run, folder) as receiver:
         receiver.await_log("connected")
-        spool(200, 200_000)
+        spool(1, 100)
         # The cluster is known to be silent, so a message no longer waits 50 ms for it.
         await_one_sooner_than(0.045, lambda _: spool(1, 100))
+        # A detector that sends 100 a second would be less than a second ahead after these.
+        await_one_sooner_than(3, lambda _: spool(200, 200_000))
         assert receiver.metric("acknowledged_total") == 0
 
 
