@@ -21,7 +21,6 @@ for ever if that is its only disk, and else for 60 s. Mount points are known fro
 A new disk is mounted where the old one was, so replacing a disk is as before.
 
 At first any mount on a remembered point counted. But systemd binds each of the unit's `ReadWritePaths` onto itself, so a disk on `/srv/chunkcast` always seemed to be there. A mount that shows the very folder that it covers is now no disk.
-A container's volume cannot be told from one in this way.
 
 ## Cost
 
@@ -32,6 +31,9 @@ One `stat` for each write; not measured. Moving the folder of a running server n
 After a reboot, nothing on a machine remembers the mount point if `/etc/fstab` does not list it, the server runs without the shipped unit, and none of the server's disks is mounted. A chunk whose three copies all went beneath such mounts cannot be read
 once those servers have restarted, and `status` says `chunks-unavailable`. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail. The log could remember each disk's mount point, at the price of a change to
 registration and to the map. That was not tried. A folder beneath that has a store already is used as before.
+
+The same happens in a container, whatever is remembered. Its volume is a mount even if the host's folder is bare, and the host's `/etc/fstab` is out of sight. `a_disk_behind_a_containers_volume_is_waited_for` shows it
+on a table of mounts, and is expected to fail. No container was run. The list could also remember which folder of its file system each mount showed: `/` for a disk, and the host's path for a bare folder. That was not tried.
 
 ## Test
 

@@ -20,7 +20,12 @@ At first a time in the future counted as old, so a file server whose clock was a
 
 A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. A fresh file whose writers cannot be seen takes up to 2 s longer, and so does each such file that is dated in the future. NFS and SMB were not tried.
 
+## Still open
+
+A file's age is this machine's time less the file's, which a file server sets. If that server's clock is behind, the wait is shorter by as much, and from 2 s on there is none. Then any pause that outlasts `put`'s two reads looks like the end.
+That was found by reading. The fix left to try is to count the 2 s on `put`'s own clock, from its first look at the file. Old files would then wait too, so the files of a folder would have to share one wait.
+
 ## Test
 
 `a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `test_a_file_whose_writer_only_pauses_is_refused` in `python/tests/test_client.py`,
-and the two in `crates/sys/src/writers.rs`. `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.
+and those in `crates/sys/src/writers.rs`. `test_a_file_whose_writer_closes_it_between_writes_is_refused` and `a_file_from_a_server_whose_clock_is_behind_is_given_that_time_too` show what is left, and are expected to fail.

@@ -82,4 +82,16 @@ mod tests {
         assert!(!is_still_written(&no_leases, SystemTime::now() + Duration::from_secs(60)));
         assert!(began.elapsed() >= PATIENCE);
     }
+
+    // Known issue: the file's time is that of an old file.
+    #[test]
+    #[should_panic(expected = "a fresh file got no time")]
+    fn a_file_from_a_server_whose_clock_is_behind_is_given_that_time_too() {
+        // A loaded machine can make any one try slow.
+        for _ in 0..5 {
+            let (no_leases, began) = (File::open("/dev/null").unwrap(), Instant::now());
+            assert!(!is_still_written(&no_leases, SystemTime::now() - Duration::from_secs(60)));
+            assert!(began.elapsed() >= PATIENCE, "a fresh file got no time");
+        }
+    }
 }

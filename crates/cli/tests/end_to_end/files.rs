@@ -1,12 +1,13 @@
 //! Files and folders that change, share parts, lose parts, or have a slow link.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
 use chunkcast_client::{ChunkId, Client, ClusterFile, Options};
-use chunkcast_files::{PART_BYTES, Part, internal_id};
+use chunkcast_files::{Files, PART_BYTES, Part, internal_id};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::Digest;
 use rustix::process::Signal;
@@ -92,6 +93,30 @@ fn a_file_whose_part_is_retired_during_its_upload_is_not_called_stored() {
     let stderr = String::from_utf8_lossy(&put.stderr);
     assert!(!put.status.success() && stderr.contains("retired"), "it was called stored: {stderr}");
     lab.run("locate movie --timeout 60").exits(3);
+}
+
+// Known issue: `retire` looks for a part's files and deletes it in two steps. The command cannot be
+// held between them, so this takes the same two.
+#[test]
+#[should_panic(expected = "a stored file has lost a part")]
+fn a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts() {
+    let lab = Lab::up("--servers 3");
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let content = vec![0; LARGE];
+    let name = format!("part {} movie", Digest::of(&content[..PART_BYTES]));
+    let part = internal_id(&"movie".parse().unwrap(), Digest::of(name.as_bytes())).unwrap();
+    eventually("a broken upload has left the part", || {
+        block_on(client.put(part.clone(), content[..PART_BYTES].to_vec())).is_ok()
+    });
+    let (files, parts) = (Files::new(client.clone()), BTreeSet::from([part.clone()]));
+    eventually("no file needs it", || block_on(files.users_of(&parts, &part)) == Ok(vec![]));
+    lab.put("movie", &content);
+    eventually("the retirement is settled", || {
+        !block_on(client.retire_chunk(part.clone())).is_err_and(|error| error.is_transient())
+    });
+    let read = lab.run("get movie --timeout 60");
+    assert!(read.stdout == content, "a stored file has lost a part: {}", read.stderr);
 }
 
 #[test]

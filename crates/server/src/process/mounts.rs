@@ -260,6 +260,19 @@ mod tests {
         assert_eq!(machine.awaited(&["=b\\040b"], "b b"), None);
     }
 
+    // Known issue: the volume is a mount of some other folder, whether or not the host has the disk.
+    #[test]
+    #[should_panic(expected = "a bare folder passes for the disk")]
+    fn a_disk_behind_a_containers_volume_is_waited_for() {
+        let machine = Machine::new();
+        machine.run_on(&["a"]);
+        let (mounts, volume) = (&machine.mounts, machine.root.join("a"));
+        let bare = format!("2 1 8:0 /srv/disk {} rw - ext4 root rw", volume.display());
+        fs::write(&mounts.mounted, format!("1 0 0:9 / / rw - overlay image rw\n{bare}\n")).unwrap();
+        let awaited = mounts.missing(&volume.join("chunks"), &mounts.known().unwrap());
+        assert_eq!(awaited, Some(volume), "a bare folder passes for the disk");
+    }
+
     #[test]
     fn any_one_list_remembers_a_mount_point_until_the_store_has_moved() {
         for kept in 0..3 {
