@@ -177,11 +177,11 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A writer took its own stalls for a queue at the voters, and lost frames](bug-writer-holds-back-for-its-own-stalls.md)
 - Bug 78: [Random loss passes for overflow](bug-78-random-loss-passes-for-overflow.md)
 - Bug 79: [After 36 idle minutes a writer flooded its own slow link](bug-79-stale-stamp.md)
-- Bug 80: [Clock drift passes for a queue (open)](bug-80-clock-drift-passes-for-a-queue.md)
+- Bug 80: [Clock drift passed for a queue](bug-80-clock-drift-passes-for-a-queue.md)
 - Bug 81: [The cluster said that it was full while two servers were 90% empty](bug-81-room-left-unused.md)
 - [The checker knew of no roll call](bug-checker-knew-of-no-roll-call.md)
 - [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
-- [Links that crawled for a moment passed for deafness, and cost 8 s of unicast (partly open)](bug-crawling-links-pass-for-deafness.md)
+- [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](bug-crawling-links-pass-for-deafness.md)
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](bug-diverged-voters-pass-for-a-majority.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [One server's key could give a reader false bytes (open for copies that are older than receipts)](bug-false-record-for-a-reader.md)
@@ -206,8 +206,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](bug-narrow-uplinks-fall-below-unicast.md)
 - [Ports share a full uplink unequally (open)](bug-ports-share-an-uplink-unequally.md)
-- [Open: a new disk replays every retirement before its server frees anything](bug-new-disk-replays-retirements.md)
-- [Open: `ls --missing --pattern` passes a run that lacks a whole series](bug-pattern-hides-an-absent-series.md)
+- [A new disk replayed every retirement before its server freed anything](bug-new-disk-replays-retirements.md)
+- [`ls --missing --pattern` passed a run that lacked a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
 - [Partly open: one completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
@@ -239,3 +239,11 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [With dozens of writers, an overload fed itself for half a minute](bug-questions-crowd-out-writes.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput (partly open)](bug-unbounded-writer-floods-its-link.md)
 - [Behind full uplinks, sound ports passed for crawling ones](bug-widening-behind-full-uplinks.md)
+- [The backlog of an outage went to the voters' machines, and cleared slowly](bug-backlog-starves-the-voters.md)
+- [While the log waited for servers, the client's error did not say so](bug-errors-name-no-command.md)
+- [`failure-at-peak.toml` loses frames on a real disk, because the device slows](bug-failure-at-peak-on-disk.md)
+- [No bug: `status` says `healthy` while a large file lacks a part](bug-healthy-with-a-lost-part.md)
+- [Dozens of writers on a lossy path wait for seconds (open)](bug-many-writers-on-a-lossy-path.md)
+- [`put` stored half a file whose writer paused](bug-paused-writer.md)
+- [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
+- [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)

@@ -51,6 +51,20 @@ fn heavy_seeds_with_overload_and_dozens_of_writers_keep_every_promise() {
     }
 }
 
+// Known issue: dozens of writers that send six wide over a path that loses 5% wait for over 4 s.
+#[test]
+#[should_panic(expected = "majority-writes")]
+fn dozens_of_writers_on_a_lossy_path_wait_under_four_seconds() {
+    const DRAWN: u64 = 11_000_726;
+    for seed in [DRAWN].into_iter().chain(1..=24) {
+        let workload = Workload { seed, ..draw(DRAWN) };
+        let (report, _) = run_with(&workload, transport_of(DRAWN), draw_hazards(DRAWN)).unwrap();
+        if let Some(violation) = report.first_violations.first() {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}
+
 /// Drawn chunks are too small to be written while they arrive, so here some are made larger.
 #[test]
 fn drawn_seeds_keep_every_promise_with_chunks_that_are_written_while_they_arrive() {
