@@ -247,3 +247,4 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
+- [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)

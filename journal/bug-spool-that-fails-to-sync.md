@@ -20,6 +20,7 @@ A message that finds memory full has no other place, and still goes to the spool
 ## Cost
 
 While the cluster is away and syncs fail or hang, memory fills, and a receiver that is stopped waits for one of the two.
+A file whose sync failed keeps its room until it is replaced, so in a full spool its message stays in memory.
 
 ## Test
 

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
@@ -14,6 +15,8 @@ use serde_json::json;
 use crate::connection::{Connection, Patience, run_tasks, seconds};
 use crate::exit::bad_input;
 use crate::output;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -166,7 +169,15 @@ impl Discard {
             let words = format!("This deletes every copy on {server} that the log cannot explain.");
             confirm(&server.to_string(), || Ok(words))?;
         }
-        block_on(client.with_timeout(self.timeout).discard_unexplained(server)).context(server)?;
+        // A server that has just started refuses until it has registered and reported its copies.
+        let give_up_at = Instant::now() + self.timeout.min(Options::default().timeout);
+        let client = client.with_timeout(self.timeout);
+        loop {
+            match block_on(client.discard_unexplained(server)) {
+                Err(Error::Unavailable) if Instant::now() < give_up_at => sleep(ASK_AGAIN_AFTER),
+                result => break result.context(server)?,
+            }
+        }
         output::line(format_args!("{server} has deleted the copies that the log cannot explain."))
     }
 }

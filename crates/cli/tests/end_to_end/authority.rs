@@ -132,3 +132,16 @@ fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
     lab.run("dev down .").ok();
     assert!(!copies_on(&lab, number).contains(&late));
 }
+
+#[test]
+fn discard_waits_for_a_server_that_is_starting() {
+    let lab = Lab::up("--servers 7 --repair-after 600");
+    lab.kill("server:6");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            lab.run("dev start . server:6").ok();
+        });
+        lab.run("discard server:6 --yes").ok();
+    });
+}

@@ -116,6 +116,7 @@ impl ServerCore {
             Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
             Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
+            Request::Scrub | Request::Discard if !is_admin => Some(Reply::Refused(Refusal::Denied)),
             Request::Scrub | Request::Discard
                 if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>
             {
@@ -127,7 +128,7 @@ impl ServerCore {
             {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
-            Request::Scrub | Request::Discard if is_admin => {
+            Request::Scrub | Request::Discard => {
                 let errand =
                     if request == Request::Scrub { Errand::Urgent } else { Errand::Discard };
                 let walk = self.patrol.request(errand);
