@@ -51,6 +51,28 @@ fn heavy_seeds_with_overload_and_dozens_of_writers_keep_every_promise() {
     }
 }
 
+fn assert_each_seed_passes(seeds: &[u64]) {
+    for &seed in seeds {
+        if let Some(violation) = try_seed(seed).unwrap().first_violations.first() {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}
+
+// Known issue: a reader that asks for more than its link or its host can carry is told `unavailable`.
+#[test]
+#[should_panic(expected = "holder-serves")]
+fn an_overloaded_reader_is_told_busy() {
+    assert_each_seed_passes(&[12_000_945, 12_001_863, 12_007_062]);
+}
+
+// Known issue: on about one heavy seed in 1,400, a writer has nothing settled for over 4 s.
+#[test]
+#[should_panic(expected = "majority-writes")]
+fn no_writer_of_the_slowest_heavy_seeds_waits_four_seconds() {
+    assert_each_seed_passes(&[12_002_898, 12_003_929, 12_009_107, 12_009_350]);
+}
+
 // Known issue: dozens of writers that send six wide over a path that loses 5% wait for over 4 s.
 #[test]
 #[should_panic(expected = "majority-writes")]
