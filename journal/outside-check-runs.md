@@ -123,3 +123,33 @@ All had seed 1, on 5 cores that two runs often shared, so their breaches of limi
 | 2149260 | 9,000,000 to 9,009,999 | All passed |
 
 While the fixes were landing, seeds 1331 and 1834 failed and were mended, and 2301 showed [a gap in the checker](bug-checker-knew-of-no-roll-call.md).
+
+## On af8cc1d
+
+| Run | Seed | Scenarios | The machine's load, on 32 cores |
+|---|---|---|---|
+| 10 | 302 | the 23 that the check had at fcecef5, with the judge of that time | 33 to 69 |
+
+It ran once, on 8 cores, beside the full CI and the 78 scripts. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. The 22 newer scenarios and `--spoil` were not run.
+
+| Promise | Run 10 | Where, and why |
+|---|---|---|
+| B10 | **7** of 1,126 | `one-way-cuts`, `one-old-voter`: four chunks that were committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). Six reads were `unavailable` and one `busy`. All 23,416 reads of acknowledged chunks were served |
+| B11 | **417** of 97,003 | `starved`: `no-majority`, [as when voters give no sign for 1.4 s](bug-slow-majority-or-none.md). New clients met it for 10 s, and three older ones for 1 to 4 s. Run 8 had 3,351 |
+| B5 | held | `starved` had no `unavailable`, but 348 reads and lookups said `busy`, which the judge allows under overload |
+| B8 | held | `slow-voters` refused no write as `no-majority` |
+| B1 to B4, B6, B7, B9, B12 to B19, D2 to D16, D18 to D20, D22 to D25 | held | B15: 564,207 chunks were read back. B18 and D23 to D25 only in part |
+| D1 | no breach | as above |
+| D17, D21, D26 | not checked | |
+
+The 78 scripts that the known bugs came with, unchanged, run once on 8 cores: 77 said `ok:`, now with those of bugs 73, 76, 77 and 78, and none said `BUG:`.
+`recover-fails-with-many-server-names` said `setup:`, as before; [its port](bug-27-recover-with-many-names.md) said `ok:`.
+
+**A review of two changed tests,** by someone who did not write them. Neither was run against a build without its fix.
+
+- **The starved receiver's spool (b8e9734): stricter than the form just before it, but not as strict as the first.** The form before allowed a burst 60 s. Each burst still has that limit, and one must now take under 3 s, which is about the rate that the first form asked for.
+  But the first form held 191 of 200 messages to 1 s each, at the only try, beside 30 busy processes. This one takes the best of many tries, so a spool that is late only now and then passes. The threads that hash never run, so the bug's cause is still caught.
+- **`last-copies-wait-their-turn` (af8cc1d): the change is fair.** The reads, their one try and their 8 s are the same. The old wait also ended while a running server was still unheard, and a last copy is [meant to be `unavailable`](bug-lies-to-a-successor.md#cost) until that one has reported.
+  If no server is late, both waits end at the same call. If one is, the healer can gain a further `recover` on the readers, which took 2 s in one trial. The script said `ok:`.
+
+In the simulator, seeds 7,100,000 to 7,109,999 all passed, and [9,990 of 10,000 heavy ones](bug-slow-writers-on-heavy-seeds.md).
