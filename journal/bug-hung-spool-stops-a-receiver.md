@@ -31,5 +31,5 @@ A message of a retired run is dropped if the spool does not take it in a second.
 In `python/tests/test_receiver_faults.py`, `test_a_spool_that_hangs_does_not_keep_a_new_series_from_the_cluster` and the others that use its `disk`.
 
 Three things could have failed them on a busy machine. A real sync could be late and pass for a fault, so the staged disk makes none. A limit of 5 s is now 60. That would pass a receiver that waits long for the disk
-and then goes on, so `test_a_spool_that_hangs_delays_a_new_series_by_less_than_a_second` was added.
+and then goes on, so `test_a_spool_that_hangs_delays_a_new_series_by_less_than_a_second` was added, and its like for a receiver's first series.
 And one test stopped a receiver that had only a second for its last verdict, and now waits for that verdict first.

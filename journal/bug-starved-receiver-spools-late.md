@@ -23,8 +23,11 @@ One more thread, and a few more messages are spooled when the cluster is slow. G
 
 ## Test
 
-`test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool` in `python/tests/test_receiver_faults.py`. It never lets the threads that hash run, and messages must reach
-the spool all the same. One message, of as many as it takes, must get there in less than the 50 ms that it would wait for the cluster. Then one burst of 200, of as many as it takes, must get there in 3 s.
+`test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool` in `python/tests/test_receiver_faults.py` puts 30 busy processes on the receiver's core, sends 200 images at 100 a second,
+and allows 1 s from the send to the spool for all but nine. Without the fix that took 1.8 to 7.2 s in three runs, and with it 0.05 to 0.1 s in five.
 
-At first it put 30 busy processes on the receiver's core and allowed 1 s from the detector's send. Four copies on one core took 2.5 to 3.4 s. ZeroMQ's thread had then run for 35 ms and waited 5 s for the processor,
-so the test measured how long messages lay unread, which depends on the machine's other load.
+Its clock is the processor time of those 31 processes, which is real time on a quiet machine. By the wall clock it failed when others used the same core: ZeroMQ's thread had then run for 35 ms and waited 5 s,
+so the test measured how long messages lay unread.
+
+`test_the_spool_does_not_wait_for_the_threads_that_hash` never lets those threads run, and messages must reach the spool all the same. One message, of as many as it takes, must get there in less than
+the 50 ms that it would wait for the cluster. Then one burst of 200, of as many as it takes, must get there in 3 s.

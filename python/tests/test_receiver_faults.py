@@ -7,7 +7,7 @@ import stat
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -93,14 +93,15 @@ def with_library(cluster, folder, source):
     return SimpleNamespace(binary=cluster.binary, env=env)
 
 
-def await_one_sooner_than(seconds, attempt):
+def await_one_sooner_than(seconds, attempt, setting=nullcontext):
     """A loaded machine can make any attempt late, but none early."""
     deadline = time.monotonic() + 120
     for number in itertools.count(1):
-        began = time.monotonic()
-        attempt(number)
-        if time.monotonic() - began < seconds:
-            return
+        with setting(number) as prepared:
+            began = time.monotonic()
+            attempt(prepared)
+            if time.monotonic() - began < seconds:
+                return
         assert time.monotonic() < deadline, f"each of {number} took {seconds} s or more"
 
 
@@ -117,7 +118,7 @@ int pthread_setname_np(pthread_t thread, const char *name) {
 """
 
 
-def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
+def test_the_spool_does_not_wait_for_the_threads_that_hash(
     cluster,
     run,
     detector,  # noqa: F811
@@ -142,6 +143,66 @@ def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_it
         # A detector that sends 100 a second would be less than a second ahead after these.
         await_one_sooner_than(3, lambda _: spool(200, 200_000))
         assert receiver.metric("acknowledged_total") == 0
+
+
+class CoreClock:
+    """The processor time of processes that fill one core: real time, less what others take."""
+
+    def __init__(self, processes):
+        # As clock_getcpuclockid(3) numbers them.
+        self._clocks = [~process.pid << 3 | 2 for process in processes]
+        self._readings = []
+
+    def now(self):
+        used = sum(map(time.clock_gettime, self._clocks))
+        self._readings.append((time.time(), used))
+        return used
+
+    def sleep(self, seconds):
+        end = self.now() + seconds
+        while self.now() < end:
+            time.sleep(0.001)
+
+    def at(self, real):
+        """What it showed at a real time that is past."""
+        for (began, first), (ended, last) in itertools.pairwise(self._readings):
+            if real < ended:
+                return first + (last - first) * (real - began) / (ended - began)
+        return self.now()
+
+
+def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    spool, core, sent = tmp_path / "spool", {max(os.sched_getaffinity(0))}, []
+    with (
+        receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver,
+        ExitStack() as cleanup,
+    ):
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        for thread in Path(f"/proc/{receiver.process.pid}/task").iterdir():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread.name), core)
+        rivals = []
+        for _ in range(30):
+            rival = cleanup.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
+            cleanup.callback(rival.kill)
+            os.sched_setaffinity(rival.pid, core)
+            rivals.append(rival)
+        clock = CoreClock([receiver.process, *rivals])
+        for index in range(200):
+            push.send(message("image", image_id=index, data=bytes(200_000)))
+            sent.append(clock.now())
+            clock.sleep(0.01)
+        clock.sleep(1)
+        receiver.await_metric("spooled_total", len(sent))
+        written = sorted(clock.at(path.stat().st_mtime) for path in spool.rglob("*.message"))
+    delays = sorted(end - began for began, end in zip(sent, written, strict=True))
+    assert delays[-10] < 1
 
 
 # The spool renames each message that it has written. This holds that up while a file exists.
@@ -309,6 +370,30 @@ def test_a_spool_that_hangs_delays_a_new_series_by_less_than_a_second(
         receiver.await_log("connected")
         disk.suffer("open")
         await_one_sooner_than(1, begin)
+
+
+def test_a_spool_that_hangs_delays_the_first_series_by_less_than_a_second(
+    cluster,
+    run,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+
+    @contextmanager
+    def new_receiver(number):
+        (folder := tmp_path / str(number)).mkdir()
+        disk = BadDisk(folder)
+        with disk.receiving(cluster, port, f"{run}-{number}") as receiver:
+            receiver.await_log("connected")
+            disk.suffer("open")
+            yield receiver
+
+    def begin(receiver):
+        push.send(message("start", 1, number_of_images=1))
+        await_acknowledged(receiver, 1)
+
+    await_one_sooner_than(1, begin, new_receiver)
 
 
 @pytest.mark.parametrize(
