@@ -248,5 +248,5 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)
-- [An overloaded reader is told `unavailable` (open)](bug-overloaded-reader-is-told-unavailable.md)
+- [An overloaded reader was told `unavailable`](bug-overloaded-reader-is-told-unavailable.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)

@@ -1,10 +1,18 @@
-# An overloaded reader is told `unavailable` (open)
+# An overloaded reader was told `unavailable`
 
-**How it showed.** Heavy seeds 12000945, 12001863 and 12007062 break `holder-serves` at af8cc1d: reads end at their timeout of 5 s as `unavailable`, with a holder in reach.
-In the first two, a reader asks for 100 chunks a second, some of 4 MB, over links of 100 Mb/s. In the third, the hosts are short of processor time and the path loses 5%. No answer is wrong.
+**How it showed.** Heavy seeds 12000945, 12001863 and 12007062 broke `holder-serves` at af8cc1d: reads ended at their timeout of 5 s as `unavailable`, with a holder in reach.
+In the first two, a reader asks for 100 chunks a second, some of 4 MB, over links of 100 Mb/s. In the third, the hosts are short of processor time and the path loses 5%. No answer was wrong.
 
-**Cause.** Not traced. Most likely the reads wait behind the reader's other reads, and should then say `busy`. The first two seeds fail at 73309cf too.
+**Causes.** A read that ran out of time was `busy` only if it had asked a live holder, and a majority was in reach.
 
-**Tried.** Nothing yet.
+1. A large fetch that waited its turn behind the reader's other fetches had asked nobody (the first seed).
+2. In a minority, a holder that was slow or said `busy` counted for nothing, although a read needs no majority (the other two).
 
-**Test.** `an_overloaded_reader_is_told_busy` in crates/sim/tests/seeds.rs, which CI expects to fail.
+**Fix.** A read is `busy` if a holder that may serve it is evidently running, if its last fetch was refused as busy, or if it is queued behind fetches from running servers.
+With no majority, only signs of life from after the missing proof was due count, since the cut may have taken the holders too.
+
+**Cost.** A read that never gets its turn is `busy` even if its holders are all dead. Nobody has asked them, and a retry with less load gives the true error.
+
+**Tests.** These fail without the fix: `reads_that_wait_behind_the_readers_other_reads_are_busy` (crates/sim/tests/busy_readers.rs),
+`a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy` (crates/client), and the three seeds in `an_overloaded_reader_is_told_busy`.
+`an_overloaded_reader_that_is_cut_off_is_told_unavailable` guards the other side.

@@ -1,6 +1,6 @@
 //! Fetching committed chunks from their holders.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,8 +75,8 @@ struct Fetch {
     /// The holders that have the bytes but have not heard of the commit, and so are told of it.
     undecided: Vec<ServerId>,
     busy: bool,
-    /// Some holder has said that it cannot serve the chunk, for another reason than being busy.
-    disowned: bool,
+    /// The holders that have said that they cannot serve the chunk, for another reason than being busy.
+    disowned: BTreeSet<ServerId>,
     backoff: Backoff,
     ask_again_at: Time,
 }
@@ -147,7 +147,7 @@ impl Fetcher {
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let mut untried = record.placement.servers().to_vec();
         untried.retain(|&server| Some(server) != except);
-        let (open, refused, undecided) = Default::default();
+        let (open, refused, undecided, disowned) = Default::default();
         let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
         let fetch = Fetch {
@@ -157,7 +157,7 @@ impl Fetcher {
             refused,
             undecided,
             busy: false,
-            disowned: false,
+            disowned,
             backoff,
             ask_again_at: Time::ZERO,
         };
@@ -172,14 +172,22 @@ impl Fetcher {
 
     /// Whether a holder's refusal suggests that the placement being fetched is out of date.
     pub fn is_placement_in_doubt(&self, token: u64) -> bool {
-        self.fetches.get(&token).is_some_and(|fetch| fetch.disowned)
+        self.fetches.get(&token).is_some_and(|fetch| !fetch.disowned.is_empty())
     }
 
-    /// Whether the fetch is waiting for a holder that is evidently running, and so only slow.
-    pub fn awaits_live_holder(&self, now: Time, token: u64) -> bool {
-        let asked = self.fetches.get(&token).into_iter().flat_map(|fetch| &fetch.open);
-        let mut heard = asked.filter_map(|(_, server)| self.lines.get(server)?.heard_at);
-        heard.any(|heard_at| now - heard_at < timeouts::HOLDER_SLOW)
+    /// Whether the fetch has a holder that is evidently running and may serve it, or is waiting its turn
+    /// behind fetches from servers that are. Signs of life from before `since` do not count.
+    pub fn is_only_slow(&self, now: Time, token: u64, since: Time) -> bool {
+        let Some(fetch) = self.fetches.get(&token) else { return false };
+        let is_live = |line: &Line| {
+            line.heard_at.is_some_and(|at| at >= since && now - at < timeouts::HOLDER_SLOW)
+        };
+        let asked = fetch.open.iter().map(|(_, server)| server);
+        let others = fetch.untried.iter().chain(&fetch.refused);
+        let holders = asked.chain(others.filter(|server| !fetch.disowned.contains(server)));
+        holders.filter_map(|server| self.lines.get(server)).any(is_live)
+            || (self.queued.contains(&token)
+                && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
 
     pub fn next_fetched(&mut self) -> Option<Fetched> {
@@ -266,7 +274,7 @@ impl Fetcher {
                     fetch.refused.push(server);
                     let busy = reply == Reply::Refused(Refusal::Busy);
                     fetch.busy |= busy;
-                    fetch.disowned |= !busy;
+                    fetch.disowned.extend((!busy).then_some(server));
                 }
             }
             return self.on_failed(token, number);

@@ -59,9 +59,7 @@ fn assert_each_seed_passes(seeds: &[u64]) {
     }
 }
 
-// Known issue: a reader that asks for more than its link or its host can carry is told `unavailable`.
 #[test]
-#[should_panic(expected = "holder-serves")]
 fn an_overloaded_reader_is_told_busy() {
     assert_each_seed_passes(&[12_000_945, 12_001_863, 12_007_062]);
 }

@@ -282,7 +282,7 @@ impl ClientCore {
         }
         while let Some(fetched) = self.fetcher.next_fetched() {
             if let Some(Task::Read(read)) = self.stir(fetched.token) {
-                read.on_fetched(fetched);
+                read.on_fetched(now, fetched);
             }
         }
     }

@@ -45,6 +45,8 @@ pub struct Read {
     tables_asked: Vec<StreamId>,
     /// Why the last attempt failed, if it did.
     refusal: Option<Refusal>,
+    /// When the last fetch ended, if that was because a holder was busy.
+    holder_busy_at: Option<Time>,
     state: State,
 }
 
@@ -101,6 +103,7 @@ impl Read {
             fallback: Fallback::NotNeeded,
             tables_asked: Vec::new(),
             refusal: None,
+            holder_busy_at: None,
             state: State::Locating,
         }
     }
@@ -185,12 +188,13 @@ impl Read {
         }
     }
 
-    pub fn on_fetched(&mut self, Fetched { record, bytes, busy, .. }: Fetched) {
+    pub fn on_fetched(&mut self, now: Time, Fetched { record, bytes, busy, .. }: Fetched) {
         if let Some(bytes) = bytes {
             self.state = State::Fetched(record, bytes);
             return;
         }
         self.state = State::Locating;
+        self.holder_busy_at = busy.then_some(now);
         self.refusal = Some(if busy { Refusal::Busy } else { Refusal::Unavailable });
         self.question.repeat();
     }
@@ -220,8 +224,9 @@ impl Read {
                 let busy = match self.refusal {
                     None | Some(Refusal::NoMajority) => log_is_slow,
                     Some(refusal) => refusal == Refusal::Busy,
-                } || means.fetcher.awaits_live_holder(turn.now, turn.token);
-                self.give_up(if (busy && !turn.majority_lost) || is_strained {
+                };
+                let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, means);
+                self.give_up(if busy || is_strained {
                     Error::Busy
                 } else if self.located.is_none() {
                     unavailable(means.attachment)
@@ -290,10 +295,21 @@ impl Read {
             }
             _ if searched_all && turn.majority_lost => {
                 let is_strained = means.attachment.is_strained_since(self.started_at);
-                self.give_up(if is_strained { Error::Busy } else { Error::Unavailable })
+                let busy = is_strained || self.has_busy_holder(turn, means);
+                self.give_up(if busy { Error::Busy } else { Error::Unavailable })
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
+    }
+
+    /// Whether only load keeps the bytes from us, be that a holder's or our own. That needs no majority.
+    /// But whatever cut us off from one came before its next proof was due, and may have taken the
+    /// holders too, so older signs of them count for nothing.
+    fn has_busy_holder(&self, turn: &Turn, means: &Means<'_>) -> bool {
+        let proof = means.attachment.newest_proof(turn.now).filter(|_| turn.majority_lost);
+        let since = proof.map_or(Time::ZERO, |(_, _, next_due_at)| next_due_at);
+        self.holder_busy_at.is_some_and(|at| at >= since && turn.now - at < timeouts::HOLDER_SLOW)
+            || means.fetcher.is_only_slow(turn.now, turn.token, since)
     }
 
     fn ask_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
@@ -502,6 +518,25 @@ mod tests {
             _ => None,
         });
         assert!(matches!(result, Some(Err(Error::Busy))), "{result:?}");
+    }
+
+    #[test]
+    fn a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy() {
+        let read = |reply: Option<Reply>| {
+            get(5100, None, |request, server| match (request, server) {
+                (Request::Lookup(_), VOTER) => Some(Reply::Unconfirmed(vec![record(1, [1, 2, 3])])),
+                (Request::Lookup(_), _) => Some(Reply::Unconfirmed(vec![])),
+                (Request::Read(_), 1) => reply.clone(),
+                (Request::Read(_), _) => Some(Reply::Refused(Refusal::Unavailable)),
+                _ => None,
+            })
+        };
+        for reply in [None, Some(Reply::Refused(Refusal::Busy))] {
+            let result = read(reply.clone());
+            assert!(matches!(result, Some(Err(Error::Busy))), "{reply:?}: {result:?}");
+        }
+        let result = read(Some(Reply::Refused(Refusal::Unavailable)));
+        assert!(matches!(result, Some(Err(Error::Unavailable))), "{result:?}");
     }
 
     /// The voters are slow to locate the chunk, and server 1 makes up a record and its bytes.
