@@ -12,7 +12,7 @@ Parts were named by their bytes alone. That is safe within a run, which goes as 
 ## Fix
 
 The parts of a file with no run are named by its ID too, so no check has to race with a write. For files that were written before, `retire` leaves out
-the parts that another file needs. It refuses to retire any part that a file needs, but [misses an upload that ends just after that check](bug-part-retired-during-its-upload.md#still-open).
+the parts that another file needs. It refuses to retire any part that a file needs, and [pins](bug-part-retired-during-its-upload.md) cover an upload that ends just after that check.
 
 At first the new names kept a second write of an older file from bringing back a part that it had lost. That write now copies its parts to the old names.
 

@@ -6,7 +6,7 @@ A manifest is written only after each of its parts is acknowledged, so each part
 A record goes in only two ways.
 
 - **It is retired.** A run takes its files and their parts together. `retire --chunk` [refuses a part that a file needs](bug-37-retire-lists-a-shared-part.md).
-  It cannot know of a file that has no manifest yet, so [that file's upload fails](bug-part-retired-during-its-upload.md). The libraries' `retire_chunk` deletes whatever chunk an admin names.
+  It cannot know of a file that has no manifest yet, so [that file's upload fails](bug-part-retired-during-its-upload.md). The libraries' `retire_chunk` deletes whatever chunk an admin names, unless it is pinned.
 - **`recover` finds neither a copy nor a voter's table that has it.** That takes the loss of all three holders' disks, and of the voters' too.
 
 ## Why that is no wrong answer

@@ -8,26 +8,32 @@ While `put movie -` ran, an admin retired one of its parts with `retire --chunk`
 
 `retire` refuses a part that some manifest needs, but the manifest is written last. The upload never looked at a part again once it was acknowledged.
 
+Looking again, before and after the manifest, was not enough. `retire` looks for manifests and then deletes, in two steps, and an upload that ended between them was confirmed and then lost the part.
+A retirement just before the manifest failed the upload, but left a file that was listed and could not be read.
+
 ## Fix
 
-A file with no run has each part looked up before its manifest is written, and again after. The upload fails with `retired` if one is gone. The parts of a file in a run cannot be retired by themselves.
+The log decides. Before its manifest, a file with no run writes a *pin* for each part and for the part list: a small chunk under the part's ID and `-pin`, which holds the file's ID. Then it looks the part up.
+The log does not retire a part that has a pin. So either the retirement came first, and the upload fails with `retired` and leaves its ID free, or the pin did, and `retire` exits 2.
+That holds for the Rust library's `retire_chunk` too. The parts of a file in a run, as all S3 objects are, cannot be retired by themselves.
+
+`retire` first retires the pin, but only if its file is retired, or is stored without that part. Neither can change, so it may pause there for any time. It writes no mark, so one that is refused or killed holds up no upload,
+and it works in a full cluster. No other write can make it start again. Files from before pins are still found by their manifests, and older clients can no longer connect.
+
+| Other option | Against |
+|---|---|
+| `retire` writes a mark, and uploads look for marks | It could not free a full cluster, and a killed `retire` leaves its mark. |
+| The log refuses the order if any manifest has come since `retire` began to look | Steady writes starve it, and a manifest can still follow the retirement. |
 
 ## Cost
 
-Two lookups for each 8 MiB of such a file; not measured. The same bytes cannot be stored under that ID again, since the part's ID is refused for ever.
+One small chunk and two lookups for each 8 MiB of such a file, and a second retirement to free each part; not measured. `status` counts the pins as chunks. Streams have version 6, since all voters must apply the same rule.
 
-## Still open
-
-`retire` looks for manifests and then deletes, in two steps. An upload that ends between them is confirmed, and then loses the part that the admin has named. So does a file that a client of an older release
-writes with [shared parts](bug-37-retire-lists-a-shared-part.md), and such a client does not look at its parts again either.
-
-Two fixes are left, and neither was tried:
-
-- `retire` writes a mark for the part before it looks for manifests, and an upload looks for marks after it has written its manifest. At least one then sees the other, and gives up.
-  A `retire` that is refused or killed leaves its mark, which something must withdraw. Older clients would not look.
-- The order to retire names the index of the log at which `retire` began to look, and the log refuses it if a chunk with no run has been committed since. That covers older clients, but changes the signed order and the log's rules.
+An upload that dies between its pins and its manifest looks like one that has paused. Its parts can be freed only after the file is sent again, or other bytes are put under its ID.
+Once a part is retired, the same bytes cannot be stored under that file's ID, since the part's ID is refused for ever.
 
 ## Test
 
-`a_file_whose_part_is_retired_during_its_upload_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`.
-`a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts` there shows what is left, and is expected to fail. It makes `retire`'s two calls itself, so it must follow a fix that changes them.
+`a_file_whose_part_is_retired_during_its_upload_is_not_called_stored`, `a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts` and
+`a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it` in `crates/cli/tests/end_to_end/files.rs`,
+and `of_a_parts_pin_and_its_retirement_the_first_in_the_log_wins` in `crates/placement/src/ledger/tests.rs`.

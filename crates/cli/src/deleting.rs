@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
-use chunkcast_files::{Files, is_internal};
+use chunkcast_files::{Files, Pin, is_internal};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::Retirable;
 use serde_json::json;
@@ -46,6 +46,7 @@ impl Retire {
             confirm(&target.to_string(), || describe(&client, &target))?;
         }
         let parts = parts_that_stay(&client, &target)?;
+        unpin(&client, &target)?;
         let outcome = match target.clone() {
             Retirable::Run(run) => block_on(client.retire(run)),
             Retirable::Chunk(id) => block_on(client.retire_chunk(id)),
@@ -116,6 +117,23 @@ fn parts_that_stay(client: &Client, target: &Retirable) -> Result<BTreeSet<Chunk
         }
     }
     Ok(parts)
+}
+
+/// Retires the target's pin, or refuses if that is still of use. If a pin comes later, the log refuses.
+fn unpin(client: &Client, target: &Retirable) -> Result<()> {
+    let Retirable::Chunk(id) = target else { return Ok(()) };
+    let pin = run_tasks(Files::new(client.clone()).pin_of(id));
+    match pin.context("nothing was retired, since the part's pin could not be checked")? {
+        None => Ok(()),
+        Some(Pin::Spent(pin)) => Ok(block_on(client.retire_chunk(pin))?),
+        Some(Pin::Needed(file)) => {
+            Err(bad_input(format_args!("nothing was retired: {id} is a part of {file}")))
+        }
+        Some(Pin::Awaited(file)) => Err(bad_input(format_args!(
+            "nothing was retired: an upload of {file} has pinned {id}, and may yet end. If it has \
+             broken off, send the file again, or put other bytes under its ID to free this part"
+        ))),
+    }
 }
 
 fn describe(client: &Client, target: &Retirable) -> Result<String> {

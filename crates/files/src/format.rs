@@ -1,7 +1,7 @@
 //! The names of parts, and the bytes of manifests and part lists.
 
 use chunkcast_client::ChunkId;
-use chunkcast_wire::{BadChunk, Digest, Retirable};
+use chunkcast_wire::{BadChunk, Digest, INTERNAL_PREFIX, Retirable};
 
 /// Large enough that the log's work for each byte is small, and small enough that a short range
 /// does not cost much more than its own bytes.
@@ -9,8 +9,6 @@ pub const PART_BYTES: usize = 8 << 20;
 /// Every manifest has this size, so a listing can tell from a record that a chunk is none.
 pub const MANIFEST_BYTES: usize = 261;
 
-/// Listings of files leave out every chunk whose name begins with this.
-pub const INTERNAL_PREFIX: &str = ".chunkcast-part-";
 /// A name holds half of a digest. Should two parts ever share one, the second gets `conflict`.
 const NAME_DIGEST_BYTES: usize = 16;
 const LISTED_PART_BYTES: usize = 36;

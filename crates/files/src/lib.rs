@@ -24,6 +24,7 @@
 //! ```
 
 mod format;
+mod pins;
 mod reader;
 mod writer;
 
@@ -31,14 +32,14 @@ use std::collections::BTreeSet;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
 use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
-use tokio::task::JoinSet;
 
-pub use self::format::{INTERNAL_PREFIX, PART_BYTES, Part, internal_id, is_internal};
+pub use chunkcast_wire::INTERNAL_PREFIX;
+
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
+pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
+pub use self::pins::Pin;
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
-
-const MAX_LOOKUPS_IN_FLIGHT: usize = 32;
 
 /// A client's view of its cluster in which an ID names a file of any size.
 #[derive(Clone)]
@@ -178,40 +179,17 @@ impl Files {
         };
         let list_id = manifest.naming.id(&id, manifest.part_list)?;
         self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
-        self.check_own_parts(&id, &manifest, content).await?;
+        if manifest.naming == Naming::Own {
+            let digests = content.parts.iter().map(|part| part.digest).chain([manifest.part_list]);
+            let parts = digests.map(|it| manifest.naming.id(&id, it)).collect::<Result<_, _>>()?;
+            self.pin(&id, &parts).await?;
+        }
         match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
-            Ok(placement) => self.check_own_parts(&id, &manifest, content).await.and(Ok(placement)),
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
                 self.restore_shared_parts(&id, &manifest, content).await?;
                 self.settle_conflict(id, content.digest).await
             }
             outcome => outcome,
-        }
-    }
-
-    /// Until a file with no run has its manifest, nothing keeps a part from being retired by itself.
-    /// A look before that leaves the ID free, and one after it covers the time between.
-    async fn check_own_parts(
-        &self,
-        id: &ChunkId,
-        manifest: &Manifest,
-        content: &Content,
-    ) -> Result<(), Error> {
-        if manifest.naming == Naming::Shared {
-            return Ok(());
-        }
-        let mut digests = content.parts.iter().map(|part| part.digest).chain([manifest.part_list]);
-        let mut lookups = JoinSet::new();
-        loop {
-            for digest in digests.by_ref().take(MAX_LOOKUPS_IN_FLIGHT - lookups.len()) {
-                let (client, part) = (self.client.clone(), manifest.naming.id(id, digest)?);
-                lookups.spawn(async move { client.locate(part).await });
-            }
-            let Some(located) = lookups.join_next().await else { return Ok(()) };
-            // A holder in a minority may not have heard of the retirement.
-            if !located.map_err(|_| Error::Stopped)??.confirmed {
-                return Err(Error::NoMajority);
-            }
         }
     }
 

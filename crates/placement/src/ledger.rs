@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::custody::Custody;
 use self::history::History;
 use self::opening::Opening;
+pub use self::retiring::is_pinned;
 use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
@@ -290,6 +291,7 @@ impl Ledger {
             Command::FoundAnew(founding) => self.found_anew(founding, records),
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
             Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
+            Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(step) => self.take_step(step),

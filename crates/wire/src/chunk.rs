@@ -21,6 +21,8 @@ pub enum BadChunk {
     TooLarge,
     #[error("the chunk belongs to a run, and can be deleted only by retiring that whole run")]
     BelongsToRun,
+    #[error("an upload has pinned this part for its file; retire that file first")]
+    Pinned,
     #[error(
         "names that start with .chunkcast-part- are kept for the parts of files; choose another"
     )]

@@ -289,6 +289,8 @@ pub enum Reply {
     Retirable,
     /// The server has a good copy, but has not heard whether the chunk is committed.
     Undecided,
+    /// The part has a [pin](Retirable::pin), and was not retired.
+    Pinned,
 }
 
 /// A place in the order of all commits.

@@ -16,6 +16,10 @@ use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, SimulatedKey, War
 pub const MAX_PAGE_RETIREMENTS: usize = 48;
 /// A certificate takes about 400 bytes, and a signature 64.
 const MAX_SIGNATURE_BYTES: usize = 1024;
+/// The names of a file's parts begin with this. Listings of files leave such chunks out.
+pub const INTERNAL_PREFIX: &str = ".chunkcast-part-";
+/// A part's ID with this after it is that of its [pin](Retirable::pin).
+pub const PIN_SUFFIX: &str = "-pin";
 
 /// What one retirement deletes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,6 +65,14 @@ impl Retirable {
             Retirable::Run(_) => true,
             Retirable::Chunk(id) => !id.as_str().bytes().skip(1).any(|byte| byte == b'/'),
         }
+    }
+
+    /// For a part of a file with no run, the ID of its pin. The log refuses to retire the part while
+    /// a chunk has that ID, so it decides in one step between an upload and a retirement.
+    pub fn pin(&self) -> Option<ChunkId> {
+        let Retirable::Chunk(id) = self else { return None };
+        let is_part = id.as_str().trim_start_matches('/').starts_with(INTERNAL_PREFIX);
+        ChunkId::new(&format!("{id}{PIN_SUFFIX}")).ok().filter(|_| is_part && self.is_valid())
     }
 
     /// What an admin signs. No TLS handshake signs anything that begins this way.

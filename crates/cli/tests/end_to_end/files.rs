@@ -9,7 +9,7 @@ use std::process::Stdio;
 use chunkcast_client::{ChunkId, Client, ClusterFile, Options};
 use chunkcast_files::{Files, PART_BYTES, Part, internal_id};
 use chunkcast_testbed::block_on;
-use chunkcast_wire::Digest;
+use chunkcast_wire::{Digest, Retirable};
 use rustix::process::Signal;
 
 use crate::lab::{Lab, Ran, eventually, frame, signal};
@@ -95,10 +95,8 @@ fn a_file_whose_part_is_retired_during_its_upload_is_not_called_stored() {
     lab.run("locate movie --timeout 60").exits(3);
 }
 
-// Known issue: `retire` looks for a part's files and deletes it in two steps. The command cannot be
-// held between them, so this takes the same two.
+/// `retire` cannot be held between its look for a part's files and its order, so this takes those steps.
 #[test]
-#[should_panic(expected = "a stored file has lost a part")]
 fn a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts() {
     let lab = Lab::up("--servers 3");
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
@@ -117,6 +115,41 @@ fn a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts() {
     });
     let read = lab.run("get movie --timeout 60");
     assert!(read.stdout == content, "a stored file has lost a part: {}", read.stderr);
+}
+
+/// An upload that has only its manifest left to write may be paused or dead. This leaves what it would.
+#[test]
+fn a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it() {
+    let lab = Lab::up("--servers 3");
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let content = vec![0; LARGE];
+    let leave_pinned_part = |file: &str| {
+        let name = format!("part {} {file}", Digest::of(&content[..PART_BYTES]));
+        let part = internal_id(&file.parse().unwrap(), Digest::of(name.as_bytes())).unwrap();
+        let pin = Retirable::Chunk(part.clone()).pin().unwrap();
+        for (id, bytes) in [(&part, &content[..PART_BYTES]), (&pin, file.as_bytes())] {
+            eventually("it is left", || block_on(client.put(id.clone(), bytes.to_vec())).is_ok());
+        }
+        [part, pin]
+    };
+    let retire = |id: &ChunkId| lab.run(&format!("retire {id} --chunk --yes --timeout 60"));
+
+    let resumed = leave_pinned_part("/resumed");
+    resumed.iter().for_each(|id| retire(id).fails(2, "an upload of /resumed has pinned"));
+    lab.put("/resumed", &content);
+    resumed.iter().for_each(|id| retire(id).fails(2, "is a part of /resumed"));
+    lab.assert_holds("/resumed", &content);
+    assert_eq!(retire_with_parts(&lab, "/resumed"), 2);
+
+    let [part, pin] = leave_pinned_part("given-up");
+    lab.put("given-up", b"other bytes");
+    // As a `retire` that is killed between its two orders.
+    retire(&pin).ok();
+    retire(&part).ok();
+    eventually("no part or pin is left", || {
+        block_on(client.list("", None)).is_ok_and(|page| page.records.len() == 1)
+    });
 }
 
 #[test]

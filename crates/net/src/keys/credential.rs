@@ -14,7 +14,7 @@ use super::signing::{AdminCheck, Signer};
 use super::{KeyError, Secret};
 
 /// The version of all that a stream carries, agreed in the handshake.
-const PROTOCOL: &[u8] = b"chunkcast/5";
+const PROTOCOL: &[u8] = b"chunkcast/6";
 
 /// One node's proof of its role. Cheap to clone.
 #[derive(Clone)]

@@ -8,6 +8,12 @@ use super::custody::unsigned;
 use super::{Ledger, tell};
 use crate::{Notice, Records, signature_hash};
 
+/// Whether an upload has [pinned](Retirable::pin) this part before it was retired.
+pub fn is_pinned(records: &impl Records, target: &Retirable) -> io::Result<bool> {
+    let Some(pin) = target.pin() else { return Ok(false) };
+    Ok(!records.is_retired(target.name())? && records.totals(&Retirable::Chunk(pin))?.chunks > 0)
+}
+
 impl Ledger {
     /// How many retirements servers can read. They are numbered from 0.
     pub fn retirements(&self) -> u64 {

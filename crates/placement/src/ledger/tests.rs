@@ -188,6 +188,27 @@ fn retiring_a_run_releases_its_pending_claims_and_every_later_one() {
 }
 
 #[test]
+fn of_a_parts_pin_and_its_retirement_the_first_in_the_log_wins() {
+    let mut log = Log::with_chunk();
+    let entry = *log.records.values().next().unwrap();
+    let commit = |log: &mut Log, id: &str| {
+        log.ledger.insert(id.parse().unwrap(), entry, &mut log.records).unwrap();
+    };
+    let is_retired_now = |log: &mut Log, id: &str| {
+        retire(log, id);
+        log.records.is_retired(id).unwrap()
+    };
+    let (part, pin) = (".chunkcast-part-0", ".chunkcast-part-0-pin");
+    for id in [part, pin, ".chunkcast-part-1", "frame", "frame-pin"] {
+        commit(&mut log, id);
+    }
+    assert!(!is_retired_now(&mut log, part));
+    for id in [".chunkcast-part-1", "frame", pin, part] {
+        assert!(is_retired_now(&mut log, id), "{id}");
+    }
+}
+
+#[test]
 fn retiring_sets_off_no_survey_of_the_other_records() {
     let mut log = Log::with_chunk();
     log.apply(Command::Fence { server: ServerId(0), session: 1 });
