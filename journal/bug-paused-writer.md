@@ -13,19 +13,23 @@ A file counted as finished if it [did not change](bug-39-put-of-a-changing-file.
 Before it reads the file again, `put` asks for a read lease, which the kernel grants only if nobody has the file open for writing. A writer has 2 s to close it, and then the file is refused and its ID stays free.
 A caller that hands over the very descriptor with which it wrote is believed.
 
-The kernel does not tell for another user's file, or over NFS. To refuse those would refuse most uploads at a beamline, so they are stored, once they have been left alone for 2 s.
-At first a time in the future counted as old, so a file server whose clock was ahead got no such wait. A longer pause then looks like the end, as it does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
+The kernel does not tell for another user's file, or over NFS. To refuse those would refuse most uploads at a beamline, so they are stored, once they have been seen unchanged for 2 s.
+At first those were counted from the file's own time. A file server sets that, so if its clock was behind, the wait was shorter by as much, or there was none.
+They are now counted on the uploader's monotonic clock, from its first look at the file. The last look goes past the cache of a file server's client.
+
+So old files wait too, and must share the wait. `put` of a folder takes its listing as the first look at every file. Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
 ## Cost
 
-A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. A fresh file whose writers cannot be seen takes up to 2 s longer, and so does each such file that is dated in the future. NFS and SMB were not tried.
+A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. If writers cannot be seen, each `put` takes at least 2 s, however old its files are, so a loop of them is slow: put the folder.
+Python pays that once for each folder, and again for files that are new or that it had no time to look at. NFS and SMB were not tried.
 
 ## Still open
 
-A file's age is this machine's time less the file's, which a file server sets. If that server's clock is behind, the wait is shorter by as much, and from 2 s on there is none. Then any pause that outlasts `put`'s two reads looks like the end.
-That was found by reading. The fix left to try is to count the 2 s on `put`'s own clock, from its first look at the file. Old files would then wait too, so the files of a folder would have to share one wait.
+A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `test_a_file_whose_writer_only_pauses_is_refused` in `python/tests/test_client.py`,
-and those in `crates/sys/src/writers.rs`. `test_a_file_whose_writer_closes_it_between_writes_is_refused` and `a_file_from_a_server_whose_clock_is_behind_is_given_that_time_too` show what is left, and are expected to fail.
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
+`test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -4,7 +4,7 @@
 //! if the call succeeds. A file can then never go on with a piece missing. They are boxed because a
 //! hasher needs a stricter alignment than Python gives its objects.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
 use chunkcast_files::{Reader, Writer};
 use pyo3::prelude::*;
@@ -14,11 +14,19 @@ use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
 use crate::link::Link;
 
-/// `modified` is in nanoseconds since 1970.
+/// `watched` is the nanoseconds since the first look at the file.
 #[pyfunction]
-pub fn is_still_written(py: Python<'_>, descriptor: i32, modified: i128) -> bool {
-    let modified = SystemTime::UNIX_EPOCH + Duration::from_nanos(modified.try_into().unwrap_or(0));
-    py.detach(|| chunkcast_sys::is_still_written(&descriptor, modified))
+pub fn is_still_written(py: Python<'_>, descriptor: i32, watched: u64) -> bool {
+    py.detach(|| chunkcast_sys::is_still_written(&descriptor, ago(watched)))
+}
+
+#[pyfunction]
+pub fn needs_watching(descriptor: i32, watched: u64) -> bool {
+    chunkcast_sys::needs_watching(&descriptor, ago(watched))
+}
+
+fn ago(nanoseconds: u64) -> Instant {
+    Instant::now().checked_sub(Duration::from_nanos(nanoseconds)).unwrap_or_else(Instant::now)
 }
 
 fn take<T>(slot: &mut Option<T>) -> PyResult<T> {

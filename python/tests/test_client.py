@@ -4,11 +4,13 @@ import json
 import multiprocessing
 import os
 import pickle
+import time
 
 import numpy as np
 import pytest
 
 import chunkcast
+from chunkcast import _native, _sources
 
 
 @pytest.mark.parametrize("size", [0, 1, 9001, 4_000_000])
@@ -201,6 +203,30 @@ def test_a_file_whose_writer_only_pauses_is_refused(client, run, tmp_path):
         writer.write(b", and the rest")
     client.upload(f"{run}/movie", path)
     assert client.get(f"{run}/movie") == b"half, and the rest"
+
+
+def test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates(
+    client, run, tmp_path, monkeypatch
+):
+    paths = [tmp_path / str(n) for n in range(40)]
+    for path in paths:
+        path.write_bytes(b"frame")
+        os.utime(path, (0, 0))
+
+    def seconds_to_upload(paths):
+        began = time.monotonic()
+        for path in paths:
+            client.upload(f"{run}/{path.name}", path)
+        return time.monotonic() - began
+
+    with open(os.devnull, "rb") as no_leases:
+        for name in ("is_still_written", "needs_watching"):
+            ask = getattr(_native, name)
+            monkeypatch.setattr(_sources, name, lambda _, ns, ask=ask: ask(no_leases.fileno(), ns))
+        assert seconds_to_upload(paths[:1]) >= 2
+        assert seconds_to_upload(paths[1:-1]) < 2 * len(paths[1:-1])
+        paths[-1].write_bytes(b"a frame that has grown since it was first seen")
+        assert seconds_to_upload(paths[-1:]) >= 2
 
 
 # Known issue: until its next write, this file cannot be told from a finished one.

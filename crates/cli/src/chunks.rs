@@ -91,11 +91,12 @@ impl Put {
             let run = Run::new(self.id.as_str())?;
             return folders::put(&files, &options, &run, &self.file, &self.parallel, json);
         };
-        let written = local_files::upload(&files, self.id.clone(), input).inspect_err(|error| {
-            if error.downcast_ref().is_some_and(Error::is_transient) {
-                output::note("The write may still take effect. The same put again settles it.");
-            }
-        });
+        let written =
+            local_files::upload(&files, self.id.clone(), input, None).inspect_err(|error| {
+                if error.downcast_ref().is_some_and(Error::is_transient) {
+                    output::note("The write may still take effect. The same put again settles it.");
+                }
+            });
         let Written { size, digest, placement } = written?;
         if json {
             return output::json(&Description::new(&self.id, size, digest, placement));

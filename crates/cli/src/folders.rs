@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Error, Options, Run};
@@ -23,7 +23,7 @@ use walkdir::WalkDir;
 use crate::chunks::{no_such_run, pages};
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
-use crate::local_files::{self, Stamp};
+use crate::local_files::{self, Look, Stamp};
 use crate::output;
 
 const BAR: &str =
@@ -69,6 +69,7 @@ pub fn put(
     json: bool,
 ) -> Result<()> {
     let files = files_in(folder, run)?;
+    let listed_at = Instant::now();
     if files.is_empty() {
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
@@ -77,8 +78,9 @@ pub fn put(
     let write = |LocalFile { id, path, stamp }: &LocalFile| {
         let timeout = options.timeout.saturating_add(time_to_send(stamp.size, options));
         let store = Files::new(store.client().with_timeout(timeout));
+        let seen = Some(Look { stamp: *stamp, at: listed_at });
         let written = local_files::open(path)
-            .and_then(|input| local_files::upload(&store, id.clone(), input));
+            .and_then(|input| local_files::upload(&store, id.clone(), input, seen));
         written.with_context(|| path.display().to_string())
     };
     let recorded = Mutex::new(Vec::new());

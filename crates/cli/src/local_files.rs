@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use chunkcast_client::ChunkId;
@@ -26,10 +27,10 @@ pub fn open(path: &Path) -> Result<File> {
 }
 
 /// Stores the rest of `input`. A plain file that changes meanwhile or is still open for writing is
-/// refused, and its ID stays free.
-pub fn upload(files: &Files, id: ChunkId, mut input: File) -> Result<Written> {
+/// refused, and its ID stays free. Files that were all `seen` earlier share one wait for unseen writers.
+pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Written> {
     let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
-    let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
+    let mut watch = Watch::begin(&mut input, seen).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
     let mut buffer = Vec::new();
     loop {
@@ -43,9 +44,8 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File) -> Result<Written> {
         run_tasks(writer.write(&buffer))?;
     }
     if let Some(watch) = watch {
-        let modified = input.metadata().and_then(|it| it.modified()).map_err(unreadable)?;
         // First, or a writer could add its end and close the file between the two checks.
-        let is_open = chunkcast_sys::is_still_written(&input, modified);
+        let is_open = chunkcast_sys::is_still_written(&input, watch.first.at);
         let has_changed = watch.saw_change(&mut input).map_err(unreadable)?;
         if has_changed || is_open {
             let why = if has_changed { "changed while it was read" } else { "is open for writing" };
@@ -70,19 +70,27 @@ impl Stamp {
     }
 }
 
+/// A file had this stamp at this time, or before.
+#[derive(Clone, Copy)]
+pub struct Look {
+    pub stamp: Stamp,
+    pub at: Instant,
+}
+
 /// Watches a plain file while it is read.
 struct Watch {
     start: u64,
-    stamp: Stamp,
+    first: Look,
     read: blake3::Hasher,
 }
 
 impl Watch {
-    fn begin(file: &mut File) -> io::Result<Option<Watch>> {
+    fn begin(file: &mut File, seen: Option<Look>) -> io::Result<Option<Watch>> {
         let metadata = file.metadata()?;
         let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
-        let (stamp, read) = (Stamp::of(&metadata), blake3::Hasher::new());
-        Ok(start.map(|start| Watch { start, stamp, read }))
+        let now = Look { stamp: Stamp::of(&metadata), at: Instant::now() };
+        let first = seen.filter(|seen| seen.stamp == now.stamp).unwrap_or(now);
+        Ok(start.map(|start| Watch { start, first, read: blake3::Hasher::new() }))
     }
 
     /// It reads the file again, because a write through a memory map need not change its time.
@@ -90,7 +98,7 @@ impl Watch {
         file.seek(io::SeekFrom::Start(self.start))?;
         let again =
             blake3::Hasher::new().update_reader(file.take(self.read.count() + 1))?.finalize();
-        Ok(again != self.read.finalize() || Stamp::of(&file.metadata()?) != self.stamp)
+        Ok(again != self.read.finalize() || Stamp::of(&file.metadata()?) != self.first.stamp)
     }
 }
 

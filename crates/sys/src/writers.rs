@@ -1,13 +1,13 @@
 //! Whether a file is still being written, although it does not change just now.
 
 use std::os::fd::{AsRawFd, RawFd};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use crate::checked;
 
 /// How long a writer may take to close its file. Where that cannot be seen, it is how long the file
-/// must have been left alone.
+/// must have been seen unchanged.
 const PATIENCE: Duration = Duration::from_secs(2);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 const F_SETSIG: libc::c_int = 10;
@@ -15,31 +15,47 @@ const F_SETSIG: libc::c_int = 10;
 const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 
 /// Whether some program keeps this plain file open for writing. If that cannot be told, it waits
-/// until the file is no longer fresh and says no. Either way, look for changes afterwards.
+/// until `first_look` is long enough ago and says no. Either way, look afterwards for changes since
+/// that look. The file's own times are never taken for its age, since another clock may set them.
 ///
 /// Whoever hands over a descriptor that can write is the writer, and says that the file is finished.
-pub fn is_still_written(file: &impl AsRawFd, modified: SystemTime) -> bool {
+pub fn is_still_written(file: &impl AsRawFd, first_look: Instant) -> bool {
     let (file, began) = (file.as_raw_fd(), Instant::now());
-    // SAFETY: takes no pointers.
-    if unsafe { libc::fcntl(file, libc::F_GETFL) } & libc::O_ACCMODE != libc::O_RDONLY {
-        return false;
-    }
     loop {
         match has_writer(file) {
             Some(true) if began.elapsed() < PATIENCE => thread::sleep(POLL_EVERY),
             Some(answer) => return answer,
             None => {
-                // A file server's clock may be ahead, so a time in the future is fresh too.
-                thread::sleep(PATIENCE.saturating_sub(modified.elapsed().unwrap_or_default()));
+                thread::sleep(PATIENCE.saturating_sub(first_look.elapsed()));
+                refresh_metadata(file);
                 return false;
             }
         }
     }
 }
 
+/// Whether [`is_still_written`] would now wait only for time to pass.
+pub fn needs_watching(file: &impl AsRawFd, first_look: Instant) -> bool {
+    first_look.elapsed() < PATIENCE && has_writer(file.as_raw_fd()).is_none()
+}
+
+/// A file server's client may answer from its cache for longer than the wait lasts.
+fn refresh_metadata(file: RawFd) {
+    const AT_STATX_FORCE_SYNC: libc::c_int = 0x2000;
+    const STATX_BASIC_STATS: libc::c_uint = 0x7ff;
+    let (flags, mut statx) = (libc::AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, [0u64; 32]);
+    let (path, statx) = (c"".as_ptr(), statx.as_mut_ptr());
+    // SAFETY: the path ends with a zero, and the buffer has the 256 bytes of a `struct statx`.
+    unsafe { libc::syscall(libc::SYS_statx, file, path, flags, STATX_BASIC_STATS, statx) };
+}
+
 /// The kernel grants a read lease only if nobody has the file open or mapped for writing. It tells
 /// only the file's owner and root, and knows only of this machine.
 fn has_writer(file: RawFd) -> Option<bool> {
+    // SAFETY: takes no pointers.
+    if unsafe { libc::fcntl(file, libc::F_GETFL) } & libc::O_ACCMODE != libc::O_RDONLY {
+        return Some(false);
+    }
     // SAFETY: these commands take no pointers.
     let control =
         |command, value: libc::c_int| checked(unsafe { libc::fcntl(file, command, value) });
@@ -69,29 +85,14 @@ mod tests {
 
     use super::*;
 
+    /// This file's times are old, as a fresh one's are if its server's clock is behind.
     #[test]
-    fn a_fresh_file_whose_writers_cannot_be_seen_is_given_time_to_change() {
-        let (no_leases, began) = (File::open("/dev/null").unwrap(), SystemTime::now());
-        assert!(!is_still_written(&no_leases, began));
-        assert!(began.elapsed().unwrap() >= PATIENCE / 2);
-    }
-
-    #[test]
-    fn a_file_from_a_server_whose_clock_is_ahead_is_given_that_time_too() {
-        let (no_leases, began) = (File::open("/dev/null").unwrap(), Instant::now());
-        assert!(!is_still_written(&no_leases, SystemTime::now() + Duration::from_secs(60)));
-        assert!(began.elapsed() >= PATIENCE);
-    }
-
-    // Known issue: the file's time is that of an old file.
-    #[test]
-    #[should_panic(expected = "a fresh file got no time")]
-    fn a_file_from_a_server_whose_clock_is_behind_is_given_that_time_too() {
-        // A loaded machine can make any one try slow.
-        for _ in 0..5 {
-            let (no_leases, began) = (File::open("/dev/null").unwrap(), Instant::now());
-            assert!(!is_still_written(&no_leases, SystemTime::now() - Duration::from_secs(60)));
-            assert!(began.elapsed() >= PATIENCE, "a fresh file got no time");
-        }
+    fn a_file_whose_writers_cannot_be_seen_is_given_time_from_the_first_look_and_only_once() {
+        let (no_leases, first_look) = (File::open("/dev/null").unwrap(), Instant::now());
+        assert!(!is_still_written(&no_leases, first_look));
+        assert!(first_look.elapsed() >= PATIENCE, "a fresh file got no time");
+        assert!(!needs_watching(&no_leases, first_look));
+        assert!(!(0..100).any(|_| is_still_written(&no_leases, first_look)));
+        assert!(first_look.elapsed() < 100 * PATIENCE);
     }
 }
