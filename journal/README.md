@@ -197,6 +197,9 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A receiver gave up messages that its spool had failed to sync](bug-spool-that-fails-to-sync.md)
 - [A file was called stored although a part had been retired during its upload](bug-part-retired-during-its-upload.md)
 - [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
+- [One bad file kept the whole spool shut](bug-one-bad-file-shuts-the-spool.md)
+- [A series that awaited its trigger was called incomplete](bug-armed-series-is-given-up.md)
+- [A stopping receiver called a series incomplete, and then completed it](bug-stale-last-verdict.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](bug-killed-receiver-keeps-its-share.md)
 - [`status` said `healthy` while multicast or large packets were lost](bug-healthy-without-multicast.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)

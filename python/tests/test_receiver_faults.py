@@ -747,3 +747,84 @@ def test_it_leaves_the_detector_when_its_whole_run_is_retired(
         assert receiver.process.wait() != 0
     [kept] = tmp_path.rglob("*.message")
     assert kept.read_bytes().endswith(image(0))
+
+
+def test_a_series_that_awaits_its_trigger_is_not_ended_by_an_earlier_one_from_the_spool(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    earlier, armed = series(1, 4)[:3], series(2, 3)
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, earlier)
+        receiver.await_metric("spooled_total", len(earlier))
+    own_cluster.dev("heal")
+    # A large spool or a slow cluster holds its messages up in the same way.
+    disk.suffer("open")
+    with disk.receiving(own_cluster, port, "run", "--series", "1") as receiver:
+        receiver.await_log("connected")
+        send(push, armed[:1])
+        await_acknowledged(receiver, 1)
+        disk.suffer("")
+        assert receiver.verdict()["series"] == "run/1-X"
+        # Time for the other to be given up too.
+        time.sleep(3)
+        assert receiver.process.poll() is None, "it left the detector in mid-series"
+        send(push, armed[1:])
+        verdict = receiver.verdict()
+        assert (verdict["series"], verdict["complete"]) == ("run/2-X", True)
+
+
+def test_a_series_that_the_spool_completes_while_the_receiver_stops_is_called_complete(
+    own_cluster,
+    detector,  # noqa: F811
+    disk,
+):
+    push, port = detector
+    messages = series(1, 3)
+    with disk.receiving(own_cluster, port, "run", "--host", "writer:0") as receiver:
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        receiver.await_metric("spooled_total", len(messages))
+        receiver.await_metric("memory_bytes", 0)
+        disk.suffer("open sync")
+        # Time for each to be read again.
+        time.sleep(5)
+        own_cluster.dev("heal")
+        send(push, series(2, 1))
+        seen = await_complete(receiver, "run/2-X")
+        receiver.process.terminate()
+        if "run/1-X" not in seen and receiver.verdict()["complete"]:
+            seen.add("run/1-X")
+        disk.suffer("sync")
+        # On a loaded machine it may not need the disk again, and have ended.
+        with suppress(OSError):
+            await_acknowledged(receiver, len(messages) + 3)
+        disk.suffer("")
+        assert receiver.process.wait() == 0
+        await_complete(receiver, *{"run/1-X"} - seen)
+
+
+@pytest.mark.parametrize("name", ["bad.series", "bad.message"])
+def test_one_file_that_cannot_be_read_does_not_keep_the_spool_shut(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+    name,
+):
+    push, port = detector
+    spool, messages = tmp_path / "spool", series(1, 3)
+    with receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver:
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        receiver.await_metric("spooled_total", len(messages))
+    own_cluster.dev("heal")
+    # Every call on a link to itself fails, as on a file whose inode is in a bad sector.
+    next(spool.rglob("*.message")).with_name(name).symlink_to(name)
+    with receiving(own_cluster, port, "run", spool) as receiver:
+        await_acknowledged(receiver, len(messages), seconds=30)
+        await_complete(receiver, "run/1-X")
+        assert receiver.stop() == (4 if name == "bad.message" else 0)

@@ -81,9 +81,16 @@ impl Ingest {
             }
         }
         receiver.stop()?;
-        let checked = receiver.verdicts(|verdict| report.add(verdict));
-        let closed = receiver.close_spool();
-        let progress = receiver.progress();
+        let (checked, closed, progress) = loop {
+            let was_in_spool = receiver.progress().in_spool;
+            let checked = receiver.verdicts(|verdict| report.add(verdict));
+            let closed = receiver.close_spool();
+            let progress = receiver.progress();
+            // If the spool has emptied meanwhile, those verdicts may be out of date.
+            if was_in_spool == 0 || progress.in_spool > 0 || closed.is_err() {
+                break (checked, closed, progress);
+            }
+        };
         output::note(describe(progress));
         if is_retired {
             return Err(Error::Retired).context(format!("{} takes no more series", arguments.run));

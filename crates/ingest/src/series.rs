@@ -98,6 +98,8 @@ struct Watched {
     /// Each pending message holds a clone.
     pending: Arc<()>,
     last_message_at: Instant,
+    /// When the detector last sent a message of it. The spool and the notes keep no such order.
+    heard_at: Option<Instant>,
     /// When a message last came, or the stored series was last seen to have grown.
     changed_at: Instant,
     check_at: Instant,
@@ -106,6 +108,8 @@ struct Watched {
     source: Source,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
+    /// The receiver is stopping, and has called it incomplete while messages were on their way.
+    is_left: bool,
 }
 
 impl Watched {
@@ -116,14 +120,31 @@ impl Watched {
             inherited_notes: Vec::new(),
             pending: Arc::default(),
             last_message_at: now,
+            heard_at: None,
             changed_at: now,
             check_at: now,
             last_found: None,
             last_reported: None,
             source: Source::Note,
             failures: 0,
+            is_left: false,
         }
     }
+
+    fn has_pending(&self) -> bool {
+        Arc::strong_count(&self.pending) > 1
+    }
+}
+
+/// A series as it was before a look.
+struct Due {
+    series: String,
+    source: Source,
+    last_message_at: Instant,
+    has_pending: bool,
+    /// A series whose `end` was lost is over when the detector sends another.
+    is_followed: bool,
+    is_last_look: bool,
 }
 
 impl Tracker {
@@ -141,6 +162,7 @@ impl Tracker {
             let now = Instant::now();
             watched.source = watched.source.max(source);
             watched.last_message_at = now;
+            watched.heard_at = watched.heard_at.max((source == Source::Detector).then_some(now));
             watched.changed_at = now;
             watched.check_at = now + FIRST_CHECK_AFTER;
             Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
@@ -211,23 +233,10 @@ impl Tracker {
         stopping: bool,
         report: &mut impl FnMut(Verdict),
     ) -> Result<(), Error> {
-        let now = Instant::now();
-        let (mut due, newest, surplus) = {
-            let all = self.lock();
-            let is_due = |it: &Watched| Arc::strong_count(&it.pending) == 1 && now >= it.check_at;
-            let due = all.iter().filter(|(_, watched)| stopping || is_due(watched));
-            let due: Vec<_> = due
-                .map(|(name, it)| (it.failures, it.last_message_at, name.clone(), it.source))
-                .collect();
-            let newest = all.values().map(|watched| watched.last_message_at).max();
-            (due, newest, all.len().saturating_sub(MAX_WATCHED_SERIES))
-        };
-        due.sort();
-        for (position, (_, last_message_at, series, source)) in due.into_iter().enumerate() {
-            let is_last_look = stopping || position < surplus;
-            // A series whose `end` was lost is over when another one follows it.
-            let is_followed = newest > Some(last_message_at);
-            let found = match look(files, &series, source, is_last_look || is_followed).await {
+        for due in self.due(stopping) {
+            let (series, source) = (due.series.clone(), due.source);
+            let is_over = due.is_last_look || due.is_followed;
+            let found = match look(files, &series, source, is_over).await {
                 Ok(found) => found,
                 Err(Error::Retired) => {
                     let is_inherited = source == Source::Note;
@@ -238,10 +247,7 @@ impl Tracker {
                     return Err(error);
                 }
             };
-            let Some((verdict, done)) = self.judge(&series, last_message_at, found, is_last_look)
-            else {
-                continue;
-            };
+            let Some((verdict, done)) = self.judge(&due, found) else { continue };
             verdict.into_iter().for_each(&mut *report);
             // Only now do its notes go, so that a kill can repeat a verdict but never lose one.
             if let Some(Watched { note, inherited_notes, .. }) = done {
@@ -261,18 +267,40 @@ impl Tracker {
         self.lock().is_empty()
     }
 
+    /// Whether a receiver that is stopping has said what it can of every series.
+    pub fn has_judged_all(&self) -> bool {
+        self.lock().values().all(|watched| watched.is_left)
+    }
+
+    fn due(&self, stopping: bool) -> Vec<Due> {
+        let (now, all) = (Instant::now(), self.lock());
+        let surplus = all.len().saturating_sub(MAX_WATCHED_SERIES);
+        let newest = all.values().filter_map(|watched| watched.heard_at).max();
+        let mut by_age = Vec::from_iter(all.iter());
+        by_age.sort_by_key(|(_, it)| (it.heard_at, it.last_message_at));
+        let mut due = Vec::from_iter(by_age.into_iter().enumerate());
+        due.retain(|(_, (_, it))| stopping || (!it.has_pending() && now >= it.check_at));
+        due.sort_by_key(|(_, (_, it))| it.failures);
+        Vec::from_iter(due.into_iter().map(|(rank, (series, it))| Due {
+            series: series.clone(),
+            source: it.source,
+            last_message_at: it.last_message_at,
+            has_pending: it.has_pending(),
+            is_followed: newest > it.heard_at,
+            is_last_look: stopping || rank < surplus,
+        }))
+    }
+
     /// Gives the verdict if it is new, and the series if that is its last.
     fn judge(
         &self,
-        series: &str,
-        last_message_at: Instant,
+        due: &Due,
         found: Option<Verdict>,
-        is_last_look: bool,
     ) -> Option<(Option<Verdict>, Option<Watched>)> {
-        let now = Instant::now();
+        let (now, series) = (Instant::now(), &due.series);
         let mut all = self.lock();
         // A message that came during the look makes it out of date.
-        let watched = all.get_mut(series).filter(|it| it.last_message_at == last_message_at)?;
+        let watched = all.get_mut(series).filter(|it| it.last_message_at == due.last_message_at)?;
         watched.failures = 0;
         if watched.last_found != found {
             watched.changed_at = now;
@@ -282,12 +310,14 @@ impl Tracker {
         watched.check_at =
             now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS);
         let found = found?;
-        let is_final = found.complete || is_last_look;
+        let is_final = found.complete || due.is_last_look;
         if !is_final && unchanged_for < GRACE {
             return None;
         }
         let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
-        Some((is_new.then_some(found), is_final.then(|| all.remove(series)).flatten()))
+        watched.is_left = due.has_pending && !found.complete;
+        let is_done = is_final && !watched.is_left;
+        Some((is_new.then_some(found), is_done.then(|| all.remove(series)).flatten()))
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<String, Watched>> {
@@ -335,6 +365,28 @@ async fn look(
         if after.is_none() {
             verdict.complete = expected == Some(verdict.images) && verdict.conflicts == 0;
             return Ok(Some(verdict));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_oldest_of_too_many_series_is_given_up_even_if_it_is_not_the_one_that_is_due() {
+        let tracker = Tracker::new("run".parse().unwrap());
+        let name = |number| format!("run/{number:03}");
+        for number in 0..=MAX_WATCHED_SERIES {
+            tracker.begin(&format!("{}/start", name(number)).parse().unwrap(), Source::Detector);
+        }
+        for (number, is_given_up) in [(MAX_WATCHED_SERIES, false), (0, true)] {
+            for (series, watched) in tracker.lock().iter_mut() {
+                let hours = if *series == name(number) { 0 } else { 1 };
+                watched.check_at = Instant::now() + Duration::from_secs(3600 * hours);
+            }
+            let [due] = &tracker.due(false)[..] else { panic!("one series is due") };
+            assert_eq!((&due.series, due.is_last_look), (&name(number), is_given_up));
         }
     }
 }

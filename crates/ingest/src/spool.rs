@@ -108,7 +108,8 @@ impl Spool {
         let mut state = State { unsynced, ..State::default() };
         let mut entries = Vec::new();
         for path in files_in(&folder, &[EXTENSION])? {
-            let bytes = fs::metadata(&path)?.len().next_multiple_of(BLOCK_BYTES);
+            // If this fails, so does reading it, and that is reported.
+            let bytes = fs::metadata(&path).map_or(1, |it| it.len()).next_multiple_of(BLOCK_BYTES);
             state.usage.messages += 1;
             state.usage.bytes += bytes;
             if name_of(&path).starts_with(RETIRED_MARK) {
@@ -206,15 +207,20 @@ impl Spool {
         remove_file(&self.note_of(series))
     }
 
+    /// A note that cannot be read stays for the next receiver, and holds nothing up.
     pub fn noted_series(&self) -> io::Result<Vec<String>> {
         let mut all = Vec::new();
         for path in files_in(&self.folder, &[NOTE_EXTENSION])? {
-            let series = String::from_utf8_lossy(&fs::read(&path)?).trim_end().to_owned();
-            if self.note_of(&series) == path {
-                all.push(series);
-            } else {
-                tracing::warn!("{} is torn, so a series may get no verdict", path.display());
-                remove_file(&path)?;
+            let shown = path.display();
+            match fs::read(&path).map(|it| String::from_utf8_lossy(&it).trim_end().to_owned()) {
+                Ok(series) if self.note_of(&series) == path => all.push(series),
+                Ok(_) => {
+                    tracing::warn!("{shown} is torn, so a series may get no verdict");
+                    drop(remove_file(&path));
+                }
+                Err(error) => {
+                    tracing::error!("cannot read {shown}, so a series may get no verdict: {error}");
+                }
             }
         }
         Ok(all)

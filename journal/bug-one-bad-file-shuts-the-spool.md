@@ -1,0 +1,21 @@
+# One bad file kept the whole spool shut
+
+## How it showed
+
+One note in the spool could not be read, or one message's size could not be learnt. No receiver then opened that spool: its other messages were never sent, and new ones waited only in memory.
+
+## Cause
+
+Opening the spool failed at its first error, and every later try met the same file.
+
+## Fix
+
+Such a note is reported and stays for the next receiver. Such a message is treated like any other that cannot be read.
+
+## Cost
+
+If the error was a passing one, that series' verdict waits for the next receiver, unless more of it comes.
+
+## Test
+
+`test_one_file_that_cannot_be_read_does_not_keep_the_spool_shut` in `python/tests/test_receiver_faults.py`.
