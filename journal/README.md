@@ -205,6 +205,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A `recover` that was killed and repeated did not ask how many servers there are](bug-killed-recover-skips-the-count.md)
 - [A ledger of over 16 MiB blocked snapshots](bug-large-ledger-blocks-snapshots.md)
 - [A restored log went on taking IDs although a server had shown that it went back](bug-late-witnesses.md)
+- [A restored log acknowledged a retirement that no server archived](bug-restored-log-loses-a-retirement.md)
 - [What one server's key can do to a `recover`](bug-lies-to-a-successor.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](bug-narrow-uplinks-fall-below-unicast.md)

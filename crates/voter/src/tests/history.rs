@@ -103,6 +103,22 @@ fn a_restored_log_neither_ends_a_followers_feed_nor_calls_its_cursor_mistyped() 
     }
 }
 
+/// Servers archive retirements by number, and would take this one for the one that was lost.
+#[test]
+fn a_restored_log_takes_no_retirement() {
+    let mut cluster = Cluster::start_with(9, 17, HOUR);
+    cluster.write(1..2, &[6, 7, 8]);
+    let mut cluster = lose_a_commit(cluster);
+    let retirement = SimulatedAdmin.retire(ClusterId(1), Retirable::from_name("run/").unwrap());
+    for went_back in [false, true] {
+        cluster.run(SECOND * 3);
+        assert_eq!(cluster.status().custody.history.went_back, went_back);
+        assert_eq!(cluster.ask(0, Request::Retire(retirement.clone())), UNAVAILABLE);
+        assert_eq!(cluster.status().custody.retirements, 0);
+        cluster.paused.clear();
+    }
+}
+
 #[test]
 fn one_server_that_was_added_after_the_backup_closes_the_log() {
     let mut cluster = Cluster::start_with(5, 14, HOUR);
