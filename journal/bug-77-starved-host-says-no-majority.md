@@ -26,4 +26,4 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
 **Test.** `scripts/repro/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
-and `late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it`.
+and `late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it`. With writers that do not hold back, the script fails with 1,497 `no-majority`, whereas bug 76's test of dozens of writers still passes.
