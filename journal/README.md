@@ -187,6 +187,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [One server's key could give a reader false bytes (open for copies that are older than receipts)](bug-false-record-for-a-reader.md)
 - [A receipt counted for more than a majority, or than three true copies](bug-receipt-overrules-the-living.md)
 - [After `recover`, a last copy was `unavailable` until the healer came to it](bug-last-copies-wait-their-turn.md)
+- [After `recover`, readers put one receipt into the log many times](bug-repeated-proofs.md)
 - [A foreign server that lacked a disk called that disk's IDs free](bug-foreign-server-lacks-a-disk.md)
 - [Any server's key could forge an acknowledgement](bug-forged-acknowledgement.md)
 - [Any server's key could end a write as `conflict` or `retired`](bug-forged-conflict.md)

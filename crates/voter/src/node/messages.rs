@@ -168,7 +168,7 @@ impl VoterCore {
                 self.on_reported((server, session), complete, strangers, net)
             }
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
-                self.on_proof(server, chunk, &receipt)
+                self.on_proof(now, server, chunk, &receipt)
             }
             (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
             (Message::Council(bytes), Role::Server(server)) => match Council::decode(&bytes) {

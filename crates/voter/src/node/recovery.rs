@@ -1,18 +1,32 @@
 //! The voter's part in `chunkcast recover`.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Chunk, Location, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryReply,
+    Chunk, ChunkId, Location, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryReply,
     RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session,
     StreamId, Time,
 };
 
 use super::VoterCore;
 use crate::council::Council;
-use crate::queries::Asker;
+use crate::queries::{Asker, awaited_witness};
 
 const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
+/// Further proofs are proposed all the same, and may be repeated.
+const MAX_PROOFS_REMEMBERED: usize = 4096;
+const FORGET_PROOFS_EVERY: Duration = Duration::from_secs(1);
+
+/// The proofs that are on their way into the log, while each reader's question has them shown again.
+/// They are soon forgotten, since one may be lost, or be applied when it does not count.
+#[derive(Default)]
+pub(super) struct ProposedProofs {
+    ids: BTreeSet<ChunkId>,
+    forget_at: Time,
+}
 
 /// Sends a successor's map to the servers that have not registered with it, in turn and for ever.
 ///
@@ -118,13 +132,27 @@ impl VoterCore {
     }
 
     /// A signature is checked only if the log waits for it. If the proof is lost, the leader asks again.
-    pub(super) fn on_proof(&mut self, server: ServerId, chunk: Chunk, receipt: &Receipt) {
-        let ledger = &self.machine.ledger;
-        if let Ok(Some(entry)) = self.machine.records.find(&chunk.id)
-            && ledger.lone_witness(&entry) == Some(server)
+    pub(super) fn on_proof(
+        &mut self,
+        now: Time,
+        server: ServerId,
+        chunk: Chunk,
+        receipt: &Receipt,
+    ) {
+        let (ledger, proposed) = (&self.machine.ledger, &mut self.proposed_proofs);
+        if now >= proposed.forget_at {
+            proposed.ids.clear();
+            proposed.forget_at = now + FORGET_PROOFS_EVERY;
+        }
+        if !proposed.ids.contains(&chunk.id)
+            && awaited_witness(&self.machine, &chunk.id).is_ok_and(|it| it == Some(server))
+            && let Ok(Some(entry)) = self.machine.records.find(&chunk.id)
             && (entry.digest, entry.size) == (chunk.digest, chunk.size)
             && self.warrants.trust().is_committed(ledger.map(), &chunk, receipt)
         {
+            if proposed.ids.len() < MAX_PROOFS_REMEMBERED {
+                proposed.ids.insert(chunk.id.clone());
+            }
             self.intake.push(&Command::Proven(chunk));
         }
     }

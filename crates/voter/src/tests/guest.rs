@@ -15,6 +15,7 @@ pub struct Guest {
     pub outcomes: Vec<(ChunkId, Outcome)>,
     pub advised: Vec<ChunkId>,
     pub follows_advice: bool,
+    pub receipts_demanded: Vec<ChunkId>,
     pub saw_overload: bool,
     pub log_is_full: bool,
     pub position: Option<LogPosition>,
@@ -48,6 +49,7 @@ impl Guest {
             outcomes: Vec::new(),
             advised: Vec::new(),
             follows_advice: true,
+            receipts_demanded: Vec::new(),
             saw_overload: false,
             log_is_full: false,
             position: None,
@@ -130,6 +132,7 @@ impl Guest {
                 self.position = positions.last().copied();
             }
             Message::WentBack { .. } => self.went_back = true,
+            Message::ShowReceipts(ids) => self.receipts_demanded.extend(ids),
             Message::Rebuild(records) => {
                 for Record { chunk, .. } in records {
                     self.advised.push(chunk.id.clone());

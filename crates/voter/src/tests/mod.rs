@@ -7,6 +7,7 @@ mod foundings;
 mod guest;
 mod history;
 mod own_disks;
+mod proofs;
 mod resumed;
 mod snapshots;
 mod upkeep;

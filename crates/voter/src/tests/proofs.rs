@@ -1,0 +1,87 @@
+//! A successor log has one server's word for a chunk, and waits for its receipt.
+
+use std::time::Duration;
+
+use chunkcast_wire::*;
+
+use super::SECOND;
+use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
+use super::guest::Guest;
+
+const WITNESS: u16 = 0;
+
+/// Server 0 votes alone in the successor, and has reported one copy. All the others are off.
+fn successor() -> (Cluster, Message) {
+    let mut cluster = Cluster::start(5, 1);
+    let old = cluster.status().custody.founding.unwrap();
+    (0..5).for_each(|server| drop(cluster.kill(server)));
+    let (founding, servers) = (old.successor(1).unwrap(), Vec::from_iter((0..5).map(location)));
+    let mut map = ClusterMap::seed(location(9).addr, &servers, &[ServerId(WITNESS)]);
+    map.founding = Some(founding);
+    map.warrants = vec![SimulatedKey(CLUSTER, Role::Admin).warrant(founding, ServerId(WITNESS))];
+    cluster.forget_founding();
+    cluster.guests.insert(CLIENT, Guest::new(None, map.clone()));
+    cluster.add(WITNESS);
+    crate::succeed(&*cluster.disks[&WITNESS].shared(), CLUSTER, &map).unwrap();
+    cluster.open_voter(WITNESS);
+    cluster.run(3 * SECOND);
+    let adopt = RecoveryRequest::Step(RecoveryStep::Adopt { heard: vec![ServerId(WITNESS)] });
+    assert_eq!(cluster.ask(WITNESS, Request::Recovery(adopt)), Reply::Done);
+    cluster.until("it registers", |c| c.guests[&WITNESS].session.is_some());
+
+    let marked = Some([WITNESS, 3, 4].map(ServerId));
+    cluster.guest(WITNESS).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
+    cluster.run(SECOND);
+    let session = cluster.guests[&WITNESS].session.unwrap();
+    say(&mut cluster, Message::Reported { session, complete: true, strangers: Vec::new() });
+    cluster.run(3 * SECOND);
+    assert_eq!(locate(&mut cluster), Reply::Refused(Refusal::Unavailable));
+
+    let key = SimulatedKey(CLUSTER, Role::Server(ServerId(1)));
+    let receipt = Receipt::alone(&chunk(0), &Voucher::new(old, ServerId(1), &key, &[]), &key);
+    (cluster, Message::Proof(chunk(0), receipt))
+}
+
+fn say(cluster: &mut Cluster, message: Message) {
+    cluster.guest(WITNESS).say_aside(location(WITNESS).voter_addr(), message);
+    cluster.run(Duration::from_millis(5));
+}
+
+fn locate(cluster: &mut Cluster) -> Reply {
+    cluster.ask(WITNESS, Request::Locate(chunk(0).id))
+}
+
+fn index(cluster: &Cluster) -> u64 {
+    cluster.voters[&WITNESS].core.ledger().index()
+}
+
+/// Each reader's question has the witness show its receipt again.
+#[test]
+fn a_receipt_that_is_shown_many_times_enters_the_log_once() {
+    let (mut cluster, proof) = successor();
+    let before = index(&cluster);
+    cluster.hung_disks.insert(WITNESS);
+    (0..20).for_each(|_| say(&mut cluster, proof.clone()));
+    cluster.hung_disks.clear();
+    cluster.run(Duration::from_millis(100));
+    assert!(matches!(locate(&mut cluster), Reply::Located(Some(_))));
+    assert_eq!(index(&cluster) - before, 1);
+}
+
+#[test]
+fn the_receipt_of_a_retired_chunk_is_neither_demanded_nor_put_in_the_log() {
+    let (mut cluster, proof) = successor();
+    // Its record stays in the table until a checkpoint clears the run.
+    cluster.run(30 * SECOND);
+    cluster.hung_tables.insert(WITNESS);
+    let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::from_name("run/").unwrap());
+    let inherit = Request::Recovery(RecoveryRequest::Inherit(vec![retirement]));
+    assert_eq!(cluster.ask(WITNESS, inherit), Reply::Done);
+    cluster.guest(WITNESS).receipts_demanded.clear();
+    let before = index(&cluster);
+    assert_eq!(locate(&mut cluster), Reply::Retired);
+    say(&mut cluster, proof);
+    cluster.run(Duration::from_millis(20));
+    let demands = cluster.guests[&WITNESS].receipts_demanded.len();
+    assert_eq!((demands, index(&cluster) - before), (0, 0));
+}
