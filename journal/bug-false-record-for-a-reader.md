@@ -21,22 +21,26 @@ Old copies have no receipts, and new keys void them. Whether there can be such c
 reader whose key and cluster file agree on those demands a receipt. Any other reader still takes one server's bare word in a minority, but only after the others in reach have answered
 or half of its time is gone, and never against another server's.
 
+### Old copies
+
+At first that state lasted for ever in a cluster that was upgraded, had had `keys create`, or whose `voters` were edited. It now ends in three steps.
+
+1. At each start, such a server looks up the receipt of every copy, and verifies and claims those with no valid one (`server/src/core/renewal.rs`). The walk covers only the copies that were there when it began,
+   and waits while the log is behind. If a later note is refused, or comes with a receipt that does not count, the server owes another walk. This alone spares old last copies their [wait in `recover`](bug-lies-to-a-successor.md#cost).
+2. `status` asks each server whether it has finished, for the `voters` of the asker's own file. It does so only while no chunk is short of copies or left to move, so a fenced or drained server holds nothing up.
+   The log keeps no count.
+3. When all have, `status` gives a stamp of the authority and the founders. A reader with that stamp as `receipts` in its cluster file demands receipts. New keys or other `voters` void the stamp,
+   so a line that was left behind hides no copy. It needs neither the authority's key nor new keys for readers.
+
 ## What stays open
 
-In a cluster that was upgraded, has had `keys create`, or whose `voters` were edited, a thief that is the only server in reach to speak of an ID is still believed. It cannot be told from the holder of an old copy,
-which must be served.
+From an upgrade, new keys or a change to `voters` until a reader has the stamp, a thief that is the only server in its reach to speak of an ID is still believed. `status` says so all that time.
 
-**No fix is possible** while a disk may hold a copy with no valid receipt. Its holder and a thief show the reader the same, so the reader must take both or refuse both. Receipts for old copies alone change nothing either:
-the thief withholds its own, and a reader in a minority has nobody to ask whether old copies are left.
+**No fix is possible that keeps [promise 9](../docs/promises.md).** Take a new reader that reaches one server, which shows a record with no valid receipt. That may be a true holder that has not had a majority since the change,
+and must be served. Or it is a thief, on any later day. The reader has only its key, its cluster file and that server's word, and they are the same in both cases. So it takes both or refuses both, until one of its files changes.
 
-**A fix is left to try** that would end that state. It has not been tried, and needs all three steps:
-
-1. Each holder claims every copy that lacks a valid receipt. A claim already earns one, so today a copy gets it when it is written again or healed, when its server returns from being fenced, and in `recover`.
-   The routine walk could do it for the rest, but would need to check each stored receipt against the present keys, and to skip the copies that the log does not know.
-2. The log counts the disks that have finished, for these keys and `voters`. One that is away holds this up until it returns or is replaced.
-3. An admin then issues readers' keys that name the founders, as those of a new cluster do. Readers with older keys stay as they are.
-
-Step 1 alone would also spare old last copies their [wait in `recover`](bug-lies-to-a-successor.md#cost).
+Having every reader demand a receipt was weighed. It needs no operator. But a minority would then refuse acknowledged chunks whose holder it reaches, with no thief at all,
+for the 16 to 64 hours that a server with 5.8 TB takes, and for as long as a holder is cut off or full.
 
 A receipt also shows only that the ID *once* had these bytes. In a minority, a thief can serve a chunk that has since been retired, as an honest holder that is cut off does. It can serve the former bytes of an ID that was
 written again after `recover --lost`, or after a second `init` with the same keys. The key of a former voter can sign for any bytes until new keys are made.
@@ -53,8 +57,13 @@ Datagrams have version 6, streams `chunkcast/5` and a store's label 4. New key f
 A lone holder's copy with no receipt is read after 2.8 s, and one with a receipt as soon as the reader knows that it has no majority. Each copy takes about 110 bytes, its ID, and 20 for each level of the tree more in the journal and the index, by arithmetic.
 Goodput on real disks was not measured.
 
+After an upgrade or new keys, each server reads and claims every old copy once: at most 100 MB or 95 copies a second by default, and a quarter of that beside ingest. At each later start it looks up 3,000 receipts a second.
+The routine scrub waits for both. Until its cluster file has the stamp, `status` opens a stream to each server, 32 at a time. Streams have one new request and reply. A cluster that has had its keys and founders from the start pays none of this.
+
 ## Test
 
 `a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` and `every_holder_alone_serves_its_copies_after_healing_new_seats_and_new_keys`
 in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` and those around it in `crates/client`.
+For old copies, `an_upgraded_cluster_earns_receipts_and_then_a_lone_server_serves_only_true_copies` starts on folders that fcad07b wrote. It and the two after it are in `crates/cli/tests/hostile`,
+and the rate and the end of the walk are in `crates/server/src/core/tests_of_renewal.rs`.
 The simulator's readers demand receipts. Expected to fail: `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.

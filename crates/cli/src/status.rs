@@ -2,6 +2,7 @@
 
 pub mod custody;
 mod page;
+mod receipts;
 pub mod space;
 
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use chunkcast_wire::{Healing, ServerStatus, VOTERS};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
+use self::receipts::Receipts;
 use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
 use crate::examiner::Examiner;
@@ -57,13 +59,17 @@ impl Status {
             crate::doctor::note_slips(connection);
         }
         let status = status?;
+        let receipts = Receipts::ask(&client, &connection.file()?, &status);
         let printed = if json {
-            output::json(&to_json(&status, &faults))
+            let mut json = to_json(&status, &faults);
+            json["receipts"] = receipts.to_json();
+            output::json(&json)
         } else {
             output::line(format_args!(
-                "{}\n{}\n{}",
+                "{}\n{}{}\n{}",
                 summary(&status, &faults),
                 custody::lines(&status),
+                receipts.line(),
                 server_table(&status, self.all)
             ))
         };

@@ -243,6 +243,9 @@ pub enum Request {
     /// To a voter, from a writer: these holders have not confirmed their copies, and fresh ones may
     /// take their places. The answer is `Done` once the log has that.
     Suspect(ChunkId, Suspects),
+    /// To a server: whether each of its copies has a receipt that a reader can check, if the reader's
+    /// cluster file has these `voters`.
+    HasReceipts(Vec<ServerId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -291,6 +294,7 @@ pub enum Reply {
     Undecided,
     /// The part has a [pin](Retirable::pin), and was not retired.
     Pinned,
+    HasReceipts(bool),
 }
 
 /// A place in the order of all commits.

@@ -117,7 +117,8 @@ impl RetirementVerifier {
         RetirementVerifier { cluster, check: Arc::new(check), first_founders: None }
     }
 
-    /// For keys that were made together with their cluster, which had these founders.
+    /// For keys that were made together with their cluster, which had these founders, or under
+    /// which every copy has since earned a receipt.
     pub fn with_first_founders(self, founders: &[ServerId]) -> RetirementVerifier {
         RetirementVerifier { first_founders: Some(founders.iter().copied().collect()), ..self }
     }

@@ -55,12 +55,20 @@ pub trait WarrantSigner: fmt::Debug + Send + Sync {
 pub struct Trust {
     verifier: RetirementVerifier,
     founders: Vec<ServerId>,
+    expects_receipts: bool,
 }
 
 impl Trust {
     /// `seed` is the map of the cluster file.
     pub fn new(verifier: RetirementVerifier, seed: &ClusterMap) -> Trust {
-        Trust { verifier, founders: seed.seats.iter().map(|seat| seat.server).collect() }
+        let founders = Vec::from_iter(seed.seats.iter().map(|seat| seat.server));
+        let expects_receipts =
+            verifier.first_founders() == Some(&founders.iter().copied().collect());
+        Trust { verifier, founders, expects_receipts }
+    }
+
+    pub fn founders(&self) -> BTreeSet<ServerId> {
+        self.founders.iter().copied().collect()
     }
 
     /// Whether a node that has this map takes `server` for a voter with no further proof.
@@ -96,10 +104,9 @@ impl Trust {
     }
 
     /// Whether every copy was noted with a receipt that this node can check. That is so if the cluster
-    /// has had receipts, these keys and these founders from its start.
+    /// has had receipts, these keys and these founders from its start, or has caught up since.
     pub fn expects_receipts(&self) -> bool {
-        let founders = BTreeSet::from_iter(self.founders.iter().copied());
-        self.verifier.first_founders() == Some(&founders)
+        self.expects_receipts
     }
 
     /// Whether a voter has signed for `chunk`, in any log of the lineage that `map` is of.

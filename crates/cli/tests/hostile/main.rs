@@ -81,16 +81,20 @@ fn command(dir: &Path, line: &str) -> Command {
 }
 
 impl Cluster {
-    fn found(size: u16) -> Cluster {
+    fn configure(size: u16) -> Cluster {
         let room = tempfile::tempdir().unwrap();
-        let run =
-            |line: &str| assert!(command(room.path(), line).output().unwrap().status.success());
         let network = format!("127.{}.{}", rand::random_range(64..255), rand::random::<u8>());
         let addresses = Vec::from_iter((1..=size).map(|n| format!("{network}.{n}:27000")));
-        run(&format!("configure . {} --unicast --mtu 9000", addresses.join(" ")));
-        (0..size).for_each(|n| run(&format!("init server-{n}.toml")));
+        let line = format!("configure . {} --unicast --mtu 9000", addresses.join(" "));
+        assert!(command(room.path(), &line).output().unwrap().status.success());
         let file = ClusterFile::load(room.path().join("cluster.toml")).unwrap();
-        let mut cluster = Cluster { room, file, servers: Vec::new() };
+        Cluster { room, file, servers: Vec::new() }
+    }
+
+    fn found(size: u16) -> Cluster {
+        let mut cluster = Cluster::configure(size);
+        (0..size)
+            .for_each(|n| assert!(cluster.run(&format!("init server-{n}.toml")).status.success()));
         cluster.start(size);
         let is_healthy = || cluster.health() == "healthy";
         assert!(within(60, is_healthy), "the new cluster did not become healthy");

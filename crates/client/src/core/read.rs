@@ -675,7 +675,7 @@ mod tests {
         }
     }
 
-    // Known issue: where copies may be older than receipts or than the keys, a lie looks like one.
+    // Known issue: until a reader is told that every copy has a receipt, a lie looks like an old copy.
     // See journal/bug-false-record-for-a-reader.md.
     #[test]
     #[should_panic(expected = "the reader took made-up bytes")]

@@ -1,8 +1,11 @@
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use chunkcast_wire::{ClusterId, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId};
+use chunkcast_wire::{
+    ClusterId, Digest, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId, codec,
+};
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -12,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::signing::{AdminCheck, Signer};
 use super::{KeyError, Secret};
+use crate::ClusterFile;
 
 /// The version of all that a stream carries, agreed in the handshake.
 const PROTOCOL: &[u8] = b"chunkcast/6";
@@ -26,6 +30,8 @@ pub struct Credential {
     pub(crate) accepting: Arc<ServerConfig>,
     pub(super) signer: Arc<Signer>,
     verifier: RetirementVerifier,
+    /// Of its certificate.
+    authority: Digest,
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +90,8 @@ impl Credential {
         if let Some(founders) = &file.founders {
             verifier = verifier.with_first_founders(founders);
         }
-        Ok(Credential { cluster, role, datagrams, opening, accepting, signer, verifier })
+        let authority = Digest::of(&file.authority);
+        Ok(Credential { cluster, role, datagrams, opening, accepting, signer, verifier, authority })
     }
 
     /// Any key can sign, but only an admin's signature is accepted.
@@ -94,6 +101,20 @@ impl Credential {
 
     pub fn verifier(&self) -> RetirementVerifier {
         self.verifier.clone()
+    }
+
+    /// The same for a reader, which demands receipts if its cluster file has the stamp for that.
+    pub fn readers_verifier(&self, file: &ClusterFile) -> RetirementVerifier {
+        match file.receipts == Some(self.receipts_stamp(file)) {
+            true => self.verifier().with_first_founders(&file.voters),
+            false => self.verifier(),
+        }
+    }
+
+    /// Names the authority and the founders, on which a receipt's validity rests. It is no secret.
+    pub fn receipts_stamp(&self, file: &ClusterFile) -> String {
+        let founders = BTreeSet::from_iter(&file.voters);
+        hex::encode(&Digest::of(&codec::encode(&(self.authority, founders))).0[..8])
     }
 
     pub fn cluster(&self) -> ClusterId {

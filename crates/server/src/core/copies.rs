@@ -80,6 +80,8 @@ pub struct Copies {
     pub damage_found: u64,
     /// Committed copies that were kept although the log has no record of them.
     pub unexplained: u64,
+    /// The most that were counted before a walk that may count the same ones.
+    pub unexplained_before: u64,
     /// An admin has ordered such copies to be deleted.
     pub may_discard: bool,
     /// Whether a successor log has yet to hear of every copy.
@@ -201,6 +203,13 @@ impl Copies {
             Phase::Noting { record, .. } | Phase::Unnoted { record, .. } => Some(record),
             _ => None,
         })
+    }
+
+    pub fn record_being_noted(&self, chunk: &Chunk) -> Option<&Record> {
+        match &self.table.get(chunk)?.phase {
+            Phase::Noting { record, .. } => Some(record),
+            _ => None,
+        }
     }
 
     fn rivals(&self, id: &ChunkId) -> impl Iterator<Item = &Copy> + use<'_> {

@@ -62,7 +62,8 @@ impl ServerCore {
             net.send(route, request);
         }
         self.send_report_progress(now, route, net);
-        let copies = self.copies.unexplained + self.retirements.copies_kept();
+        let unexplained = self.copies.unexplained.max(self.copies.unexplained_before);
+        let copies = unexplained + self.retirements.copies_kept();
         let report = &mut self.unexplained_report;
         report.count_is_known |= copies > 0;
         if report.count_is_known && now >= report.send_at {

@@ -31,6 +31,8 @@ pub enum Purpose {
         chunk: Chunk,
     },
     Patrol,
+    /// To see whether this copy has a valid receipt.
+    Renewal(Chunk),
     ScrubCursor,
     Purge(Run),
     Retirement,

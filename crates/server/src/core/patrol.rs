@@ -1,4 +1,5 @@
-//! Walking over every copy on the disk: to find rot, or to claim them all again after a lapse.
+//! Walking over every copy on the disk: to find rot, to earn receipts, or to claim them all again
+//! after a lapse.
 //!
 //! A walk is a circle through the IDs. Whatever its errand, it begins where the last walk got to, and
 //! that place is saved on the disk. A routine scrub takes days, and if restarts or more urgent walks
@@ -20,17 +21,23 @@ use super::pace::Pace;
 const PAGE_COPIES: usize = 256;
 /// What a copy is charged at least against the rate: small ones cost seeks and claims, not bytes.
 const MIN_CHARGE_BYTES: u32 = 32 << 10;
+/// The same for the claim that earns a receipt. All servers make those at once, so at the default rate
+/// 600 of them take under a third of what the log can order, and a quarter of that beside ingest.
+const MIN_RENEWAL_CHARGE_BYTES: u32 = 1 << 20;
 const MAX_OPEN: usize = 64;
 const MAX_OPEN_BYTES: u64 = 16 << 20;
 const REST_BETWEEN_ROUTINE_WALKS: Duration = Duration::from_secs(60);
 /// A restart repeats at most this much of a walk.
 const SAVE_CURSOR_EVERY: Duration = Duration::from_secs(10);
 
-/// Why the disk is walked. A later variant does all that an earlier one does.
+/// Why the disk is walked. A later variant does all that an earlier one does, except that
+/// `Receipts` does not scrub and `Urgent` earns no receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Errand {
     /// Verify slowly.
     Routine,
+    /// Verify and claim only the copies that have no valid receipt. It leaves the cursor alone.
+    Receipts,
     /// Verify at the rate of healing: an admin asked, or damage was found, which seldom comes alone.
     Urgent,
     /// Verify and claim, on a draining server, so that the log releases the copies that have moved.
@@ -46,6 +53,10 @@ pub enum Errand {
 }
 
 impl Errand {
+    pub fn earns_receipts(self) -> bool {
+        !matches!(self, Errand::Routine | Errand::Urgent)
+    }
+
     pub fn claims_every_copy(self) -> bool {
         matches!(self, Errand::Reclaim { .. } | Errand::Discard | Errand::Report { .. })
     }
@@ -64,6 +75,10 @@ pub struct Patrol {
     wanted: Option<Errand>,
     routine_at: Time,
     is_draining: bool,
+    /// Whether receipts must wait for the log to catch up.
+    is_yielding: bool,
+    /// The receipts that are being looked up.
+    open_lookups: usize,
     pace: Pace,
     walks_begun: u64,
     /// The last copy that any walk came to.
@@ -85,6 +100,8 @@ struct Walk {
     page: VecDeque<Copy>,
     listed_all: bool,
     open: Vec<Chunk>,
+    /// Found to have no valid receipt. No further copy is looked up while there are any.
+    lacking: VecDeque<Chunk>,
 }
 
 impl Patrol {
@@ -95,6 +112,8 @@ impl Patrol {
             wanted: None,
             routine_at: now + REST_BETWEEN_ROUTINE_WALKS,
             is_draining: false,
+            is_yielding: false,
+            open_lookups: 0,
             pace: Pace::default(),
             walks_begun: 0,
             saved_cursor: cursor.clone(),
@@ -111,7 +130,31 @@ impl Patrol {
     /// Asks for a whole walk that begins after now. Returns the least number that it can have.
     pub fn request(&mut self, errand: Errand) -> u64 {
         self.wanted = self.wanted.max(Some(errand));
+        self.next_walk()
+    }
+
+    pub fn next_walk(&self) -> u64 {
         self.walks_begun + 1
+    }
+
+    pub fn set_yielding(&mut self, is_yielding: bool) {
+        self.is_yielding = is_yielding;
+    }
+
+    /// Takes the copy if it has no valid receipt.
+    pub fn on_looked_up(&mut self, lacking: Option<Chunk>) {
+        self.open_lookups -= 1;
+        if let Some(walk) = self.walk.as_mut().filter(|walk| walk.errand == Errand::Receipts) {
+            walk.lacking.extend(lacking);
+        }
+    }
+
+    pub fn lacks_receipts(&self) -> bool {
+        self.walk.as_ref().is_some_and(|walk| !walk.lacking.is_empty())
+    }
+
+    pub fn give_up_receipts(&mut self) {
+        self.walk.take_if(|walk| walk.errand == Errand::Receipts);
     }
 
     /// The log tells a draining server of each copy that has moved, but that word can be lost. So
@@ -155,9 +198,8 @@ impl Patrol {
             Errand::Report { .. } => copies.holds_up_report(chunk),
             _ => copies.in_progress(chunk),
         });
-        let walk = self
-            .walk
-            .take_if(|walk| walk.listed_all && walk.page.is_empty() && walk.open.is_empty())?;
+        let is_idle = walk.open.is_empty() && walk.lacking.is_empty() && self.open_lookups == 0;
+        let walk = self.walk.take_if(|walk| walk.listed_all && walk.page.is_empty() && is_idle)?;
         self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         Some((walk.errand, self.walks_begun))
     }
@@ -171,10 +213,27 @@ impl Patrol {
         self.begin_if_due(now, copies);
         copies.may_discard = self.errand() == Some(Errand::Discard);
         let Some(walk) = &mut self.walk else { return self.routine_at };
-        while walk.has_room() && now >= self.pace.ready_at() {
+        let is_held = |walk: &Walk, open_lookups| match walk.lacking.is_empty() {
+            true => !walk.has_room() || walk.page.is_empty() || open_lookups >= MAX_OPEN,
+            false => !walk.has_room() || self.is_yielding,
+        };
+        while !is_held(walk, self.open_lookups) && now >= self.pace.ready_at() {
+            if let Some(chunk) = walk.lacking.pop_front() {
+                let charge = chunk.size.max(MIN_RENEWAL_CHARGE_BYTES);
+                self.pace.charge(now, charge, rates.urgent_bytes_per_s);
+                walk.open.push(chunk.clone());
+                copies.want(chunk, Want::Reclaim, jobs);
+                continue;
+            }
             let Some(Copy { chunk, noted }) = walk.page.pop_front() else { break };
             let (want, rate) = match walk.errand {
                 Errand::Routine => (Want::Inspect, rates.routine_bytes_per_s),
+                Errand::Receipts => {
+                    self.pace.charge(now, MIN_CHARGE_BYTES, rates.urgent_bytes_per_s);
+                    self.open_lookups += 1;
+                    jobs.submit(Job::Lookup(chunk.id.clone()), Purpose::Renewal(chunk));
+                    continue;
+                }
                 Errand::Urgent => (Want::Inspect, rates.urgent_bytes_per_s),
                 Errand::Release | Errand::Reclaim { .. } | Errand::Discard => {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
@@ -195,7 +254,7 @@ impl Patrol {
             let job = Job::Walk { after: walk.after.take(), limit: PAGE_COPIES, begins };
             jobs.submit(job, Purpose::Patrol);
         }
-        if walk.has_room() && !walk.page.is_empty() { self.pace.ready_at() } else { Time::NEVER }
+        if is_held(walk, self.open_lookups) { Time::NEVER } else { self.pace.ready_at() }
     }
 
     fn save_cursor_if_due(&mut self, now: Time, jobs: &mut Jobs) {
@@ -225,10 +284,16 @@ impl Patrol {
         };
         if errand.claims_every_copy() {
             // The walk meets each of them again.
-            copies.unexplained = 0;
+            (copies.unexplained, copies.unexplained_before) = (0, 0);
+        }
+        if errand == Errand::Receipts {
+            // It meets some of them again.
+            copies.unexplained_before =
+                copies.unexplained_before.max(std::mem::take(&mut copies.unexplained));
+        } else {
+            self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         }
         self.walks_begun += 1;
-        self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         self.pace = Pace::default();
         let (page, open) = (VecDeque::new(), Vec::new());
         self.walk = Some(Walk {
@@ -240,6 +305,7 @@ impl Patrol {
             page,
             listed_all: false,
             open,
+            lacking: VecDeque::new(),
         });
     }
 }

@@ -116,6 +116,9 @@ impl ServerCore {
             Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
             Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
+            Request::HasReceipts(founders) => {
+                Some(Reply::HasReceipts(self.has_receipts(&founders)))
+            }
             Request::Scrub | Request::Discard if !is_admin => Some(Reply::Refused(Refusal::Denied)),
             Request::Scrub | Request::Discard
                 if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>

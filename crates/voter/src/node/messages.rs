@@ -245,6 +245,7 @@ impl VoterCore {
             | Request::ReadCommitted(_)
             | Request::Scrub
             | Request::Discard
+            | Request::HasReceipts(_)
             | Request::Vitals => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);

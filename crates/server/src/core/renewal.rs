@@ -1,0 +1,118 @@
+//! Earning receipts for the copies that are older than receipts, than the keys or than the founders.
+//!
+//! A claim earns one, so a walk looks each copy up and claims those that have none. Nothing is saved:
+//! every start walks again, which reads only the index where all is well. A cluster that has had its
+//! receipts, keys and founders from the start needs none of this.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_store::{Done, Failure};
+use chunkcast_wire::{Chunk, Record, ServerId, Time, Trust};
+
+use super::ServerCore;
+use super::patrol::Errand;
+
+/// Beyond this the oldest is checked again when it is next met.
+const MAX_VOUCHERS: usize = 64;
+/// The pause after a walk that was given up doubles, so that the routine scrub gets its time.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(900);
+
+pub struct Renewal {
+    /// The least number of a walk that would leave no copy without a receipt. `None` if there is none.
+    owed_walk: Option<u64>,
+    retry_at: Time,
+    pause: Duration,
+    /// Those of valid receipts. Voters are trusted, so the rest of a receipt need not be checked.
+    vouchers: VecDeque<Bytes>,
+}
+
+impl Renewal {
+    pub fn new(now: Time, trust: &Trust) -> Renewal {
+        let owed_walk = (!trust.expects_receipts()).then_some(1);
+        Renewal { owed_walk, retry_at: now, pause: FIRST_PAUSE, vouchers: VecDeque::new() }
+    }
+
+    pub fn on_walk_finished(&mut self, errand: Errand, walk: u64) {
+        if errand.earns_receipts() && self.owed_walk.take_if(|owed| *owed <= walk).is_some() {
+            (self.retry_at, self.pause) = (Time::ZERO, FIRST_PAUSE);
+        }
+    }
+}
+
+impl ServerCore {
+    /// Whether every copy has a receipt that a reader with these founders can check.
+    pub(super) fn has_receipts(&self, founders: &[ServerId]) -> bool {
+        self.renewal.owed_walk.is_none()
+            && self.trust().founders() == BTreeSet::from_iter(founders.iter().copied())
+    }
+
+    pub(super) fn renew_receipts(&mut self, now: Time) {
+        if self.renewal.owed_walk.is_none() {
+            return;
+        }
+        // A successor signs for no lone copy until it is open.
+        let log_signs = self.in_touch(now)
+            && self.registrar.session().is_some()
+            && !self.attachment.status().shut
+            && !self.standings.owes_report();
+        self.patrol.set_yielding(self.log_is_behind(now));
+        match self.patrol.errand() {
+            None | Some(Errand::Routine) if log_signs && now >= self.renewal.retry_at => {
+                self.patrol.request(Errand::Receipts);
+                self.renewal.pause = LONGEST_PAUSE.min(2 * self.renewal.pause);
+                self.renewal.retry_at = now + self.renewal.pause;
+            }
+            Some(Errand::Receipts) => {
+                self.renewal.retry_at = now + self.renewal.pause;
+                // A full disk keeps its reserve for notes and frees.
+                if self.patrol.lacks_receipts() && (!log_signs || self.disks.is_full()) {
+                    self.patrol.give_up_receipts();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_looked_up(&mut self, chunk: Chunk, result: Result<Done, Failure>) {
+        let lacks_receipt = match result {
+            Ok(Done::Found(Some(record))) => record.chunk != chunk || !self.has_receipt(&record),
+            // It has been freed since it was listed.
+            Ok(Done::Found(None)) => false,
+            _ => true,
+        };
+        self.patrol.on_looked_up(lacks_receipt.then_some(chunk));
+    }
+
+    /// Call when any job on a copy ends. A disk may refuse a note, and after new keys a voter may sign
+    /// before it has a warrant again. No walk that has begun can be relied on to come back to that copy.
+    pub(super) fn check_note(&mut self, chunk: &Chunk, is_saved: bool) {
+        let next_walk = Some(self.patrol.next_walk());
+        if !self.trust().expects_receipts()
+            && self.renewal.owed_walk != next_walk
+            && let Some(record) = self.copies.record_being_noted(chunk).cloned()
+            && !(is_saved && self.has_receipt(&record))
+        {
+            self.renewal.owed_walk = next_walk;
+            self.patrol.give_up_receipts();
+        }
+    }
+
+    fn has_receipt(&mut self, Record { chunk, receipt, .. }: &Record) -> bool {
+        let Some(receipt) = receipt else { return false };
+        if !self.renewal.vouchers.contains(&receipt.voucher) {
+            if !self.trust().is_committed(self.attachment.map(), chunk, receipt) {
+                return false;
+            }
+            self.renewal.vouchers.push_front(receipt.voucher.clone());
+            self.renewal.vouchers.truncate(MAX_VOUCHERS);
+        }
+        true
+    }
+
+    fn trust(&self) -> &Trust {
+        self.attachment.trust().expect("it was given one at the start")
+    }
+}
