@@ -184,6 +184,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](bug-crawling-links-pass-for-deafness.md)
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](bug-diverged-voters-pass-for-a-majority.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
+- [`drain --wait` called a server drained whose last copies the log did not know](bug-drained-before-its-report.md)
 - [One server's key could give a reader false bytes (open after an upgrade or new keys, until readers are told that every copy has a receipt)](bug-false-record-for-a-reader.md)
 - [A receipt counted for more than a majority, or than three true copies](bug-receipt-overrules-the-living.md)
 - [After `recover`, a last copy was `unavailable` until the healer came to it](bug-last-copies-wait-their-turn.md)

@@ -313,6 +313,8 @@ fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
         Some("there is no leader".into())
     } else if !member.is_some_and(|it| it.member.draining) {
         None
+    } else if status.custody.recovery.as_ref().is_some_and(|it| it.reporting.contains(&server)) {
+        Some("it is reporting its copies to the recovered log".into())
     } else if !surveyed {
         Some("the leader is counting its copies".into())
     } else if to_move + one + two > 0 {
@@ -333,6 +335,11 @@ fn confirm_drained(status: &ClusterStatus, server: ServerId) -> Result<()> {
     let member = status.servers.iter().find(|it| it.member.location.server == server);
     let is_draining = member.is_some_and(|it| it.member.draining);
     ensure!(is_draining, "the drain of {server} was called off, so it may still hold copies");
+    if custody::may_hold_unknown_chunks(&status.custody, server) {
+        return Err(Error::Unavailable).context(format!(
+            "{server} may hold chunks that the log does not know; keep its disk, and see `status`"
+        ));
+    }
     match status.healing.short {
         [0, _, _] => Ok(()),
         [none, _, _] => Err(Error::Unavailable).context(format!(

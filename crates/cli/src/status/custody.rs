@@ -14,6 +14,19 @@ pub fn unfinished_recovery(status: &CustodyStatus) -> Option<&RecoveryStatus> {
     status.recovery.as_ref().filter(|recovery| recovery.stage != RecoveryStage::Complete)
 }
 
+/// Healing moves only the copies that the log has records of.
+pub fn may_hold_unknown_chunks(status: &CustodyStatus, server: ServerId) -> bool {
+    let owes_report = |it: &RecoveryStatus| {
+        it.unheard.contains(&server) || it.missing_disks.iter().any(|(owner, _)| *owner == server)
+    };
+    unfinished_recovery(status).is_some()
+        || status.recovery.as_ref().is_some_and(owes_report)
+        || status.history.went_back
+        || [&status.history.ahead, &status.history.awaited, &status.foreign, &status.unheard]
+            .iter()
+            .any(|servers| servers.contains(&server))
+}
+
 pub fn missing_disks(status: &CustodyStatus) -> Vec<String> {
     let disks = status.recovery.iter().flat_map(|recovery| &recovery.missing_disks);
     disks.map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
