@@ -22,20 +22,33 @@ A new disk is mounted where the old one was, so replacing a disk is as before.
 
 At first any mount on a remembered point counted. But systemd binds each of the unit's `ReadWritePaths` onto itself, so a disk on `/srv/chunkcast` always seemed to be there. A mount that shows the very folder that it covers is now no disk.
 
+That left two cases. After a reboot, a machine with no line in `/etc/fstab`, no shipped unit and none of its disks had no list. And a container's volume is a mount even if the host's folder is bare.
+
+So each store now has a *site*: the depth of its mount point, and its path within its file system, which a container sees too. That path is short on a disk and long in the bare folder, and a new disk has the old one's.
+The lists keep the sites, and so does the log: a server names them when it registers. The log refuses a store that lacks the mount which its folder last had, so that store never gets a session or a chunk.
+That covers an old store beneath the mount point too, as is left when the folder was copied to a new disk. A store that has the newest session was moved on purpose, and is taken.
+
+A server that is refused notes why in `mount-in-doubt` beside the store, and ends. Its next start waits for the mount as above. It cannot ask before it founds a store, since `recover` needs servers with empty folders while no voter runs.
+
 ## Cost
 
-One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. No format changed, and there is a new file `mount-points`. To use the bare folder beneath such a mount point, the operator creates `chunks` in it.
+One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points` and `mount-in-doubt`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
+
+A refused server needs its supervisor to come back, and leaves an empty store beneath the mount point. A container that does not see its host's later mounts must be restarted after the mount.
+A server also waits if its new disk is mounted in another way than the old one, as when a container's volume is another folder of the host. To use the folder as it is, the operator does what the server's log says:
+create `chunks` in it, or delete `mount-in-doubt`.
 
 ## Still open
 
-After a reboot, nothing on a machine remembers the mount point if `/etc/fstab` does not list it, the server runs without the shipped unit, and none of the server's disks is mounted. A chunk whose three copies all went beneath such mounts cannot be read
-once those servers have restarted, and `status` says `chunks-unavailable`. `scripts/repro/late-mount-hides-chunks` shows it, and is expected to fail. The log could remember each disk's mount point, at the price of a change to
-registration and to the map. That was not tried. A folder beneath that has a store already is used as before.
+A late mount still hides chunks if nothing shows that a mount is missing:
 
-The same happens in a container, whatever is remembered. Its volume is a mount even if the host's folder is bare, and the host's `/etc/fstab` is out of sight. `a_disk_behind_a_containers_volume_is_waited_for` shows it
-on a table of mounts, and is expected to fail. No container was run. The list could also remember which folder of its file system each mount showed: `/` for a disk, and the host's path for a bare folder. That was not tried.
+- **The disk was never mounted at any start of the server,** and `/etc/fstab` does not list it. Until the mount, that machine is in every respect one that is meant to use its system disk, and such a server must take writes.
+  Afterwards the folder beneath is out of an unprivileged process's reach. So no fix is possible.
+- **The bare folder is itself shown by a bind mount,** from no deeper in a file system whose root is in sight, and the disk was bound in the same way. The table of mounts is then the one that a replacement gives, which must be taken.
+- **Every record is gone:** the machine has no list, and the log has no site, because `recover` found no voter's table or the server has not registered since the upgrade. The first could be narrowed by a copy of all sites on every server, which was not tried.
 
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
-and `scripts/repro/late-mount-is-waited-for` and `scripts/repro/late-mount-beneath-the-unit`, which run in CI.
+`a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/late-mount-is-waited-for`, `late-mount-beneath-the-unit` and `late-mount-hides-chunks`, which run in CI.
+Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` shows what is left, and is expected to fail.

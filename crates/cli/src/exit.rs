@@ -79,8 +79,8 @@ fn of_call(error: &Error) -> u8 {
 /// A service manager restarts a server after 1 or 4, but not after 2, which only a person can put right.
 fn of_server(error: &ServerError) -> u8 {
     match error {
-        // After a power cut, a machine may boot before it has its address or its device.
-        ServerError::Net(NetError::Interface(_)) => UNAVAILABLE,
+        // After a power cut, a machine may boot before it has its address, its device or its disks.
+        ServerError::Net(NetError::Interface(_)) | ServerError::NotMounted(_) => UNAVAILABLE,
         ServerError::Net(NetError::Bind { error, .. }) | ServerError::Metrics(_, error)
             if error.kind() == std::io::ErrorKind::AddrNotAvailable =>
         {

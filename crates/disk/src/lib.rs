@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 pub use aligned::{Aligned, is_aligned};
 pub use folder::OpenFolder;
-pub use real::RealDisk;
+pub use real::{RealDisk, create_folder};
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
 /// [`Disk::sync_names`].

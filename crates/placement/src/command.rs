@@ -3,7 +3,7 @@
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, RecoveryStep, Registration,
-    Retirable, Retirement, Run, ServerId, Session, Warrant,
+    Retirable, Retirement, Run, ServerId, Session, Site, Warrant,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,6 +88,8 @@ pub enum Command {
     Suspect(ChunkId, ServerId),
     /// The only server that has reported this chunk to a successor log has shown a voter its receipt.
     Proven(Chunk),
+    /// `Register`, with the site of each disk's store. It is refused if a mount is missing.
+    RegisterAt(Registration, Vec<Option<Site>>),
 }
 
 impl Command {

@@ -5,6 +5,7 @@ mod history;
 mod opening;
 mod recovery;
 mod retiring;
+mod sites;
 mod suspected;
 mod witnesses;
 
@@ -14,7 +15,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session, Suspicion,
+    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session, Site, Suspicion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,8 @@ pub struct Ledger {
     suspected: Suspected,
     /// False in a successor from before that rule, which applies its entries as it did then.
     counts_witnesses: bool,
+    /// Where each server's stores last lay, by disk.
+    sites: BTreeMap<ServerId, Vec<Option<Site>>>,
 }
 
 impl Ledger {
@@ -98,6 +101,7 @@ impl Ledger {
             history: History::default(),
             suspected: Suspected::default(),
             counts_witnesses: false,
+            sites: BTreeMap::new(),
         }
     }
 
@@ -121,6 +125,7 @@ impl Ledger {
             history: History::default(),
             suspected: Suspected::default(),
             counts_witnesses: false,
+            sites: BTreeMap::new(),
         }
     }
 
@@ -143,6 +148,7 @@ impl Ledger {
             history: History::default(),
             suspected: Suspected::default(),
             counts_witnesses: false,
+            sites: BTreeMap::new(),
         }
     }
 
@@ -255,11 +261,16 @@ impl Ledger {
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
-            Command::Register(_)
+            Command::Register(_) | Command::RegisterAt(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
             Command::Register(registration) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
                 let admission = self.register(registration);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::RegisterAt(registration, sites) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register_at(registration, &sites);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
             Command::Fence { server, session } => {

@@ -30,8 +30,10 @@ const LEDGER_KEY: &[u8] = &[0];
 /// No ID sorts before this.
 const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 6;
-/// Its ledger lacks the last field, which is false.
+const FORMAT_VERSION: u8 = 7;
+/// Its ledger lacks the last field, which is empty.
+const FORMAT_6: u8 = 6;
+/// Its ledger also lacks the field before that, which is false.
 const FORMAT_5: u8 = 5;
 
 /// Inherited records go to the table this many at a time.
@@ -94,8 +96,10 @@ impl RecordStore {
         let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
         match row.split_first() {
             Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map(Some).map_err(damaged),
-            Some((&FORMAT_5, old)) => {
-                codec::decode(&[old, &codec::encode(&false)].concat()).map(Some).map_err(damaged)
+            Some((&version @ (FORMAT_5 | FORMAT_6), old)) => {
+                // Both false and an empty map are one zero.
+                let lacking = vec![0; usize::from(FORMAT_VERSION - version)];
+                codec::decode(&[old, &lacking].concat()).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {
                 codec::decode(old).map(Ledger::from_format4).map(Some).map_err(damaged)

@@ -221,6 +221,7 @@ impl World {
                     (server, Told::Welcome { nonce, session, incarnation })
                 }
                 Admission::Outdated { newest } => (server, Told::Outdated { nonce, newest }),
+                Admission::NotMounted { .. } => unreachable!("no server names its sites"),
             }),
             Notice::SessionEnded { server, session } => Some((server, Told::Ended { session })),
             Notice::Outcome { server, session, number, outcome } => {

@@ -271,6 +271,7 @@ impl World {
                 self.leave_seat(number);
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
+            ServerEffect::NotMounted { .. } => unreachable!("no simulated store has a site"),
             ServerEffect::FoundSuccessor { .. } => unreachable!("no simulated admin recovers"),
         }
     }

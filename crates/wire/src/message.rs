@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
     MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Registration,
-    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Space, Suspects,
-    Vitals,
+    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Site, Space,
+    Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -119,6 +119,8 @@ pub enum Message {
     ShowReceipts(Vec<ChunkId>),
     /// Answers that, for each chunk that has one.
     Proof(Chunk, Receipt),
+    /// `Register`, from a server that knows where its stores lie. They are given by disk.
+    RegisterAt(Registration, Vec<Option<Site>>),
 }
 
 /// How a voter sees the log.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, CommitTime, Location, REPLICAS, Receipt, ServerId};
+use crate::{Chunk, CommitTime, Location, REPLICAS, Receipt, ServerId, Site};
 
 /// Counts a server's registrations. Only claims of its newest session count.
 pub type Session = u32;
@@ -158,6 +158,8 @@ pub enum Admission {
     },
     /// `replaces` was not the newest session. Ask again with this one.
     Outdated { newest: Session },
+    /// This disk's store is not the one that was last in use, and [lacks the mount](Site::lacks_mount_of) of that.
+    NotMounted { disk: DiskNumber, earlier: Site },
 }
 
 /// One server's claims for copies on one of its disks, in rising order of number.

@@ -55,7 +55,7 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
                 vec![Message::Map(forged.clone()), pong]
             }
             Message::Ping | Message::Activate => vec![pong],
-            Message::Register(Registration { nonce, disks, .. }) => {
+            Message::RegisterAt(Registration { nonce, disks, .. }, _) => {
                 let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
                 let admission = Admission::Welcome { session, incarnations, lapses: 0 };
                 vec![Message::Admitted { nonce, admission }]

@@ -73,7 +73,8 @@ impl Recovery {
 
 impl Ledger {
     /// The state before the first entry of the successor whose first map is `seed`. It keeps this
-    /// ledger's records and retirements, and trusts nothing that it says about the servers.
+    /// ledger's records and retirements, and of what it says about the servers trusts only where
+    /// their stores lay.
     pub fn into_successor(mut self, mut seed: ClusterMap, records: &mut impl Records) -> Ledger {
         let founding = seed.founding.expect("a successor's map names it");
         // A voter that was upgraded, and never had a leader since, has retirements to number.
@@ -99,6 +100,7 @@ impl Ledger {
             custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
             opening: Some(opening),
             counts_witnesses: true,
+            sites: self.sites,
             ..Ledger::found(seed)
         };
         // Servers have the seed as version 1, and the groups may just have been planned anew.

@@ -167,6 +167,30 @@ fn copies_move_off_a_draining_server_and_it_frees_them_if_it_stays() {
 }
 
 #[test]
+fn a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for() {
+    let mut log = Log::new();
+    // Its stores have missed so many sessions.
+    let mut admits = |sites: [Option<Site>; 2], missed: u32| {
+        let (location, replaces) = (location(0), log.ledger.session(ServerId(0)).0);
+        let mark = Mark { session: replaces.saturating_sub(missed), writes: 0 };
+        let disks = sites.map(|site| site.map(|_| DiskState { incarnation: 1, mark })).into();
+        let request = Registration { location, nonce: 1, replaces, disks };
+        log.apply(Command::RegisterAt(request, sites.into()));
+        log.ledger.session(ServerId(0)).0 > replaces
+    };
+    let site = |folder, mount_depth| Some(Site { folder, mount_depth, ..Site::default() });
+    let (other, mounted, bare, all) = (site(0, 1), site(1, 2), site(1, 1), u32::MAX);
+    assert!(admits([other, mounted], 0) && admits([other, None], 0));
+    assert!(
+        !admits([other, bare], all) && !admits([bare, other], all) && !admits([other, bare], 1)
+    );
+    assert!(admits([other, mounted], all), "a new disk");
+    assert!(admits([other, bare], 0) && admits([other, mounted], 0), "moved, and moved back");
+    let vouched_for = bare.map(|it| Site { is_vouched_for: true, ..it });
+    assert!(admits([other, vouched_for], all) && admits([other, bare], all));
+}
+
+#[test]
 fn a_late_fence_spares_a_server_that_has_returned() {
     let mut log = Log::with_chunk();
     log.register(0, 1, Mark { session: 1, writes: 10 });

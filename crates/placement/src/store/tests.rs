@@ -154,10 +154,12 @@ fn runs_are_listed_with_their_times_from_the_table_and_the_layers() {
 }
 
 #[test]
-fn a_ledger_of_format_5_opens() {
+fn a_ledger_of_format_5_or_6_opens() {
     let (store, mut row) = (open(&SimDisk::new(1)), ledger_row(&ledger(5)).1.unwrap());
-    row[0] = FORMAT_5;
-    row.pop();
-    store.table.commit(vec![(LEDGER_KEY.into(), Some(row))]).unwrap();
-    assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+    for format in [FORMAT_6, FORMAT_5] {
+        row[0] = format;
+        row.pop();
+        store.table.commit(vec![(LEDGER_KEY.into(), Some(row.clone()))]).unwrap();
+        assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+    }
 }

@@ -3,7 +3,8 @@
 use chunkcast_store::{Identity, Job, Recovered};
 use chunkcast_wire::timeouts::REPEAT_REGISTRATION;
 use chunkcast_wire::{
-    Admission, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session, Time,
+    Admission, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session, Site,
+    Time,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -18,6 +19,8 @@ pub struct Registrar {
     disks: Vec<Option<Papers>>,
     nonce: u64,
     state: State,
+    /// The log's refusal, until it is taken.
+    pub not_mounted: Option<(DiskNumber, Site)>,
 }
 
 /// One disk's part in it.
@@ -54,7 +57,8 @@ impl Registrar {
         };
         let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
         let disks = disks.iter().map(|disk| disk.as_ref().map(papers)).collect();
-        Registrar { location, disks, nonce, state: State::Asking { replaces, ask_at: Time::ZERO } }
+        let state = State::Asking { replaces, ask_at: Time::ZERO };
+        Registrar { location, disks, nonce, state, not_mounted: None }
     }
 
     /// The session in which the server may claim, if it may.
@@ -106,6 +110,7 @@ impl Registrar {
         }
         match admission {
             Admission::Outdated { newest } => self.ask_anew(newest),
+            Admission::NotMounted { disk, earlier } => self.not_mounted = Some((disk, earlier)),
             Admission::Welcome { session, incarnations, lapses } => {
                 tracing::info!(session, lapses, "registered");
                 for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {

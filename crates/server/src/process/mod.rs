@@ -29,7 +29,7 @@ use chunkcast_net::{
 };
 use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
-use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, VoterState};
+use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
 
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
@@ -37,7 +37,7 @@ use self::mounts::Mounts;
 use self::note::NotePlace;
 use self::seat::{SeatHost, SharedVoterState};
 use crate::core::{HUNG_AFTER, founding_of};
-use crate::{JobDone, ServerCore, ServerEffect};
+use crate::{JobDone, ServerConfig, ServerCore, ServerEffect};
 
 /// Within the data folder.
 pub const CHUNKS_FOLDER: &str = "chunks";
@@ -70,6 +70,8 @@ pub enum ServerError {
     MixedFoundings(PathBuf, PathBuf),
     #[error("cannot use the folder {}: {error}", path.display())]
     Folder { path: PathBuf, error: io::Error },
+    #[error("the log remembers a disk at {}, and none seems to be mounted there; mount it and start the server again, which otherwise waits for it", .0.display())]
+    NotMounted(PathBuf),
     #[error("cannot serve metrics on {0}: {1}; set `metrics` to a free port of this machine")]
     Metrics(std::net::SocketAddr, io::Error),
     #[error("cannot start a thread: {0}; raise the limit on processes")]
@@ -108,6 +110,7 @@ impl ServerError {
 }
 
 type OpenDisk = dyn Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync;
+type Opened = ((Store, Recovered), Option<Site>);
 
 /// What the thread that keeps the seat waits for.
 enum Event {
@@ -225,6 +228,8 @@ fn start(
     let (open_files, streams_max) = share_descriptors(file);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
+    let sites = stores.iter().map(|it| it.as_ref()?.1).collect();
+    let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
@@ -257,6 +262,7 @@ fn start(
     warn_of_slips(file, &cluster, is_new && state.get() == VoterState::Absent);
 
     let config = file.config(location, credential.verifier(), endpoint.socket_bytes());
+    let config = ServerConfig { sites, ..config };
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
@@ -264,7 +270,7 @@ fn start(
     let metrics = file.metrics.map(monitor::bind).transpose()?;
     let (metrics, listener) = metrics.unzip();
     let core = Monitored::start(file, listener, core, driver.handle(), state)?;
-    let core_ended = serve(driver, core, stores, events.clone(), phases.clone())?;
+    let core_ended = serve(file, driver, core, stores, events.clone(), phases.clone())?;
     let phases = phases.clone();
     spawn("address", move || {
         drop(phases.send(Phase::Ending(Err(address::await_loss(location.addr).into()))));
@@ -344,7 +350,7 @@ fn open_stores(
     voter_space: &VoterSpace,
     open_files: usize,
     open_disk: &Arc<OpenDisk>,
-) -> Result<Vec<Option<(Store, Recovered)>>, ServerError> {
+) -> Result<Vec<Option<Opened>>, ServerError> {
     let mounts = Mounts::of(file, cluster.id);
     let opener = |folder: &PathBuf| {
         let mounts = mounts.clone();
@@ -354,11 +360,13 @@ fn open_stores(
             config.voter_space = voter_space.clone();
         }
         (config.pulse.clone(), move || {
-            mounts.wait_for(&path)?;
+            let was_overruled = mounts.wait_for(&path)?;
             make_private(&path);
             let disk = locks::outwait_ended_holder(&path, || open_disk(&path));
-            let disk = disk.map_err(|error| ServerError::Folder { path, error })?;
-            Ok(Store::open(disk, config)?)
+            let disk = disk.map_err(|error| ServerError::Folder { path: path.clone(), error })?;
+            let (store, recovered) = Store::open(disk, config)?;
+            let site = mounts.site_of_opened(&path, recovered.identity.session > 0, was_overruled);
+            Ok(((store, recovered), site))
         })
     };
     let folders = || [&file.data].into_iter().chain(&file.more_data);
@@ -387,13 +395,10 @@ fn stopped_answering() -> io::Error {
 }
 
 /// A server answers to one log, which must not get to decide about another log's disk.
-fn check_one_lineage(
-    file: &ServerFile,
-    stores: &[Option<(Store, Recovered)>],
-) -> Result<(), ServerError> {
+fn check_one_lineage(file: &ServerFile, stores: &[Option<Opened>]) -> Result<(), ServerError> {
     let disks = [&file.data].into_iter().chain(&file.more_data).zip(stores);
     let bound: Vec<_> =
-        disks.filter_map(|(path, it)| Some((path, founding_of(&it.as_ref()?.1)?))).collect();
+        disks.filter_map(|(path, it)| Some((path, founding_of(&it.as_ref()?.0.1)?))).collect();
     let Some(&(path, newest)) = bound.iter().max_by_key(|(_, founding)| founding) else {
         return Ok(());
     };
@@ -416,6 +421,7 @@ fn is_failed_disk(error: &ServerError) -> bool {
 }
 
 fn serve(
+    file: &ServerFile,
     driver: Driver<JobDone>,
     core: Monitored,
     stores: Vec<Option<Store>>,
@@ -429,6 +435,7 @@ fn serve(
         })
     };
     let workers: Vec<_> = stores.into_iter().map(|store| store.map(start)).collect();
+    let folders = Vec::from_iter([&file.data].into_iter().chain(&file.more_data).cloned());
     spawn_watched("server", move || {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let tell = |event| drop(events.send(event));
@@ -445,6 +452,12 @@ fn serve(
                 tell(Event::FoundSuccessor { map, from_table })
             }
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
+            ServerEffect::NotMounted { disk, earlier } => {
+                let Some(folder) = folders.get(usize::from(disk)).cloned() else { return };
+                let noted = mounts::note_refusal(&folder.join(CHUNKS_FOLDER), &earlier);
+                let error = noted.err().unwrap_or(ServerError::NotMounted(folder));
+                drop(phases.send(Phase::Ending(Err(error))));
+            }
         });
         drop(phases.send(Phase::Ending(result.map(drop).map_err(ServerError::Net))));
         // Side by side, so that a disk that hangs keeps no other locked.

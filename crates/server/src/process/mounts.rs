@@ -4,6 +4,10 @@
 //! beneath a known mount point that has nothing mounted on it. Mount points are known from
 //! `/etc/fstab`, and from a list of those that the server has used. That list is kept on each of its
 //! disks, in the folder that systemd gives it for its state, and in memory until the machine reboots.
+//!
+//! The list also has each store's [`Site`], which shows a mount that is missing behind a container's
+//! volume. The log keeps the sites too, for a machine that has no list left, and has the last word on
+//! each store.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -15,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use chunkcast_store::Pulse;
-use chunkcast_wire::ClusterId;
+use chunkcast_wire::{ClusterId, Digest, Site};
 
 use super::note::read_private;
 use super::opening::open_side_by_side;
@@ -23,6 +27,9 @@ use super::{ServerError, ServerFile, spawn};
 
 /// Within each data folder, and `voter_data`.
 const LIST_FILE: &str = "mount-points";
+/// Beside a store. If it is empty, the server has founded the store unasked, and not the operator. If
+/// the log has refused the store, it has the earlier site.
+const MARKER_FILE: &str = "mount-in-doubt";
 /// A list on a disk that hangs is done without.
 const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -36,9 +43,11 @@ pub struct Mounts {
     mounted: PathBuf,
 }
 
+#[derive(Default)]
 struct Known {
     in_fstab: Vec<PathBuf>,
     remembered: Vec<PathBuf>,
+    sites: Vec<Site>,
 }
 
 /// The mount that a path is beneath.
@@ -47,6 +56,9 @@ struct Beneath {
     /// The same, without folders that are only bound onto themselves. systemd binds each of a unit's
     /// `ReadWritePaths`, whether or not its disk is there.
     disks_point: PathBuf,
+    /// The path within its file system.
+    inner_path: PathBuf,
+    sees_root: bool,
 }
 
 impl Mounts {
@@ -64,21 +76,73 @@ impl Mounts {
         }
     }
 
-    /// Returns once `store` exists, or may be created.
-    pub fn wait_for(&self, store: &Path) -> Result<(), ServerError> {
+    /// Returns once `store` may be opened, or created, and says whether the operator has overruled
+    /// the log's refusal of it.
+    pub fn wait_for(&self, store: &Path) -> Result<bool, ServerError> {
         let is_absent = || matches!(store.try_exists(), Ok(false));
-        let known = if is_absent() { self.known()? } else { return Ok(()) };
-        if let Some(point) = self.missing(store, &known) {
+        if is_absent() {
+            let remedy = format!("create {} by hand", store.display());
+            self.wait_while(is_absent, store, &self.known()?, &remedy);
+        }
+        // Unlike a list, this must count whoever owns it. It can only make the server wait.
+        let marker = store.with_file_name(MARKER_FILE);
+        let refusal = fs::read_to_string(&marker).ok().and_then(|text| parse_site(&text));
+        if let Some(earlier) = refusal.filter(|_| !is_absent()) {
+            let known = Known { sites: vec![earlier], ..Known::default() };
+            let remedy = format!("delete {} while the server waits", marker.display());
+            self.wait_while(|| !matches!(marker.try_exists(), Ok(false)), store, &known, &remedy);
+            if self.missing(store, &known).is_some() && !is_absent() {
+                return Ok(true);
+            }
+        }
+        if is_absent() {
+            write_marker(store, "")?;
+        }
+        Ok(false)
+    }
+
+    fn wait_while(&self, holds: impl Fn() -> bool, store: &Path, known: &Known, remedy: &str) {
+        if let Some(point) = self.missing(store, known) {
+            let point = point.display();
             tracing::error!(
-                "waiting for a disk to be mounted on {}. If none is meant to be, create {} by hand",
-                point.display(),
-                store.display()
+                "waiting for a disk to be mounted on {point}. If none is meant to be, {remedy}"
             );
         }
-        while self.missing(store, &known).is_some() && is_absent() {
+        while self.missing(store, known).is_some() && holds() {
             std::thread::sleep(LOOK_EVERY);
         }
-        Ok(())
+    }
+
+    /// The site to register a store with.
+    pub fn site_of_opened(
+        &self,
+        store: &Path,
+        has_registered: bool,
+        was_overruled: bool,
+    ) -> Option<Site> {
+        let marker = store.with_file_name(MARKER_FILE);
+        if has_registered {
+            drop(fs::remove_file(&marker));
+        }
+        let is_made_by_hand = !has_registered && matches!(marker.try_exists(), Ok(false));
+        Some(Site { is_vouched_for: was_overruled || is_made_by_hand, ..self.site(store)? })
+    }
+
+    fn site(&self, store: &Path) -> Option<Site> {
+        let Beneath { disks_point, inner_path, sees_root, .. } = self.beneath(&resolve(store))?;
+        let depth = |path: &Path| path.components().count().try_into().unwrap_or(u8::MAX);
+        let hash = |path: &Path| {
+            let digest = Digest::of(PathBuf::from_iter(path).as_os_str().as_bytes());
+            u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
+        };
+        Some(Site {
+            folder: hash(&std::path::absolute(store).ok()?),
+            mount_depth: depth(&disks_point),
+            inner_path: hash(&inner_path),
+            inner_depth: depth(&inner_path),
+            sees_root,
+            is_vouched_for: false,
+        })
     }
 
     /// Brings the lists up to date with where these stores lie, each on a thread of its own.
@@ -95,13 +159,20 @@ impl Mounts {
     }
 
     fn update(&self, list: &Path, stores: &[PathBuf]) -> io::Result<()> {
-        let (old, stores) = (read_list(list), Vec::from_iter(stores.iter().map(|it| resolve(it))));
+        let old = read_list(list);
         let mut new = old.clone();
-        new.retain(|point| !stores.iter().any(|store| store.starts_with(point)));
-        let disks_point = |path: &PathBuf| Some(self.beneath(path)?.disks_point);
-        let needed_anyway = disks_point(&resolve(&self.cluster_file));
-        let points = stores.iter().filter_map(disks_point);
-        new.extend(points.filter(|point| Some(point) != needed_anyway.as_ref()));
+        for real in stores.iter().map(|it| resolve(it)) {
+            new.retain(|point| !real.starts_with(point));
+        }
+        let disks_point = |path: &PathBuf| Some(self.beneath(&resolve(path))?.disks_point);
+        let needed_anyway = disks_point(&self.cluster_file);
+        for store in stores {
+            let Some((site, point)) = self.site(store).zip(disks_point(store)) else { continue };
+            new.retain(|entry| site_in(entry).is_none_or(|it| it.folder != site.folder));
+            if Some(&point) != needed_anyway.as_ref() {
+                new.extend([point, site_text(&site).into()]);
+            }
+        }
         if new == old {
             return Ok(());
         }
@@ -118,12 +189,15 @@ impl Mounts {
         let reader = |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&list)));
         let readers = self.lists.iter().cloned().map(reader).collect();
         let lists = open_side_by_side(readers, WAIT_FOR_LIST)?;
-        let remembered = lists.into_iter().flatten().flatten().flatten().collect();
+        let entries = lists.into_iter().flatten().flatten().flatten();
+        let (remembered, sites): (Vec<_>, Vec<_>) = entries.partition(|it| it.is_absolute());
+        let sites = sites.iter().filter_map(|it| site_in(it)).collect();
         let targets = rows(&self.fstab).into_iter().filter_map(|row| row.into_iter().nth(1));
-        Ok(Known { in_fstab: targets.filter(|it| it.is_absolute()).collect(), remembered })
+        Ok(Known { in_fstab: targets.filter(|it| it.is_absolute()).collect(), remembered, sites })
     }
 
-    /// A known mount point that lies between `store` and the one that it is beneath now.
+    /// A known mount point that lies between `store` and the one that it is beneath now. If only
+    /// the store's site shows that one is missing, it is the data folder.
     fn missing(&self, store: &Path, known: &Known) -> Option<PathBuf> {
         let (given, real) = (std::path::absolute(store).ok()?, resolve(store));
         let missing = |points: &[PathBuf], present: &Path| {
@@ -132,8 +206,15 @@ impl Mounts {
             above.map(|it| resolve(it)).find(|it| real.starts_with(it) && !present.starts_with(it))
         };
         // A line of fstab may itself bind a folder onto itself, as that of a btrfs subvolume can.
-        let Beneath { point, disks_point } = self.beneath(&real)?;
-        missing(&known.in_fstab, &point).or_else(|| missing(&known.remembered, &disks_point))
+        let Beneath { point, disks_point, .. } = self.beneath(&real)?;
+        let by_site = || {
+            let site = self.site(store)?;
+            let is_bare = known.sites.iter().any(|earlier| site.lacks_mount_of(earlier));
+            given.parent().filter(|_| is_bare).map(Path::to_owned)
+        };
+        missing(&known.in_fstab, &point)
+            .or_else(|| missing(&known.remembered, &disks_point))
+            .or_else(by_site)
     }
 
     /// See proc_pid_mountinfo(5). Of the mounts on one point, the last covers the others.
@@ -145,16 +226,64 @@ impl Mounts {
         }));
         let (point, shown) = above.iter().max_by_key(|(point, _)| point)?;
         let (disks_point, _) = above.iter().filter(|(_, it)| it == shown).min()?;
-        Some(Beneath { point: point.into(), disks_point: disks_point.into() })
+        let (device, inner_path) = shown.clone();
+        let sees_root = rows.iter().any(|row| {
+            matches!(&row[..], [_, _, other, root, ..] if other == device && root == Path::new("/"))
+        });
+        Some(Beneath {
+            point: point.into(),
+            disks_point: disks_point.into(),
+            inner_path,
+            sees_root,
+        })
     }
 }
 
-/// Paths with a zero byte between them.
+/// Makes the next start wait until `store` has the mount of `earlier`.
+pub fn note_refusal(store: &Path, earlier: &Site) -> Result<(), ServerError> {
+    write_marker(store, &site_text(earlier))
+}
+
+fn write_marker(store: &Path, text: &str) -> Result<(), ServerError> {
+    let folder = store.parent().unwrap_or(store);
+    let write = || {
+        chunkcast_disk::create_folder(folder)?;
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let mut file = options.open(folder.join(MARKER_FILE))?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| ServerError::Folder { path: store.into(), error })
+}
+
+/// As much of it as an earlier site is asked for.
+fn site_text(Site { folder, mount_depth, inner_path, inner_depth, .. }: &Site) -> String {
+    format!("site {folder} {mount_depth} {inner_path} {inner_depth}")
+}
+
+fn parse_site(text: &str) -> Option<Site> {
+    let mut numbers = text.strip_prefix("site ")?.split(' ');
+    Some(Site {
+        folder: numbers.next()?.parse().ok()?,
+        mount_depth: numbers.next()?.parse().ok()?,
+        inner_path: numbers.next()?.parse().ok()?,
+        inner_depth: numbers.next()?.parse().ok()?,
+        ..Site::default()
+    })
+}
+
+fn site_in(entry: &Path) -> Option<Site> {
+    parse_site(entry.to_str()?)
+}
+
+/// Mount points and sites, with a zero byte between them.
 fn read_list(list: &Path) -> BTreeSet<PathBuf> {
     let bytes = read_private(list).map(|(_, bytes)| bytes).unwrap_or_default();
     let paths =
         bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsString::from_vec(it.into())));
-    paths.filter(|path| path.is_absolute()).collect()
+    paths.filter(|entry| entry.is_absolute() || site_in(entry).is_some()).collect()
 }
 
 /// The fields of each line, which are escaped as in fstab(5).
@@ -260,9 +389,7 @@ mod tests {
         assert_eq!(machine.awaited(&["=b\\040b"], "b b"), None);
     }
 
-    // Known issue: the volume is a mount of some other folder, whether or not the host has the disk.
     #[test]
-    #[should_panic(expected = "a bare folder passes for the disk")]
     fn a_disk_behind_a_containers_volume_is_waited_for() {
         let machine = Machine::new();
         machine.run_on(&["a"]);
@@ -271,6 +398,29 @@ mod tests {
         fs::write(&mounts.mounted, format!("1 0 0:9 / / rw - overlay image rw\n{bare}\n")).unwrap();
         let awaited = mounts.missing(&volume.join("chunks"), &mounts.known().unwrap());
         assert_eq!(awaited, Some(volume), "a bare folder passes for the disk");
+    }
+
+    #[test]
+    fn a_containers_volume_may_show_a_new_disk_but_no_other_folder_of_the_host() {
+        let machine = Machine::new();
+        let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+        let show = |device: &str, folder: &str| {
+            let volume = format!("2 1 {device} {folder} {}/a rw", machine.root.display());
+            fs::write(&mounts.mounted, format!("1 0 0:9 / / rw\n{volume}\n")).unwrap();
+            mounts.missing(&store, &mounts.known().unwrap()).is_none()
+        };
+        assert!(show("8:1", "/subvolumes/one"));
+        mounts.update(&mounts.lists[2], std::slice::from_ref(&store)).unwrap();
+        assert!(show("8:2", "/subvolumes/one") && show("8:2", "/"));
+        assert!(!show("8:0", "/srv/disk") && !show("8:0", "/disk"));
+    }
+
+    // Known issue: until the mount, this machine is one that is meant to use its system disk.
+    #[test]
+    #[should_panic(expected = "a store is founded beneath the mount point")]
+    fn a_disk_that_nothing_has_a_record_of_is_waited_for() {
+        let awaited = Machine::new().awaited(&[], "a");
+        assert!(awaited.is_some(), "a store is founded beneath the mount point");
     }
 
     #[test]

@@ -145,6 +145,12 @@ impl VoterCore {
             {
                 self.intake.push(&Command::Register(request));
             }
+            (Message::RegisterAt(request, mut sites), Role::Server(server))
+                if request.location.server == server =>
+            {
+                sites.truncate(chunkcast_wire::MAX_DISKS);
+                self.intake.push(&Command::RegisterAt(request, sites));
+            }
             (Message::Progress(progress), Role::Server(server)) => {
                 self.on_progress(now, (stream, server), progress, net);
             }

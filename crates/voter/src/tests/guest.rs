@@ -109,6 +109,7 @@ impl Guest {
             }
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
+                Admission::NotMounted { .. } => unreachable!("no guest names its sites"),
                 Admission::Welcome { session, incarnations, .. } => {
                     let incarnation = incarnations.first();
                     (self.session, self.newest, self.incarnation) =
