@@ -19,8 +19,9 @@ use crate::record::{Extent, SegmentId};
 use crate::segments::{Pin, Scanned, file_name};
 use crate::{BLOCK, Copy, Failure, Identity, lock};
 
-/// So much of a file is read and journaled at a time.
+/// So much of a file is read at a time.
 const STEP_BYTES: u64 = 16 << 20;
+const CHANGES_PER_COMMIT: usize = 1024;
 /// So much is searched for a header with one read.
 const LOOK_BYTES: u64 = 14 * BLOCK;
 
@@ -96,9 +97,15 @@ impl Store {
             self.has_lost_copies.store(true, Relaxed);
         }
         let (mut found, mut rescued) = (lock(&self.salvaged), 0);
-        for batch in batches {
-            job.advance();
-            let adopted = self.adopt(batch)?;
+        let mut batches = batches.into_iter().peekable();
+        while batches.peek().is_some() {
+            // A full disk has few pages left, so the odd records of many files share them.
+            let (mut adopted, mut changes) = (Vec::new(), Vec::new());
+            while let Some(batch) = batches.next_if(|_| changes.len() < CHANGES_PER_COMMIT) {
+                job.advance();
+                adopted.extend(self.adopt(batch, &mut changes)?);
+            }
+            self.commit_all(changes)?;
             rescued += adopted.iter().filter(|&chunk| displaced.remove(chunk)).count() as u64;
             found.extend(adopted);
         }
@@ -171,14 +178,18 @@ impl Store {
         Ok(chosen)
     }
 
-    /// The records lie close together in one file.
-    fn adopt(&self, records: Vec<(Copy, Extent)>) -> Result<Vec<Chunk>, Failure> {
+    /// Adds the changes that take in the good ones. The records lie close together in one file.
+    fn adopt(
+        &self,
+        records: Vec<(Copy, Extent)>,
+        changes: &mut Vec<Change>,
+    ) -> Result<Vec<Chunk>, Failure> {
         let extents = Vec::from_iter(records.iter().map(|&(_, extent)| extent));
         let Some(file) = extents.first().map(|it| it.segment.file) else { return Ok(Vec::new()) };
         let payloads = self.segments.make_durable(file, &extents);
         let payloads = payloads.and_then(|()| self.segments.read_all(file, &extents));
         let payloads = payloads.map_err(|error| self.fail_unless_full(error))?;
-        let (mut adopted, mut changes) = (Vec::new(), Vec::new());
+        let mut adopted = Vec::new();
         for ((Copy { chunk, noted }, extent), bytes) in records.into_iter().zip(payloads) {
             if chunk.matches(&bytes) {
                 changes.push(Change::Stored { chunk: chunk.clone(), extent, _pin: Pin::default() });
@@ -188,7 +199,6 @@ impl Store {
                 adopted.push(chunk);
             }
         }
-        self.commit_all(changes)?;
         Ok(adopted)
     }
 }
