@@ -26,7 +26,7 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 pub struct Shelves {
     disks: BTreeMap<DiskNumber, DiskHealth>,
     /// The dropped disks that still answer.
-    read_only: Vec<DiskNumber>,
+    read_only: BTreeMap<DiskNumber, DiskHealth>,
     /// By the tag of the server's job.
     errands: BTreeMap<u64, Errand>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
@@ -63,7 +63,7 @@ impl Shelves {
     pub fn new(disks: impl Iterator<Item = DiskNumber>) -> Shelves {
         Shelves {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
-            read_only: Vec::new(),
+            read_only: BTreeMap::new(),
             errands: BTreeMap::new(),
             open: BTreeMap::new(),
             postponed: Vec::new(),
@@ -121,7 +121,7 @@ impl Shelves {
             _ => {}
         }
         if is_read(&job) {
-            untried.splice(..0, self.read_only.iter().copied());
+            untried.splice(..0, self.read_only.keys().copied());
         }
         let at_once = matches!(
             job,
@@ -179,7 +179,7 @@ impl Shelves {
             self.open.insert(self.last_tag, (disk, tag));
             self.to_run.push((self.last_tag, disk, errand.job.clone()));
         }
-        for (&disk, health) in &mut self.disks {
+        for (&disk, health) in self.disks.iter_mut().chain(&mut self.read_only) {
             let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
             health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
             if health.start_measuring() {
@@ -187,6 +187,9 @@ impl Shelves {
                 self.open.insert(self.last_tag, (disk, NO_SERVER_JOB));
                 self.to_run.push((self.last_tag, disk, Job::Measure));
             }
+        }
+        for (disk, _) in Vec::from_iter(self.read_only.extract_if(.., |_, it| it.is_hung())) {
+            self.give_up_jobs_of(disk);
         }
         self.drop_broken();
     }
@@ -196,15 +199,17 @@ impl Shelves {
             && let Some((&disk, _)) = self.disks.iter().find(|(_, health)| health.is_broken())
         {
             tracing::error!(disk, "going on without this disk; its copies will be rebuilt");
-            if self.disks.remove(&disk).is_some_and(|health| !health.is_hung()) {
-                self.read_only.push(disk);
-            }
+            self.read_only.extend(self.disks.remove_entry(&disk).filter(|(_, it)| !it.is_hung()));
             self.dropped.push(disk);
-            let open = self.open.extract_if(.., |_, (on, _)| *on == disk).map(|(_, job)| job);
-            let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
-            for (_, tag) in Vec::from_iter(open.chain(postponed)) {
-                self.take_outcome(tag, disk, Err(Failure::Missing));
-            }
+            self.give_up_jobs_of(disk);
+        }
+    }
+
+    fn give_up_jobs_of(&mut self, disk: DiskNumber) {
+        let open = self.open.extract_if(.., |_, (on, _)| *on == disk).map(|(_, job)| job);
+        let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
+        for (_, tag) in Vec::from_iter(open.chain(postponed)) {
+            self.take_outcome(tag, disk, Err(Failure::Missing));
         }
     }
 
@@ -243,8 +248,10 @@ impl Shelves {
     /// Asks `count` more disks, or finishes if there are none.
     fn go_on(&mut self, tag: u64, count: usize) {
         let Some(errand) = self.errands.get_mut(&tag) else { return };
-        let readable = if is_read(&errand.job) { &self.read_only[..] } else { &[] };
-        let usable = |disk: &DiskNumber| self.disks.contains_key(disk) || readable.contains(disk);
+        let is_read = is_read(&errand.job);
+        let usable = |disk: &DiskNumber| {
+            self.disks.contains_key(disk) || is_read && self.read_only.contains_key(disk)
+        };
         while errand.awaited < count
             && let Some(disk) = errand.untried.pop()
         {
@@ -384,6 +391,36 @@ mod tests {
         assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
         let verify = run(&mut shelves, Job::Verify(chunk(1)), only_on_1);
         assert_eq!(verify, (vec![0], Err(Failure::Missing)));
+    }
+
+    #[test]
+    fn a_failed_disk_that_then_hangs_holds_up_no_read_for_ever() {
+        for job in [Job::Read(chunk(1)), Job::Lookup(chunk(1).id)] {
+            let mut shelves = Shelves::new(0..2);
+            shelves.on_read_only(1);
+            shelves.submit(1, None, job.clone());
+            for now in (0..=62).map(|second| Time(second * 1_000_000_000)) {
+                while let Some((tag, disk, job)) = shelves.to_run.pop() {
+                    let outcome = match job {
+                        _ if disk == 1 => continue,
+                        Job::Measure => Ok(Done::Measured(Space::default())),
+                        Job::Lookup(_) => Ok(Done::Found(None)),
+                        _ => Err(Failure::Missing),
+                    };
+                    shelves.on_done(now, tag, outcome);
+                }
+                assert!(
+                    now > Time(59_000_000_000) || shelves.finished.is_empty(),
+                    "it may be slow"
+                );
+                shelves.on_tick(now);
+            }
+            assert!(matches!(shelves.finished[..], [(1, _, Err(_))]), "{job:?} never ends");
+            assert_eq!((shelves.readable(), &shelves.dropped[..]), (1, &[1][..]));
+            shelves.finished.clear();
+            shelves.to_run.clear();
+            assert_eq!(run(&mut shelves, job, |_| Err(Failure::Missing)).0, [0]);
+        }
     }
 
     #[test]
