@@ -253,6 +253,10 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
+- [A voter whose own disk was mounted late never started](bug-late-mount-of-the-voters-disk.md)
+- [One server's hung disk kept the other voters of its machine from starting](bug-hung-disk-stops-its-neighbours.md)
+- [A disk that failed and then hung held up its server's reads for ever](bug-failed-disk-that-then-hangs.md)
+- [A full disk that had once crashed in a write could not register with a successor log](bug-full-disk-after-a-crash-holds-up-recover.md)
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)
 - [An overloaded reader was told `unavailable`](bug-overloaded-reader-is-told-unavailable.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)

@@ -29,7 +29,7 @@ use chunkcast_net::{
 };
 use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers};
 use chunkcast_voter::Genesis;
-use chunkcast_wire::{Addr, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
+use chunkcast_wire::{Addr, ClusterId, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
 
 pub use self::file::ServerFile;
 use self::monitor::Monitored;
@@ -288,7 +288,8 @@ fn host_seat(
 ) -> Result<mpsc::Receiver<()>, ServerError> {
     let (report, resumed) = mpsc::sync_channel(0);
     let ended = spawn_watched("seat", move || {
-        let checked = voter_folder(&file).map(|folder| {
+        let checked = wait_for_voters_disk(&file, host.cluster.id);
+        let checked = checked.and_then(|()| voter_folder(&file)).map(|folder| {
             make_private(&folder);
             make_private(&folder.with_file_name(seat::REMOVED_FOLDER));
             let outcome = host.resume();
@@ -327,6 +328,16 @@ fn share_descriptors(file: &ServerFile) -> (usize, usize) {
         );
     }
     (for_files / folders, streams_max)
+}
+
+/// A disk that is not mounted yet would pass for one with no seat, until the next start.
+fn wait_for_voters_disk(file: &ServerFile, cluster: ClusterId) -> Result<(), ServerError> {
+    if file.voter_data.is_none() {
+        return Ok(());
+    }
+    let (mounts, folder) = (Mounts::of_voter(file, cluster), file.voter_folder());
+    mounts.wait_if_absent(&folder)?;
+    mounts.remember(&[folder])
 }
 
 /// A log that `voter_data` has left behind would look like a lost disk, and cost the server its seat.

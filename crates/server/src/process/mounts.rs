@@ -30,6 +30,7 @@ const LIST_FILE: &str = "mount-points";
 /// Beside a store. If it is empty, the server has founded the store unasked, and not the operator. If
 /// the log has refused the store, it has the earlier site.
 const MARKER_FILE: &str = "mount-in-doubt";
+const MOUNT_TABLE: &str = "/proc/self/mountinfo";
 /// A list on a disk that hangs is done without.
 const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -63,16 +64,26 @@ struct Beneath {
 
 impl Mounts {
     pub fn of(file: &ServerFile, cluster: ClusterId) -> Mounts {
-        let name = format!("chunkcast-mounts-{cluster}-{}", file.id.0);
+        Mounts::with_lists("", file, cluster)
+    }
+
+    /// A voter's own disk may come at any time, so it has lists of its own.
+    pub fn of_voter(file: &ServerFile, cluster: ClusterId) -> Mounts {
+        Mounts::with_lists("-of-voter", file, cluster)
+    }
+
+    fn with_lists(suffix: &str, file: &ServerFile, cluster: ClusterId) -> Mounts {
+        let name = format!("chunkcast-mounts-{cluster}-{}{suffix}", file.id.0);
         let state = std::env::var_os("STATE_DIRECTORY").unwrap_or_default();
         let state = std::env::split_paths(&state).find(|folder| folder.is_absolute());
         let off_the_disks = state.into_iter().chain([file.note_folder()]).map(|it| it.join(&name));
         let folders = [&file.data].into_iter().chain(&file.more_data).chain(&file.voter_data);
+        let on_the_disks = folders.map(|folder| folder.join(format!("{LIST_FILE}{suffix}")));
         Mounts {
-            lists: folders.map(|folder| folder.join(LIST_FILE)).chain(off_the_disks).collect(),
+            lists: on_the_disks.chain(off_the_disks).collect(),
             cluster_file: file.cluster.clone(),
             fstab: "/etc/fstab".into(),
-            mounted: "/proc/self/mountinfo".into(),
+            mounted: MOUNT_TABLE.into(),
         }
     }
 
@@ -80,10 +91,7 @@ impl Mounts {
     /// the log's refusal of it.
     pub fn wait_for(&self, store: &Path) -> Result<bool, ServerError> {
         let is_absent = || matches!(store.try_exists(), Ok(false));
-        if is_absent() {
-            let remedy = format!("create {} by hand", store.display());
-            self.wait_while(is_absent, store, &self.known()?, &remedy);
-        }
+        self.wait_if_absent(store)?;
         // Unlike a list, this must count whoever owns it. It can only make the server wait.
         let marker = store.with_file_name(MARKER_FILE);
         let refusal = fs::read_to_string(&marker).ok().and_then(|text| parse_site(&text));
@@ -99,6 +107,16 @@ impl Mounts {
             write_marker(store, "")?;
         }
         Ok(false)
+    }
+
+    /// Returns once `folder` exists, or lies beneath no known mount point that is bare.
+    pub fn wait_if_absent(&self, folder: &Path) -> Result<(), ServerError> {
+        let is_absent = || matches!(folder.try_exists(), Ok(false));
+        if is_absent() {
+            let remedy = format!("create {} by hand", folder.display());
+            self.wait_while(is_absent, folder, &self.known()?, &remedy);
+        }
+        Ok(())
     }
 
     fn wait_while(&self, holds: impl Fn() -> bool, store: &Path, known: &Known, remedy: &str) {
@@ -237,6 +255,14 @@ impl Mounts {
             sees_root,
         })
     }
+}
+
+/// Tells whether a path can be looked up without any disk that `own` does not need too. Neither may
+/// lead through a link.
+pub fn needs_no_other_disk_than(own: &Path) -> impl Fn(&Path) -> bool + use<> {
+    let points = rows(MOUNT_TABLE.as_ref()).into_iter().filter_map(|row| row.into_iter().nth(4));
+    let others = Vec::from_iter(points.filter(|point| !own.starts_with(point)));
+    move |path| !others.iter().any(|point| path.starts_with(point))
 }
 
 /// Makes the next start wait until `store` has the mount of `earlier`.

@@ -10,6 +10,8 @@ use chunkcast_voter::{BLANK_NOTE, BootNote, NOTED_COUNTS_BYTES, NoteBytes, SEAT_
 use chunkcast_wire::{ClusterId, ServerId};
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_NOW};
 
+use super::mounts::needs_no_other_disk_than;
+
 /// Any user may write there, with or without a session, and systemd's sandbox leaves it open.
 pub const USUAL_FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "chunkcast-voter-";
@@ -48,6 +50,9 @@ impl NotePlace {
     pub fn open(&self, voter_folder: &Path) -> io::Result<NoteFile> {
         let seat = voter_folder.canonicalize()?.join(SEAT_FILE);
         let wanted = unless_short(subject(&seat, self.generation))?.filter(|it| fits(it));
+        // Another server's disk may hang.
+        let may_look_at = needs_no_other_disk_than(&seat);
+        let is_gone = |seat: &Path| may_look_at(seat) && matches!(seat.try_exists(), Ok(false));
         let mut found = None;
         for (path, file, bytes) in self.notes()? {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
@@ -56,7 +61,7 @@ impl NotePlace {
             if !self.owns(&path) {
                 // No note outlasts its folder for long, although nothing runs when that is deleted.
                 // Trying a lock would make its owner, if that is just starting, take it for in use.
-                if names_a_missing_file(subject) && is_free() {
+                if seat_named_in(subject).is_some_and(is_gone) && is_free() {
                     drop(fs::remove_file(path));
                 }
             } else if found.is_none() && Some(subject) == wanted.as_deref() && is_free() {
@@ -138,9 +143,9 @@ fn fits(subject: &[u8]) -> bool {
     BLANK_NOTE.len() + subject.len() < COUNTS_AT
 }
 
-fn names_a_missing_file(subject: &[u8]) -> bool {
-    let path = subject.splitn(2, |byte| *byte == b'\n').nth(1).map(std::ffi::OsStr::from_bytes);
-    path.is_some_and(|path| matches!(Path::new(path).try_exists(), Ok(false)))
+fn seat_named_in(subject: &[u8]) -> Option<&Path> {
+    let path = subject.splitn(2, |byte| *byte == b'\n').nth(1)?;
+    Some(std::ffi::OsStr::from_bytes(path).as_ref())
 }
 
 impl BootNote for NoteFile {
