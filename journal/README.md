@@ -260,3 +260,6 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)
 - [An overloaded reader was told `unavailable`](bug-overloaded-reader-is-told-unavailable.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
+- [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
+- [A keeper whose port crawled was never replaced](bug-crawling-keeper-paces-its-group.md)
+- [A leader behind a slow link keeps the lead (open)](bug-slow-leader-keeps-the-lead.md)

@@ -1,17 +1,17 @@
 # On a few heavy seeds a writer waits for seconds (open)
 
-**How it showed.** At af8cc1d, 9,990 of the 10,000 heavy seeds from 12,000,000 passed. Three fail for [a reader](bug-overloaded-reader-is-told-unavailable.md). The other seven break `majority-writes`:
+**How it showed.** At af8cc1d, 9,990 of the 10,000 heavy seeds from 12,000,000 passed. Three failed for [a reader](bug-overloaded-reader-is-told-unavailable.md). The other seven broke `majority-writes`:
 a writer has nothing settled for 4 to 12 s. No chunk is lost and no answer is wrong.
 
-| Seeds | What they draw | At 73309cf |
+| Seeds | Cause | |
 |---|---|---|
-| 12000580, 12002512, 12006166 | chunks of 4 MB on [a path that loses 5%](bug-many-writers-on-a-lossy-path.md) | the first passes |
-| 12002898, 12009107 | links of 100 Mb/s, some of which crawl | the first passes; the second was not run |
-| 12003929 | 64 writers, on hosts that are short of processor time | fails |
-| 12009350 | links of 100 Mb/s, and a server that is wiped again and again | passes |
+| 12000580 | [Another writer's queue put off repairs](bug-anothers-queue-delays-repairs.md). | fixed |
+| 12002898 | [A keeper that crawled was never replaced](bug-crawling-keeper-paces-its-group.md). | fixed |
+| 12002512, 12009107, 12009350 | Servers that are not told their links' rate estimate 500 to 3,000 kB/s for ports of 12,500, for seconds on end. In the last, small writes also wait behind their writer's large one. | open |
+| 12003929 | 64 writers on three starved servers. A server whose claims are backed up says `busy`, and takes whoever asks first when it has room again. One writer is refused four times in a row, for chunks that the other two servers hold already. | open |
+| 12006166 | An outage leaves 88 MB waiting, to be sent six wide over ports of 100 Mb/s that lose 5%. | open |
 
-**Cause.** Not traced. Any change of timing changes what a seed does, so one that passed before does not show that a later fix is to blame, nor rule it out.
-
-**Tried.** Nothing yet.
+The last is near what the links carry, but not beyond it. A port delivers 11.9 MB/s, and two of the nine are dead for the first 2.6 s. So 6 × 88 MB need at least 5.5 s, before any repair or healing.
+The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 8.2. Writers share each port equally, so all the large chunks end together, at the very end.
 
 **Test.** `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.

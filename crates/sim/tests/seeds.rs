@@ -64,11 +64,16 @@ fn an_overloaded_reader_is_told_busy() {
     assert_each_seed_passes(&[12_000_945, 12_001_863, 12_007_062]);
 }
 
-// Known issue: on about one heavy seed in 1,400, a writer has nothing settled for over 4 s.
+#[test]
+fn no_writer_waits_four_seconds_for_anothers_slow_link_or_a_keeper_that_crawls() {
+    assert_each_seed_passes(&[12_000_580, 12_002_898]);
+}
+
+// Known issue: on about one heavy seed in 2,000, a writer has nothing settled for over 4 s.
 #[test]
 #[should_panic(expected = "majority-writes")]
 fn no_writer_of_the_slowest_heavy_seeds_waits_four_seconds() {
-    assert_each_seed_passes(&[12_002_898, 12_003_929, 12_009_107, 12_009_350]);
+    assert_each_seed_passes(&[12_002_512, 12_003_929, 12_006_166, 12_009_107, 12_009_350]);
 }
 
 // Known issue: dozens of writers that send six wide over a path that loses 5% wait for over 4 s.

@@ -294,6 +294,10 @@ pub const WRITE_STALL: Duration = ms(5000);
 /// times say: a fault that has just ended may have stretched those to seconds.
 pub const KEEPER_STARVED: Duration = ms(1500);
 
+/// A keeper that has held its group up for this long is replaced. A port's estimate may dip for a
+/// moment, and a shorter wait is not worth another copy on the writer's link.
+pub const KEEPER_CRAWLING: Duration = ms(500);
+
 /// Holders report a commit by themselves. One that has not after this long is asked.
 pub const HOLDER_QUESTION_GAP: Duration = ms(15);
 /// How long a holder that answers may take to note the verdict, or to verify its copy.

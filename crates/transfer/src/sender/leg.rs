@@ -15,6 +15,7 @@ use super::member::{LEAST_TRIES, Member, Step};
 use super::payload::Payload;
 use super::peers::Peers;
 use super::repairs::Repairs;
+use super::write::CRAWLING_PORT;
 use crate::LEAST_BURST_BYTES;
 
 /// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
@@ -26,6 +27,8 @@ const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
 /// A few pieces may be lost again and again by chance.
 const FEWEST_PIECES_JUDGED: u32 = 16;
+/// The time for which a member has held a transfer up is forgiven this many times as fast as it grows.
+const FORGIVENESS: u32 = 2;
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +60,7 @@ pub struct Leg {
     small: bool,
     serial: u32,
     opened_at: Time,
+    judged_at: Time,
     offered_at: Time,
     data_stamp: Stamp,
     first_stamp: Stamp,
@@ -115,6 +119,7 @@ impl Leg {
             small,
             serial: 0,
             opened_at: now,
+            judged_at: now,
             offered_at: now,
             data_stamp: Stamp::of(now),
             first_stamp: Stamp::of(now),
@@ -427,6 +432,7 @@ impl Leg {
             self.leave_out_slow(now, shared);
             self.relieve_slow_disks(now, shared);
             self.leave_out_blockers(now, shared);
+            self.time_hold_ups(now, shared);
         }
         if self.paced().count() < REPLICAS {
             // Other legs may make up for one that starves, and then it must not hold this one back.
@@ -484,6 +490,32 @@ impl Leg {
         if self.has_credit() {
             self.blocked_since = None;
         }
+    }
+
+    /// A member holds the others up if its port is far slower than another's, or if its credit is used up
+    /// while another has most of the data that it still awaits. A queue on our own side does neither.
+    fn time_hold_ups(&mut self, now: Time, shared: &Shared) {
+        let passed = now - std::mem::replace(&mut self.judged_at, now);
+        let most = self.paced().map(|it| shared.peers[it.server].capacity).fold(0.0, f64::max);
+        let furthest = self.paced().map(|member| member.have).max().unwrap_or(0);
+        for member in &mut self.members {
+            member.held_up = match member.holds_up {
+                true => member.held_up + passed,
+                false => member.held_up.saturating_sub(FORGIVENESS * passed),
+            };
+            let peer = &shared.peers[member.server];
+            let blocks = member.limit <= self.sent
+                && furthest.saturating_sub(member.have) > self.sent.saturating_sub(furthest)
+                && !peer.is_crowded();
+            let crawls = peer.capacity < CRAWLING_PORT * most.min(shared.outlet.rate());
+            member.holds_up = member.is_paced() && (blocks || crawls);
+        }
+    }
+
+    /// How long the pieces that were never sent would take at its pace so far.
+    pub fn seconds_left(&self, now: Time) -> f64 {
+        let left = f64::from(self.pieces - self.sent);
+        (now - self.opened_at).as_secs_f64() * left / f64::from(self.sent.max(1))
     }
 
     /// Sends an offer, or has members polled, if either is due. Returns when the leg next needs a

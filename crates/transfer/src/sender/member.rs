@@ -50,6 +50,9 @@ pub struct Member {
     pub starved_at: Option<Time>,
     /// Much slower at its present step than the other keepers were.
     pub late: bool,
+    /// Whether it alone held the transfer up when that was last judged, and for how long it has lately.
+    pub holds_up: bool,
+    pub held_up: Duration,
     /// It says that it cannot reach a majority of the voters.
     pub cut_off: bool,
     pub question: Option<Question>,
@@ -85,6 +88,8 @@ impl Member {
             silent: false,
             starved_at: None,
             late: false,
+            holds_up: false,
+            held_up: Duration::ZERO,
             cut_off: false,
             question: None,
             step: Step::Receiving,

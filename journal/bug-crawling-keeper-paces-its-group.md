@@ -1,0 +1,16 @@
+# A keeper whose port crawled was never replaced
+
+**How it showed.** On heavy seed 12002898, four of twelve servers are behind links of 2 Mb/s. Writes of 1.2 MB took up to 20 s while eight servers were idle.
+
+**Cause.** A group goes at the pace of its keepers. One that crawls was left out only if three others of the group remained, and never if it had once been promoted.
+Nor did it ever count as late, which is judged against the other keepers, since it held those back too.
+
+**Fix.** The writer times for how long each member *holds the transfer up*: its port is under a fifth of another's, or its credit is used up while another member has the data.
+The second sign is needed because a port that credit keeps nearly idle may never learn that it is slow. After half a second of that, the member is left out, and a spare or a server outside the group stands in.
+That is done only if there are such servers, and if sending the chunk to them is quicker than going on (`sender/write.rs`). A queue on the writer's own side delays all members alike, and replaces nobody.
+
+**Cost.** One more copy on the writer's link for each stand-in from outside.
+
+**Left.** If all the members that set the pace crawl, as in a half of three such servers, none is replaced. That seed's workload still fails on 2 of seeds 1 to 48, against 12 of seeds 1 to 24 before. Those two were not traced.
+
+**Test.** `a_keeper_that_holds_its_group_to_a_crawl_is_replaced` in crates/sim/tests/slow_writers.rs: the longest wait falls from 11 to 19 s to under 1.5.
