@@ -11,23 +11,29 @@ A voter doubted its disk only when it started. To itself, a resumed one has only
 
 ## Fix
 
-Three signs now stop the voter, and it starts again a second later as after a power cut. A pause, a cut or a delay gives none of them.
+Four signs now stop the voter, and it starts again a second later as after a power cut. A pause, a cut or a delay gives none of them.
 
 - **Its peers' counts** (`voter/src/counts.rs`). Each stream between voters begins with the number of round trips that this boot has had with that peer. Only the peer's echo raises it, five times a second.
   A peer that has heard a higher number, or a later boot, hears nothing more on the stream and says so.
   Both sides keep their counts in their [notes](../docs/consensus.md#the-note). At first they were only in the process, so a peer that restarted forgot them, and a resumed process that restarted passed for a new boot with a good note.
   Now a start that believes its note goes on with the note's counts. Each is noted before it is said, so a kill cannot make one fall, and a start that doubts its disk is a new boot.
+- **What the others have heard.** A power cut still made a voter forget, and two that had rebooted elected a leader with the resumed one. Now voters tell each other all the counts and boots that they know of, on each tick and first on each stream.
+  A voter that recovers hears from the one that it has forgotten, or else from all three others, so it learns again what it had told any of them. A voter that is told of a count above its own stops by itself.
+  What no other may know goes to the file `counts`: the list of boots, since all can lose power at once, and the counts while fewer than two peers answer.
+  All of it is history, which stays true, so an old file raises no false alarm. And an alarm ends one boot only, since the next has a new name.
+  A note that had no room for the counts of some 80 peers used to keep none. Now former peers share one count, the highest of theirs.
 - **The hypervisor's count** (`server/src/process/generation.rs`). The voter reads the generation counter of `/dev/vmclock0` before each turn, and its note holds for one generation. Linux does not show the older VM generation ID to processes.
 - **Its own files.** Before each write, and twice a second, it reads its newest record back by name.
 
 ## Cost
 
 About 13 bytes in each probe, a write of a few hundred bytes to `/dev/shm` for each probe and echo, and one `open` and `read` for each fsync of the log. Not measured. Messages between voters have a new version.
-Older notes still hold. A voter whose folder has a path of over about 1,900 bytes keeps no note.
+Each voter sends each other some 300 bytes more, and at most 768, five times a second. Its folder has a file of 40 kB, which takes two fsyncs when a voter reboots, and on each tick while it hears only one other.
+Older notes still vouch for the disk, but their counts are dropped. A voter whose folder has a path of over about 1,900 bytes keeps no note.
 
 ## What stays open
 
-**No fix is possible for this.** Without the hypervisor's counter, a voter that has heard nothing from the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
+**No fix is possible for this.** Without the hypervisor's counter, a voter that has heard nothing from or of the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
 which B and C are cut off and the snapshot of A is then taken:
 
 1. A is paused at that moment. D and E die, and A goes on beside B and C.
@@ -36,16 +42,17 @@ which B and C are cut off and the snapshot of A is then taken:
 A, B and C have the same memory and disks in both, and find the same streams broken. In the first they must take writes, so they do in the second. Only a commit by four voters would tell the two apart, and that stops when two are dead.
 Asking the servers would not, since D, E and A may be the holders. [Three that know do close the log](bug-03-the-log-went-back.md) afterwards.
 
-**This could be narrowed.** A voter that has lost its note, as in a power cut, has forgotten what it heard. With two others out of reach it cannot vote until it has recovered, so this matters only if both recovered earlier, and have not heard the resumed one since.
-Counts on disk would cover that, but for the last moments before the power cut. It would take steady writes on an idle voter, and was not tried. The same gap is left by a note that has no room for its counts, which takes some 80 different peers without a reboot.
+The same holds if what a voter had heard died with it: it lost power before it could tell a third voter or write it down, which takes up to 600 ms and an fsync, or that disk was put back too. Then no machine in reach differs from the first history.
+Memory is bounded, so a snapshot from before some 200 reboots of its voter passes for a new start.
 
 ## Test
 
 In the voter's `tests/resumed.rs`, `voters_that_have_heard_a_voter_since_its_snapshot_elect_no_leader_with_it`, `a_snapshot_of_an_earlier_process_is_noticed_too`, `a_snapshot_from_before_a_power_cut_is_noticed_too`,
 `voters_that_have_heard_a_voter_since_its_snapshot_remember_it_when_they_restart`, `a_resumed_voter_that_restarts_before_it_has_reached_another_is_noticed`, `the_hypervisors_word_is_enough_when_no_voter_in_reach_can_know`, and
-against false alarms `pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots` and `kills_and_power_cuts_at_any_moment_are_not_taken_for_snapshots`.
+for power cuts `voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_power_cuts`, `voters_that_come_back_on_old_disks_are_told_what_they_had_heard`, `a_snapshot_from_before_a_power_cut_of_all_voters_is_noticed` and
+`a_voter_that_hears_only_one_other_keeps_its_counts_on_disk`. For the note's room, `a_note_has_room_for_the_counts_of_any_number_of_peers_and_none_falls`.
+Against false alarms, `old_disks_and_replaced_voters_are_not_taken_for_snapshots`, `pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots` and `kills_and_power_cuts_at_any_moment_are_not_taken_for_snapshots`.
 On real processes, `a_voter_that_starts_on_an_old_folder_and_its_note_is_told_so_by_voters_that_have_restarted`, `voters_whose_folders_are_put_back_while_they_are_paused_lose_no_chunk` and
 `a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk`, in which a file stands in for the device. No real virtual machine was tried.
 
 `a_voter_that_is_resumed_from_a_snapshot_of_its_memory_loses_no_commit` in `crates/consensus/tests/simulation/scenarios.rs` is the second history, and is expected to fail. The test before it is the first.
-`voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_power_cuts` in `tests/resumed.rs` is expected to fail too.

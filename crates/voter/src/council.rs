@@ -10,10 +10,10 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::counts::Count;
+use crate::counts::{Boot, Count};
 use crate::progress::Hindrance;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
 /// entries or snapshots, however slow the link is.
@@ -105,6 +105,8 @@ pub(crate) enum Council {
     Padding(Bytes),
     /// To be passed on if the server is attached.
     ShowReceipts(ServerId, Vec<ChunkId>),
+    /// After `Belongs`, and on each tick: the counts that any voter is known to have heard.
+    Hearsay(Vec<Boot>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -131,6 +133,7 @@ impl Council {
             | Council::Hindered(_)
             | Council::Crawling(_)
             | Council::Awaiting(_)
+            | Council::Hearsay(_)
             | Council::Beacon { .. }
             | Council::PageStored { .. } => Lane::Control,
             _ => Lane::Bulk,

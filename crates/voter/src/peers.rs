@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::council::{Allegiance, Council, Lane};
-use crate::counts::{Count, OwnCounts};
+use crate::counts::{Boot, Count, OwnCounts};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
@@ -76,6 +76,8 @@ impl Stream {
 pub(crate) struct Peers {
     me: ServerId,
     pub counts: OwnCounts,
+    /// It precedes all else that is said, so a resumed peer hears of that before it votes or follows.
+    pub hearsay: Vec<Boot>,
     pub allegiance: Option<Allegiance>,
     links: BTreeMap<(ServerId, Lane), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
@@ -90,6 +92,7 @@ impl Peers {
         Peers {
             me,
             counts: OwnCounts::new(seed),
+            hearsay: Vec::new(),
             allegiance: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
@@ -176,13 +179,12 @@ impl Peers {
             if let Some(mine) = map.location(self.me) {
                 net.send(id, Council::Hello(mine.voter_addr(), lane).message());
             }
-            let round_trips = self.counts.round_trips.get(&(to, lane)).copied().unwrap_or(0);
             link.stream = Some(Stream {
                 id,
                 opened_at: now,
                 up: false,
                 told: None,
-                count: Count { boot: self.counts.boot, lane, round_trips },
+                count: self.counts.get(to, lane),
                 probes: VecDeque::new(),
                 unechoed_bytes: 0,
                 bytes_since_probe: 0,
@@ -193,6 +195,7 @@ impl Peers {
         if let Some(allegiance) = self.allegiance.filter(|&it| stream.told.replace(it) != Some(it))
         {
             net.send(stream.id, Council::Belongs(allegiance, stream.count).message());
+            net.send(stream.id, Council::Hearsay(self.hearsay.clone()).message());
         }
         Some(stream)
     }
@@ -228,11 +231,12 @@ impl Peers {
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
         stream.unechoed_bytes -= own_bytes;
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
-        self.counts.round_trips.insert((server, lane), stream.count.round_trips);
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
             stream.detector.expect(now);
         }
+        let count = stream.count;
+        self.counts.set(server, count, |it| self.links.contains_key(&(it, Lane::Control)));
         if can_vote {
             let newest = self.able_to_vote_at.entry(server).or_default();
             *newest = sent_at.max(*newest);
@@ -274,7 +278,11 @@ impl Peers {
             self.dial(now, server, Lane::Control, map, net);
             self.dial(now, server, Lane::Bulk, map, net);
         }
+        let hearsay = Council::Hearsay(self.hearsay.clone()).message();
         for stream in self.links.values_mut().filter_map(|link| link.stream.as_mut()) {
+            if stream.count.lane == Lane::Control {
+                net.send(stream.id, hearsay.clone());
+            }
             stream.probe(now, false, net);
         }
         given_up

@@ -301,6 +301,13 @@ impl VoterCore {
                 self.guests.set_behind(stream);
                 net.send(stream, Council::WentBack.message());
             }
+            Council::Hearsay(boots) => {
+                if self.peers.counts.went_back(self.config.me, &boots) {
+                    self.went_back_says = Some(from.to_string());
+                }
+                self.counts.merge(now, boots);
+                self.counts_are_saved = false;
+            }
             Council::Hello(addr, lane) => {
                 self.peers.on_hello(from, addr);
                 if lane == Lane::Control {

@@ -1,5 +1,7 @@
 //! Voters that are resumed from a snapshot of their memory and disk.
 
+use std::collections::BTreeMap;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -82,9 +84,7 @@ fn a_resumed_voter_that_restarts_before_it_has_reached_another_is_noticed() {
     (0..4).for_each(|seed| lose_a_vote(seed, run_on, restart));
 }
 
-// Known issue: counts do not outlast a power cut.
 #[test]
-#[should_panic(expected = "Located(None)")]
 fn voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_power_cuts() {
     let cut_power_in_turn = |cluster: &mut Cluster, old| {
         run_on(cluster, old);
@@ -96,7 +96,61 @@ fn voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_pow
         }
         cluster.paused.clear();
     };
-    lose_a_vote(0, cut_power_in_turn, |_, _| {});
+    (0..4).for_each(|seed| lose_a_vote(seed, cut_power_in_turn, |_, _| {}));
+}
+
+#[test]
+fn voters_that_come_back_on_old_disks_are_told_what_they_had_heard() {
+    let restore_in_turn = |cluster: &mut Cluster, old| {
+        let voters = [1, 2].map(|n| (old + n) % 5);
+        let backups = voters.map(|voter| cluster.disks[&voter].snapshot());
+        run_on(cluster, old);
+        cluster.paused.insert(old);
+        for (voter, backup) in voters.into_iter().zip(backups) {
+            cluster.stop_voter(voter);
+            cluster.disks[&voter].restore(&backup);
+            cluster.open_voter(voter);
+            cluster.run(SECOND * 2);
+        }
+        cluster.paused.clear();
+    };
+    (0..4).for_each(|seed| lose_a_vote(seed, restore_in_turn, |_, _| {}));
+}
+
+#[test]
+fn a_snapshot_from_before_a_power_cut_of_all_voters_is_noticed() {
+    let cut_all_power = |cluster: &mut Cluster, _| {
+        let leader = cluster.leader();
+        for _ in 0..3 {
+            (0..5).for_each(|voter| cluster.stop_voter(voter));
+            (0..5).for_each(|voter| cluster.open_voter(voter));
+            cluster.run(SECOND * 3);
+        }
+        while let other = cluster.leader()
+            && other != leader
+        {
+            cluster.cut = [other].into();
+            cluster.run(SECOND);
+            cluster.cut.clear();
+            cluster.run(SECOND);
+        }
+    };
+    (0..4).for_each(|seed| lose_a_vote(seed, cut_all_power, |_, _| {}));
+}
+
+/// Nobody else can have been told.
+#[test]
+fn a_voter_that_hears_only_one_other_keeps_its_counts_on_disk() {
+    let ((mut cluster, [_, _, old, b, _]), (mut twin, _)) = (settled(0), settled(0));
+    cluster.paused.extend((0..5).filter(|it| ![old, b].contains(it)));
+    cluster.cut = [old, b].into();
+    cluster.run(SECOND);
+    cluster.drop_what_is_cut_off();
+    cluster.stop_voter(b);
+    cluster.resume_voter(old, &mut twin, true);
+    cluster.open_voter(b);
+    cluster.run(SECOND);
+    assert!(cluster.resumed.is_empty(), "it was not told that it went back");
 }
 
 fn run_on(cluster: &mut Cluster, _: u16) {
@@ -164,5 +218,33 @@ fn kills_and_power_cuts_at_any_moment_are_not_taken_for_snapshots() {
         (cluster.cut, cluster.paused) = Default::default();
         cluster.run(SECOND * 5);
         cluster.write(0..1, &[6, 7, 8]);
+    }
+}
+
+/// The rig fails if a voter stops for any other reason than the loss of its seat.
+#[test]
+fn old_disks_and_replaced_voters_are_not_taken_for_snapshots() {
+    for seed in 0..4 {
+        let (mut cluster, mut rng) = (Cluster::start(9, seed), SmallRng::seed_from_u64(seed));
+        let mut backups = BTreeMap::new();
+        for round in 0..24 {
+            let voters = Vec::from_iter(cluster.voters.keys().copied());
+            let voter = voters[rng.random_range(0..voters.len())];
+            let seat = cluster.voters[&voter].core.seat();
+            let backup = backups.entry(seat).or_insert_with(|| cluster.disks[&voter].snapshot());
+            cluster.stop_voter(voter);
+            if round % 6 == 5 {
+                cluster.disks[&voter].wipe();
+                cluster.until_status("a new seat", |status| {
+                    let voting = status.seats.iter().filter(|it| it.joining.is_none());
+                    voting.count() == 5 && status.seats.iter().all(|it| it.id != seat)
+                });
+            } else {
+                cluster.disks[&voter].restore(backup);
+                cluster.open_voter(voter);
+            }
+            cluster.run(SECOND / 1000 * rng.random_range(0..1500));
+            cluster.write(round..round + 1, &[6, 7, 8]);
+        }
     }
 }
