@@ -33,7 +33,8 @@ pub enum Job {
     Free(Chunk),
     /// Durably resolves to free every copy of the run, and ends in [`Done::Saved`]. The space comes
     /// back in the background. A copy that is stored later may be freed too, or may stay, but
-    /// never one that is stored under a later incarnation.
+    /// never one that is stored under a later incarnation. If it fails for want of room, copies may
+    /// have been destroyed to make some, so it must be repeated.
     Retire(Run),
     /// Ends in [`Done::Measured`], or in [`Done::Advancing`].
     Measure,

@@ -10,14 +10,17 @@ use super::jobs::{Jobs, Purpose};
 
 /// So many runs may share one sync of a disk's journal.
 const MAX_OPEN_JOBS: usize = 256;
+/// A full disk may refuse so many before later retirements wait, although they might make room.
+const MAX_REFUSED: usize = 1 << 16;
+const RETRIES_PER_TICK: usize = 32;
 
 /// A copy that is stored after its run was handed over is claimed, and the log releases it singly.
 #[derive(Default)]
 pub struct Purge {
     waiting: VecDeque<Run>,
     open_jobs: usize,
-    /// Runs that a disk could not record. They wait for the next tick.
-    refused: Vec<Run>,
+    /// Runs that a disk could not record. They are tried again in turn.
+    refused: VecDeque<Run>,
     /// The open jobs are on the word of an earlier log.
     is_outdated: bool,
 }
@@ -29,7 +32,12 @@ impl Purge {
 
     /// Whether every disk has durably taken on every run that was started.
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.open_jobs == 0 && self.refused.is_empty()
+        self.takes_more() && self.refused.is_empty()
+    }
+
+    /// Whether every run was offered to every disk. One that a full disk refused holds up no other.
+    pub fn takes_more(&self) -> bool {
+        self.waiting.is_empty() && self.open_jobs == 0 && self.refused.len() < MAX_REFUSED
     }
 
     /// The server has changed to a successor log, in which these names may be free.
@@ -56,13 +64,15 @@ impl Purge {
     pub fn on_done(&mut self, run: Run, is_saved: bool) {
         self.open_jobs -= 1;
         if !is_saved && !self.is_outdated {
-            self.refused.push(run);
+            self.refused.push_back(run);
         }
         self.is_outdated &= self.open_jobs > 0;
     }
 
     pub fn on_tick(&mut self) {
-        self.waiting.extend(self.refused.drain(..));
+        if self.waiting.is_empty() && self.open_jobs == 0 {
+            self.waiting.extend(self.refused.drain(..self.refused.len().min(RETRIES_PER_TICK)));
+        }
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Retirements {
     /// Retirements with no valid signature under which there are copies: their number, and how
     /// many copies were seen. The saved cursor stays below them, so that a restart finds them again.
     unverified: BTreeMap<Retirable, (u64, u64)>,
+    /// The first that a full disk may not have taken on yet. The saved cursor stays there too.
+    refused_from: Option<u64>,
 }
 
 /// For the first retirement of the page.
@@ -70,6 +72,7 @@ impl Retirements {
             asked_by: None,
             backfill_at: Time::NEVER,
             unverified: BTreeMap::new(),
+            refused_from: None,
         }
     }
 
@@ -82,7 +85,7 @@ impl Retirements {
 
     /// Whether every retirement that has arrived is carried out.
     pub fn is_idle(&self) -> bool {
-        self.page.is_empty()
+        self.page.is_empty() && self.refused_from.is_none()
     }
 
     /// At least so many copies are kept because their retirement has no valid signature.
@@ -123,7 +126,7 @@ impl Retirements {
             return;
         }
         let unverified = self.unverified.values().map(|&(number, _)| number);
-        let swept = unverified.fold(self.next, u64::min);
+        let swept = unverified.chain(self.refused_from).fold(self.next, u64::min);
         standings.archive(swept, first, page.clone());
         // A voter holds one request of each server, so after an old page, too, it is asked again.
         self.asked_by = None;
@@ -143,11 +146,13 @@ impl Retirements {
         jobs: &mut Jobs,
     ) {
         if let Step::Deleting(chunks) = &self.step
-            && purge.is_idle()
+            && purge.takes_more()
             && !chunks.iter().any(|chunk| copies.in_progress(chunk))
         {
+            self.refused_from.get_or_insert(self.next);
             self.advance();
         }
+        self.refused_from.take_if(|_| purge.is_idle());
         if let (Step::New, Some(retirement)) = (&self.step, self.page.front())
             && !standings.is_saving()
             && now >= self.repeat_at

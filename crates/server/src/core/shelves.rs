@@ -155,7 +155,7 @@ impl Shelves {
         let job = self.errands.get(&tag).map(|errand| &errand.job);
         let binds =
             matches!(job, Some(Job::SaveStanding { retirements, .. }) if retirements.is_empty());
-        if binds || matches!(job, Some(Job::SaveIdentity(_) | Job::Retire(_))) {
+        if binds || matches!(job, Some(Job::SaveIdentity(_))) {
             let blocks_others = outcome == Err(Failure::Full) && self.has_room_beside(disk);
             self.disks.entry(disk).and_modify(|health| health.on_common_job(now, blocks_others));
         }
@@ -495,28 +495,35 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_stays_too_full_to_retire_a_run_is_dropped_if_another_has_room() {
-        for (free_bytes, dropped) in [(0, vec![]), (1 << 30, vec![1])] {
+    fn a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room() {
+        let session = Job::SaveIdentity(Default::default());
+        // A retirement holds up nothing, and a dropped disk would hold up a recovery.
+        let retirement = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
+        for (job, free_bytes, dropped) in
+            [(&session, 0, vec![]), (&session, 1 << 30, vec![1]), (&retirement, 1 << 30, vec![])]
+        {
             let mut shelves = Shelves::new(0..2);
             shelves.on_tick(Time::ZERO);
             let space = Space { capacity_bytes: 1 << 30, free_bytes, ..Space::default() };
             for (tag, ..) in std::mem::take(&mut shelves.to_run) {
                 shelves.on_done(Time::ZERO, tag, Ok(Done::Measured(space)));
             }
-            let job = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
-            let disk = |disk| if disk == 1 { Err(Failure::Full) } else { Ok(Done::Saved) };
-            let mut retire_at = |seconds: u32, is_full: bool| {
+            let mut save_at = |seconds: u32, is_full: bool| {
                 let now = Time::ZERO + seconds * Duration::from_secs(1);
-                shelves.submit(1, None, job.clone());
-                while let Some((tag, on, _)) = shelves.to_run.pop() {
-                    shelves.on_done(now, tag, if is_full { disk(on) } else { Ok(Done::Saved) });
+                shelves.submit(1, Some(1), job.clone());
+                while let Some((tag, ..)) = shelves.to_run.pop() {
+                    shelves.on_done(
+                        now,
+                        tag,
+                        if is_full { Err(Failure::Full) } else { Ok(Done::Saved) },
+                    );
                 }
                 (shelves.finished.pop().unwrap().2.is_ok(), shelves.dropped.clone())
             };
-            assert_eq!(retire_at(0, true), (false, vec![]), "a moment's fullness drops no disk");
-            assert_eq!(retire_at(1, false), (true, vec![]));
-            assert_eq!(retire_at(10, true), (false, vec![]));
-            assert_eq!(retire_at(15, true), (free_bytes > 0, dropped));
+            assert_eq!(save_at(0, true), (false, vec![]), "a moment's fullness drops no disk");
+            assert_eq!(save_at(1, false), (true, vec![]));
+            assert_eq!(save_at(10, true), (false, vec![]));
+            assert_eq!(save_at(15, true), (false, dropped));
         }
     }
 

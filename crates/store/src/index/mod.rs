@@ -171,6 +171,11 @@ impl Index {
         lock(&self.state).usages.occupancies()
     }
 
+    /// Whether the file has copies, and all are of this run.
+    pub fn holds_only(&self, file: u32, run: &Run) -> bool {
+        lock(&self.state).usages.holds_only(file, run)
+    }
+
     pub fn forget_file(&self, file: u32) {
         lock(&self.state).usages.forget(file);
     }
@@ -208,18 +213,18 @@ impl Index {
 
     /// Every content that is held under `id`.
     pub fn rivals(&self, id: &ChunkId) -> io::Result<Vec<(Chunk, Slot)>> {
-        self.copies_in(prefix_range(&rows::id_prefix(COPY, id)), usize::MAX, |_| true)
+        self.copies_in(prefix_range(&rows::id_prefix(COPY, id)), usize::MAX, |_, _| true)
     }
 
     pub fn list(&self, after: Option<&Chunk>, limit: usize) -> io::Result<Vec<(Chunk, Slot)>> {
-        self.list_where(after, limit, |_| true)
+        self.list_where(after, limit, |_, _| true)
     }
 
     pub fn list_where(
         &self,
         after: Option<&Chunk>,
         limit: usize,
-        is_wanted: impl Fn(&Slot) -> bool,
+        is_wanted: impl Fn(&Chunk, &Slot) -> bool,
     ) -> io::Result<Vec<(Chunk, Slot)>> {
         let mut range = prefix_range(&[COPY]);
         if let Some(after) = after {
@@ -244,13 +249,13 @@ impl Index {
         &self,
         mut range: KeyRange,
         limit: usize,
-        is_wanted: impl Fn(&Slot) -> bool,
+        is_wanted: impl Fn(&Chunk, &Slot) -> bool,
     ) -> io::Result<Vec<(Chunk, Slot)>> {
         let (mut copies, mut rows) = (Vec::new(), limit.min(PAGE_ROWS));
         while copies.len() < limit {
             let page = self.page(&range, rows)?;
             rows = PAGE_ROWS;
-            copies.extend(page.copies.into_iter().filter(|(_, slot)| is_wanted(slot)));
+            copies.extend(page.copies.into_iter().filter(|(chunk, slot)| is_wanted(chunk, slot)));
             let Some(next_key) = page.next_key else { break };
             range.start = next_key;
         }
@@ -305,7 +310,7 @@ impl Index {
         }
         let mut chunks = Vec::new();
         for chunk in candidates {
-            if is_undecided(self.get(&chunk)?) {
+            if !self.has_outdated_retirement_of(&chunk.id) && is_undecided(self.get(&chunk)?) {
                 chunks.push(chunk);
             }
         }
@@ -329,6 +334,13 @@ impl Index {
     pub fn has_outdated_retirement_of(&self, id: &ChunkId) -> bool {
         let outdated = &lock(&self.state).outdated;
         ancestors(id.as_str()).any(|directory| outdated.contains(directory))
+    }
+
+    /// Tells the IDs for which [`Index::has_outdated_retirement_of`] holds now. A run may be forgotten
+    /// between the reading of its rows and their use, so ask before reading.
+    pub fn outdated_ids(&self) -> impl Fn(&ChunkId) -> bool + use<> {
+        let outdated = lock(&self.state).outdated.clone();
+        move |id| ancestors(id.as_str()).any(|directory| outdated.contains(directory))
     }
 
     /// A retired run that may still have copies.

@@ -132,6 +132,11 @@ impl Usages {
         })
     }
 
+    pub fn holds_only(&self, file: u32, run: &Run) -> bool {
+        let usage = self.files.get(&file);
+        usage.is_some_and(|it| it.copies > 0 && it.directory.starts_with(run.prefix()))
+    }
+
     pub fn occupancy(&self, file: u32) -> Option<Occupancy> {
         self.files.get(&file).map(|usage| self.occupancy_of(file, usage))
     }

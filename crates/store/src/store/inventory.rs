@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chunkcast_wire::Chunk;
+
 use super::Store;
 use crate::BLOCK;
 use crate::index::Slot;
@@ -25,7 +27,7 @@ impl Store {
             return Ok(false);
         }
         // What is gone may have been freed since.
-        let is_gone = |Slot { extent, .. }: &Slot| {
+        let is_gone = |_: &Chunk, Slot { extent, .. }: &Slot| {
             self.config.pulse.beat();
             short.get(&extent.segment.file).is_some_and(|&size| size < extent.end())
         };

@@ -6,8 +6,11 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chunkcast_wire::Run;
+
 use super::compaction::Compactor;
 use super::{Change, Store};
+use crate::index::Occupancy;
 use crate::segments::{FileState, file_name};
 use crate::{Failure, journal, lock};
 
@@ -106,7 +109,11 @@ impl Store {
         let occupancies = self.index.occupancies();
         let (mut dead, mut unknown) = (Vec::new(), Vec::new());
         let mut follows_retirement = false;
-        for (file, (_, state)) in self.segments.survey() {
+        let survey = self.segments.survey();
+        let is_gone = |it: &&Occupancy| it.is_dead && !survey.contains_key(&it.segment.file);
+        let deleted = occupancies.values().filter(is_gone).filter(|it| it.copies > 0);
+        let deleted = Vec::from_iter(deleted.map(|it| it.segment));
+        for (file, (_, state)) in survey {
             let looks_dead = occupancies.get(&file).is_none_or(|it| it.is_dead);
             if matches!(state, FileState::Free | FileState::Busy) || !looks_dead {
                 continue;
@@ -132,8 +139,16 @@ impl Store {
         }
         // After a failure the journal may name copies that the index has never seen.
         self.check_writable()?;
-        self.commit_all(dead.iter().map(|segment| Change::Recycle(segment.next())).collect())?;
-        let progress = !dead.is_empty() || !unknown.is_empty();
+        let endings = dead.iter().chain(&deleted).map(|segment| Change::Recycle(segment.next()));
+        match self.commit_all(endings.collect()) {
+            // Their space gives the journal its pages, and the next step ends them.
+            Err(Failure::Full) if !dead.is_empty() => {
+                return dead.iter().try_for_each(|it| self.delete_file(it.file)).and(Ok(true));
+            }
+            result => result?,
+        }
+        deleted.iter().for_each(|segment| self.index.forget_file(segment.file));
+        let progress = !dead.is_empty() || !deleted.is_empty() || !unknown.is_empty();
         let (with_holes, reusable): (Vec<_>, Vec<_>) =
             dead.into_iter().partition(|segment| segment.is_of_first_format());
         reusable.into_iter().for_each(|segment| self.segments.add_free(segment.next()));
@@ -144,6 +159,23 @@ impl Store {
         unknown.extend(with_holes.into_iter().map(|segment| segment.file));
         unknown.into_iter().try_for_each(|file| self.delete_file(file))?;
         Ok(progress)
+    }
+
+    /// Makes room for a retirement that the journal has refused, out of the segments that hold nothing
+    /// else. If the store is opened before it has ended them, it finds them missing and claims all anew.
+    pub(super) fn delete_segments_of(&self, run: &Run) -> Result<(), Failure> {
+        let _compactor = lock(&self.compactor);
+        for (file, (_, state)) in self.segments.survey() {
+            // It is asked again once it is closed, because a copy is in the index before its pin goes.
+            if !matches!(state, FileState::Free | FileState::Busy)
+                && self.index.holds_only(file, run)
+                && self.segments.close(file)
+                && self.index.holds_only(file, run)
+            {
+                self.delete_file(file)?;
+            }
+        }
+        Ok(())
     }
 
     /// Frees some of the copies that a retired run has in segments that it shares with others.

@@ -8,7 +8,7 @@ mod open;
 mod salvage;
 mod write_ahead;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -181,6 +181,15 @@ impl Store {
 
     pub(crate) fn perform(&self, errand: Errand) -> Outcome {
         match errand {
+            // No chunk is stored under such a name, so all that it has are retired, and wait for room.
+            Errand::Verify(chunk) | Errand::Read(chunk)
+                if self.index.has_outdated_retirement_of(&chunk.id) =>
+            {
+                Err(Failure::Missing)
+            }
+            Errand::Lookup(id) if self.index.has_outdated_retirement_of(&id) => {
+                Ok(Done::Found(None))
+            }
             Errand::Verify(chunk) => self.verify(&chunk),
             Errand::Read(chunk) => {
                 let (bytes, slot) = self.read(&chunk)?;
@@ -195,19 +204,12 @@ impl Store {
                 }
                 Ok(Done::Found(found))
             }
-            Errand::List { after, limit } => self.listed(self.index.list(after.as_ref(), limit)),
+            Errand::List { after, limit } => self.list(after, limit, |_| true),
             Errand::Walk { after, limit, begins } => {
                 if begins {
                     self.index.begin_walk();
                 }
-                let (job, rows) = (self.long_job(), Cell::new(0));
-                let is_old = |slot: &Slot| {
-                    if rows.replace(rows.get() + 1) >= MANY_ROWS {
-                        job.advance();
-                    }
-                    self.index.is_older_than_walk(slot)
-                };
-                self.listed(self.index.list_where(after.as_ref(), limit, is_old))
+                self.list(after, limit, |slot| self.index.is_older_than_walk(slot))
             }
             Errand::ReadArchive { offset } => {
                 let saved = *crate::lock(&self.standing);
@@ -263,7 +265,19 @@ impl Store {
         LongJob(&self.config.pulse)
     }
 
-    fn listed(&self, copies: io::Result<Vec<(Chunk, Slot)>>) -> Outcome {
+    fn list(
+        &self,
+        after: Option<Chunk>,
+        limit: usize,
+        is_wanted: impl Fn(&Slot) -> bool,
+    ) -> Outcome {
+        let (job, rows, is_retired) = (OnceCell::new(), Cell::new(0), self.index.outdated_ids());
+        let copies = self.index.list_where(after.as_ref(), limit, |chunk, slot| {
+            if rows.replace(rows.get() + 1) >= MANY_ROWS {
+                job.get_or_init(|| self.long_job()).advance();
+            }
+            !is_retired(&chunk.id) && is_wanted(slot)
+        });
         let copies = copies.map_err(|error| self.fail(error))?;
         let copy = |(chunk, slot): (_, Slot)| Copy { chunk, noted: slot.noted };
         Ok(Done::Listed(copies.into_iter().map(copy).collect()))
