@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::custody::Custody;
 use self::history::History;
 use self::opening::Opening;
+pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::is_pinned;
 use self::suspected::Suspected;
 use crate::account::Account;

@@ -27,7 +27,7 @@ pub use atlas::Atlas;
 pub use command::{Command, Notice};
 pub use entry::{Condition, Confirmed, Entry, MemoryRecords, Records, Standing};
 pub use feed::oldest_in_feed;
-pub use ledger::{Counters, Ledger, is_pinned};
+pub use ledger::{Counters, Ledger, VOTERS_TO_OPEN, is_pinned};
 pub use pending::MAX_PENDING_CHUNKS;
 pub use retirements::{SignatureHash, signature_hash};
 pub use store::{Checkpoint, RecordStore, TableEdit, scan_table};

@@ -109,6 +109,14 @@ impl Office {
                     Err(reason) => tracing::debug!(?change, %reason, "the seats cannot change yet"),
                 }
             }
+            Some(Move::PromoteAbsent(seat)) => {
+                if let Ok(index) = replica.promote_absent(seat, seating_entry(None)) {
+                    tracing::warn!(
+                        index,
+                        "only three servers can vote, so the log needs all three"
+                    );
+                }
+            }
             Some(Move::HandOver) => drop(replica.hand_over_except(now, &self.seating.damaged())),
             None => {}
         }

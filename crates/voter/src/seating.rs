@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_consensus::{PeerStatus, SeatChange};
-use chunkcast_placement::Ledger;
+use chunkcast_placement::{Ledger, VOTERS_TO_OPEN};
 use chunkcast_wire::timeouts::{
     BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
     SEAT_WIPED,
@@ -21,6 +21,9 @@ const FAULTS_SHOW_WITHIN: Duration = SEAT_DESERTED.saturating_add(SEAT_WIPED);
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
     Change(SeatChange, Option<Incarnation>),
+    /// A successor opens with four voters, of which three are a majority. If no fourth server can keep
+    /// a voter, one is given a vote that it cannot cast, and the majority is the same.
+    PromoteAbsent(SeatId),
     /// The leader's own seat has to go, or its table is no fit source for a snapshot.
     HandOver,
 }
@@ -129,10 +132,21 @@ impl Seating {
             return Some(Move::HandOver);
         }
 
+        let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
+        let free = healthy.clone().filter(|member| seat_of(member.location.server).is_none());
         if let Some(&(fitness, learner)) = seats.iter().find(|(_, seat)| seat.joining.is_some()) {
             if fitness < Fitness::ShortOfSpace {
                 *self.failures.entry(learner.server).or_default() += 1;
-                return Some(remove(learner));
+                let mut others = free.map(|member| member.location.server);
+                let is_the_last_hope = seats.len() == VOTERS_TO_OPEN
+                    && ledger.lacks_only_voters()
+                    && is_up(learner.server)
+                    && peers.iter().all(|peer| peer.caught_up || peer.seat == learner.id)
+                    && others.all(|it| !has_room(it) || self.failures.contains_key(&it));
+                return Some(match is_the_last_hope {
+                    true => Move::PromoteAbsent(learner.id),
+                    false => remove(learner),
+                });
             }
             let ready = peer(learner).is_some_and(|peer| peer.caught_up);
             return ready.then_some(Move::Change(SeatChange::Promote(learner.id), None));
@@ -159,8 +173,6 @@ impl Seating {
             }
             return Some(if worst.id == self.me { Move::HandOver } else { remove(worst) });
         }
-        let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
-        let free = healthy.clone().filter(|member| seat_of(member.location.server).is_none());
         let failures = |server| self.failures.get(&server).copied().unwrap_or(0);
         let add = |member: &Member| {
             let change =
@@ -195,16 +207,23 @@ impl Seating {
         let working = seats.iter().filter(|(fitness, _)| *fitness >= Fitness::ShortOfSpace);
         let only_space_is_short = working.count() == VOTERS;
         let is_better = |server| has_room(server) && failures(server) == 0;
-        if let Some(member) =
-            best.filter(|it| !only_space_is_short || is_better(it.location.server))
-        {
+        let mut seated = healthy.filter_map(|member| seat_of(member.location.server));
+        let could_start_anew = seated
+            .clone()
+            .any(|(fitness, seat)| *fitness == Fitness::Gone && has_room(seat.server));
+        let is_worth_trying = |server| match only_space_is_short {
+            true => is_better(server),
+            false => has_room(server) || failures(server) == 0 || !could_start_anew,
+        };
+        if let Some(member) = best.filter(|it| is_worth_trying(it.location.server)) {
             return Some(add(member));
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
         // A damaged seat still votes, so it does so only while all the others are there.
-        let mut seated = healthy.filter_map(|member| seat_of(member.location.server));
+        let needs_every_seat =
+            seats.len() == VOTERS_TO_OPEN && ledger.founding().is_some_and(|it| it.recoveries > 0);
         let may_go = |&&(fitness, seat): &&(Fitness, Seat)| match fitness {
-            Fitness::Gone => true,
+            Fitness::Gone => has_room(seat.server) || !(needs_every_seat || could_start_anew),
             Fitness::Damaged => {
                 let mut others = peers.iter().filter(|peer| peer.seat != seat.id);
                 !self.damaged.contains(&self.me) && others.all(|peer| peer.caught_up)

@@ -111,6 +111,23 @@ impl Replica {
 
     /// Proposes one change of the seats, with a command that is applied at the same index.
     pub fn change_seats(&mut self, change: SeatChange, command: Bytes) -> Result<u64, Refused> {
+        let is_ready = !matches!(change, SeatChange::Promote(seat) if !self.is_caught_up(seat));
+        self.propose_seats(change, command, is_ready)
+    }
+
+    /// Promotes a learner that has not caught up. That is as safe as a voter that is down, and makes
+    /// the majority larger, so all the other voters must have caught up.
+    pub fn promote_absent(&mut self, learner: SeatId, command: Bytes) -> Result<u64, Refused> {
+        let is_ready = self.seats.voters.keys().all(|&it| it == self.me || self.is_caught_up(it));
+        self.propose_seats(SeatChange::Promote(learner), command, is_ready)
+    }
+
+    fn propose_seats(
+        &mut self,
+        change: SeatChange,
+        command: Bytes,
+        is_ready: bool,
+    ) -> Result<u64, Refused> {
         if !self.is_leader() {
             return Err(Refused::NotLeader);
         }
@@ -119,7 +136,7 @@ impl Replica {
         }
         let seats = self.seats.after(change)?;
         match change {
-            SeatChange::Promote(seat) if !self.is_caught_up(seat) => Err(Refused::NotCaughtUp),
+            _ if !is_ready => Err(Refused::NotCaughtUp),
             SeatChange::Remove(seat) if seat == self.me => {
                 Err(Refused::Invalid("the leader cannot remove itself; hand over first"))
             }

@@ -26,7 +26,7 @@ use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records, oldest_in_feed};
 
 /// With so many voters, no one or two servers that are cut off are a majority.
-const VOTERS_TO_OPEN: usize = VOTERS - 1;
+pub const VOTERS_TO_OPEN: usize = VOTERS - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -153,6 +153,11 @@ impl Ledger {
             count_is_in_doubt: self.map().count_is_in_doubt,
             outlived: self.map().outlived.iter().copied().collect(),
         })
+    }
+
+    /// Whether this successor would open if it had enough voters.
+    pub fn lacks_only_voters(&self) -> bool {
+        self.recovery_status().is_some_and(|it| it.lacks_only_voters())
     }
 
     pub fn owes_report(&self, server: ServerId) -> bool {

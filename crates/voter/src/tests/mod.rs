@@ -4,6 +4,7 @@ mod authority;
 mod chaos;
 mod cluster;
 mod foundings;
+mod full_disks;
 mod guest;
 mod history;
 mod own_disks;

@@ -1,0 +1,109 @@
+//! A successor log among servers of which few have room for a voter.
+
+use super::cluster::{CLIENT, CLUSTER, location};
+use super::*;
+use crate::succeed;
+
+/// Every voter's folder is lost, and all servers have reported to the successor.
+fn recovering(servers: u16, with_room: u16) -> Cluster {
+    let mut cluster = Cluster::start_with(servers, 1, SECOND * 3600);
+    let map = cluster.voters[&0].core.ledger().map().clone();
+    let founding = map.founding.unwrap().successor(1).unwrap();
+    let seed = map.for_successor(founding, ServerId(0));
+    (0..servers).for_each(|server| drop(cluster.kill(server)));
+    cluster.forget_founding();
+    cluster.guest(CLIENT).map = seed.clone();
+    (0..servers).for_each(|server| cluster.add(server));
+    cluster.no_room.extend(with_room..servers);
+    succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed).unwrap();
+    cluster.open_voter(0);
+    cluster.run(SECOND);
+    let adopt = RecoveryStep::Adopt { heard: (0..servers).map(ServerId).collect() };
+    cluster.ask(0, Request::Recovery(RecoveryRequest::Step(adopt)));
+    cluster.until("all register", |c| (0..servers).all(|it| c.guests[&it].session.is_some()));
+    for server in 0..servers {
+        let session = cluster.guests[&server].session.unwrap();
+        let reported = Message::Reported { session, complete: true, strangers: Vec::new() };
+        cluster.guest(server).say_aside(location(0).voter_addr(), reported);
+    }
+    run_and_tell_spaces(&mut cluster, 40);
+    cluster
+}
+
+fn run_and_tell_spaces(cluster: &mut Cluster, seconds: u32) {
+    for _ in 0..seconds / 4 {
+        let leader = location(cluster.leader()).voter_addr();
+        for server in Vec::from_iter(cluster.disks.keys().copied()) {
+            let free_bytes = if cluster.no_room.contains(&server) { 0 } else { 1 << 40 };
+            let space = Space { capacity_bytes: 1 << 40, free_bytes, ..Space::default() };
+            cluster.guest(server).say_aside(leader, Message::Space(space));
+        }
+        cluster.run(4 * SECOND);
+    }
+}
+
+fn assert_open(cluster: &mut Cluster) {
+    let leader = cluster.leader();
+    assert!(cluster.voters[&leader].core.ledger().knows_every_chunk(), "the log is still shut");
+}
+
+#[test]
+fn a_successor_with_room_for_three_voters_opens_and_no_two_of_them_are_a_majority() {
+    for servers in [4, 5, 7] {
+        let mut cluster = recovering(servers, 3);
+        assert_open(&mut cluster);
+        cluster.write(0..1, &[0, 1, 2]);
+        for away in 0..3 {
+            run_and_tell_spaces(&mut cluster, 16);
+            cluster.cut = [away].into();
+            cluster.run(3 * SECOND);
+            let reply = cluster.ask((away + 1) % 3, Request::Locate(chunk(1).id));
+            assert!(matches!(reply, Reply::Refused(_)), "{servers} servers: {reply:?}");
+            cluster.cut.clear();
+        }
+        cluster.write(1..2, &[0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_successor_with_room_for_three_voters_survives_two_old_disks() {
+    let mut cluster = recovering(5, 3);
+    let backups = [0, 1].map(|voter| cluster.disks[&voter].snapshot());
+    cluster.write(0..3, &[0, 1, 2]);
+    cluster.paused.insert(2);
+    for (voter, backup) in (0..).zip(backups) {
+        cluster.stop_voter(voter);
+        cluster.disks[&voter].restore(&backup);
+        cluster.open_voter(voter);
+    }
+    let tell_empty_and_run = |cluster: &mut Cluster| {
+        for (server, voter) in [(3, 0), (3, 1), (4, 0), (4, 1)] {
+            cluster.guest(server).say_aside(location(voter).voter_addr(), Message::SeatIsEmpty);
+        }
+        cluster.run(5 * SECOND);
+    };
+    tell_empty_and_run(&mut cluster);
+    assert!(matches!(cluster.ask(0, Request::Locate(chunk(0).id)), Reply::Refused(_)));
+    cluster.paused.clear();
+    tell_empty_and_run(&mut cluster);
+    assert_eq!(cluster.list(0).len(), 3);
+}
+
+#[test]
+fn whichever_full_server_gets_room_becomes_the_fourth_voter() {
+    for server in [3, 4] {
+        let mut cluster = recovering(5, 3);
+        assert_open(&mut cluster);
+        cluster.no_room.remove(&server);
+        run_and_tell_spaces(&mut cluster, 40);
+        cluster.cut = [0].into();
+        cluster.write(0..1, &[1, 2, server]);
+    }
+}
+
+// Known issue: a commit on two disks would not survive two old ones, so no safe fix is possible.
+#[test]
+#[should_panic(expected = "the log is still shut")]
+fn a_successor_with_room_for_two_voters_opens() {
+    assert_open(&mut recovering(5, 2));
+}
