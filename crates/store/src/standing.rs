@@ -11,12 +11,14 @@ use chunkcast_disk::{Access, Disk};
 use chunkcast_wire::{ArchivePage, ArchivedRetirement, Digest, Founding, Retirement, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::label;
+use crate::{Identity, label};
 
 const STANDING_FILE: &str = "standing";
 const ARCHIVE_FILE: &str = "retirements";
-const VERSION: u8 = 2;
-/// It lacks the length of the journal, which comes last.
+const VERSION: u8 = 3;
+/// It lacks the identity, which comes last.
+const SECOND_VERSION: u8 = 2;
+/// It lacks the length of the journal too.
 const FIRST_VERSION: u8 = 1;
 /// The longest record fits in this.
 const PAGE_BYTES: u64 = 128 << 10;
@@ -44,6 +46,8 @@ pub(crate) struct SavedStanding {
     last_certificate: Option<Digest>,
     /// The retirements below `standing.swept` are carried out by so many pages of the journal.
     pub journal_pages: u64,
+    /// One for which the journal had no page, since this file needs no room. It overrules the journal's.
+    pub identity: Option<Identity>,
 }
 
 impl SavedStanding {
@@ -51,8 +55,11 @@ impl SavedStanding {
         let Some(file) = label::read(disk, STANDING_FILE)? else { return Ok(Default::default()) };
         let saved = match label::unseal(&file) {
             Some([VERSION, content @ ..]) => codec::decode(content).ok(),
+            Some([SECOND_VERSION, content @ ..]) => {
+                codec::decode(&[content, &codec::encode(&None::<Identity>)].concat()).ok()
+            }
             Some([FIRST_VERSION, content @ ..]) => {
-                codec::decode(&[content, &codec::encode(&0_u64)].concat()).ok()
+                codec::decode(&[content, &codec::encode(&(0_u64, None::<Identity>))].concat()).ok()
             }
             _ => None,
         };
@@ -101,9 +108,19 @@ impl SavedStanding {
 
     /// If it fails, nothing has changed.
     pub fn clear_archive(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let mut next = SavedStanding::default();
+        let mut next = SavedStanding { identity: self.identity, ..SavedStanding::default() };
         next.save(disk, self.standing, 0, &[])?;
         *self = next;
+        Ok(())
+    }
+
+    /// If it fails, nothing has changed.
+    pub fn set_identity(&mut self, disk: &dyn Disk, identity: Option<Identity>) -> io::Result<()> {
+        if identity != self.identity {
+            let mut next = SavedStanding { identity, ..*self };
+            next.save(disk, self.standing, 0, &[])?;
+            *self = next;
+        }
         Ok(())
     }
 
@@ -181,6 +198,15 @@ mod tests {
         let mut at_once = SavedStanding::default();
         at_once.save(&*SimDisk::new(2).shared(), standing(0), 0, &retirements(0..5)).unwrap();
         assert_eq!(at_once.archive_checksum, saved.archive_checksum);
+    }
+
+    #[test]
+    fn a_file_of_the_second_version_is_read() {
+        let (disk, standing) = (SimDisk::new(0), Standing { swept: 5, ..Standing::default() });
+        let content = (SECOND_VERSION, standing, 3_u64, 900_u64, 7_u32, None::<Digest>, 8_u64);
+        label::replace(&disk, STANDING_FILE, &codec::encode(&content)).unwrap();
+        let saved = SavedStanding::load(&disk).unwrap();
+        assert_eq!((saved.standing, saved.journal_pages, saved.identity), (standing, 8, None));
     }
 
     #[test]

@@ -24,8 +24,8 @@ pub(crate) use self::rows::{Head, Slot};
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
 use crate::journal::{Entry, Tail};
-use crate::lock;
 use crate::record::{Extent, SegmentId};
+use crate::{Identity, lock};
 
 pub(crate) const TABLE: &str = "index";
 
@@ -142,6 +142,11 @@ impl Index {
 
     pub fn head(&self) -> Head {
         lock(&self.state).head
+    }
+
+    /// For an identity that is durable outside the journal.
+    pub fn set_identity(&self, identity: Identity) {
+        lock(&self.state).head.identity = identity;
     }
 
     pub fn position(&self) -> Option<LogPosition> {

@@ -94,6 +94,10 @@ impl Store {
         let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
         let checkpointed = index.occupancies();
         index.replay(&tail)?;
+        let standing = SavedStanding::load(&*disk)?;
+        if let Some(identity) = standing.identity {
+            index.set_identity(identity);
+        }
         index.outdate_retirements();
         let unused_file = index.head().unused_file;
         let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused_file)?;
@@ -103,7 +107,7 @@ impl Store {
             index.forget_file(file);
         }
         let store = Store {
-            standing: Mutex::new(SavedStanding::load(&*disk)?),
+            standing: Mutex::new(standing),
             disk,
             config,
             meter,
