@@ -50,6 +50,8 @@ pub struct Replica {
     epochs: u64,
     standing: Standing,
     rests_on_trust: bool,
+    /// Whether its last vote before this start was for itself.
+    may_have_led: bool,
     note_is_withheld: bool,
     election: Election,
     leading: Option<Leading>,
@@ -144,6 +146,7 @@ impl Replica {
             contacts: BTreeMap::new(),
             epochs: 0,
             standing,
+            may_have_led: on_disk.vote == me.0,
             note_is_withheld: false,
             rests_on_trust: config.trust_disk && !is_intact,
             election: Election::default(),

@@ -176,6 +176,59 @@ fn a_resumed_leader_or_follower_forgets_no_chunk_and_catches_up() {
     }
 }
 
+/// The leader is resumed, and logs a command in the place of a commit that it has forgotten. It reaches
+/// only a follower that was cut off all along. Then `next` runs, with the leader and one that knows.
+fn forge_an_entry(seed: u64, next: fn(&mut Cluster, u16, u16)) {
+    let ((mut cluster, [old, a, b, c, away]), (mut twin, _)) = (settled(seed), settled(seed));
+    cluster.cut = [away].into();
+    (0..5).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+    cluster.run(SECOND / 2);
+    cluster.drop_what_is_cut_off();
+    (cluster.cut, cluster.paused) = (Default::default(), [a, b, c].into());
+    cluster.resume_voter(old, &mut twin, true);
+    let command = Message::Unexplained { copies: 1 };
+    cluster.guest(6).say_aside(cluster::location(old).voter_addr(), command);
+    cluster.run(SECOND);
+    next(&mut cluster, old, c);
+    cluster.paused.clear();
+    cluster.run(SECOND * 15);
+    let ledgers = Vec::from_iter(cluster.voters.values().map(|it| it.core.ledger()));
+    assert!(ledgers.iter().all(|it| *it == ledgers[0]), "seed {seed}: the voters have diverged");
+    assert_all_list(&mut cluster, 5);
+}
+
+#[test]
+fn what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger() {
+    (0..4).for_each(|seed| forge_an_entry(seed, |_, _, _| {}));
+    let tell_it_before_any_election = |cluster: &mut Cluster, _, knowing| {
+        cluster.paused.remove(&knowing);
+        cluster.run(SECOND * 3);
+    };
+    (0..4).for_each(|seed| forge_an_entry(seed, tell_it_before_any_election));
+}
+
+#[test]
+fn what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger() {
+    let cut_power = |cluster: &mut Cluster, old, _| {
+        cluster.stop_voter(old);
+        cluster.paused.clear();
+        cluster.run(SECOND * 3);
+        cluster.open_voter(old);
+    };
+    (0..4).for_each(|seed| forge_an_entry(seed, cut_power));
+}
+
+// Known issue: logs are compared by terms and indexes, and no later term shows which one counts.
+#[test]
+#[should_panic(expected = "the voters have diverged")]
+fn what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger() {
+    let cut_all_power = |cluster: &mut Cluster, _, _| {
+        (0..5).for_each(|voter| cluster.stop_voter(voter));
+        (0..5).for_each(|voter| cluster.open_voter(voter));
+    };
+    (0..4).for_each(|seed| forge_an_entry(seed, cut_all_power));
+}
+
 /// The rig fails if a voter stops.
 #[test]
 fn pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots() {
