@@ -216,13 +216,14 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`ls --missing --pattern` passed a run that lacked a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
-- [Partly open: one completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
-- [Open: `recover` waits while fewer than four servers have room for a voter](bug-full-disks-leave-too-few-voters.md)
+- [One completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
+- [Partly open: `recover` waited while fewer than four servers had room for a voter](bug-full-disks-leave-too-few-voters.md)
 - [A report from a full disk could forget a committed copy, or undo a retirement](bug-report-from-a-full-disk-forgets-too-much.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
 - [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)
 - [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
+- [Partly open: a resumed leader gave new entries the names of forgotten commits](bug-resumed-leader-forges-entries.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
 - [A server whose address changed went on running, out of reach](bug-server-gets-new-address.md)
