@@ -14,6 +14,7 @@ It was offered a seat in turn with the others, and could not make its folder.
 
 Both guarantees come from a majority of three, and not from the fourth voter. So once every report is in, a learner that has failed to take its seat is promoted all the same, unless another server with room is still untried.
 The log opens as one of four voters with one down. Every commit is on all three others.
+`recover` then still waited for a fifth voter. Once the log is open, it now waits for no full server.
 
 A server that gets room becomes a fifth voter. If that is the server with the idle vote, it is given a new seat, as one that has lost its folder is.
 

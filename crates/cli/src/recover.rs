@@ -334,6 +334,10 @@ fn progress(status: &ClusterStatus) -> Result<(), String> {
     let up = status.servers.iter().filter(|it| it.up);
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
     let reporting = up.clone().filter(|it| reporting.contains(&it.member.location.server)).count();
+    // An open log has enough voters, and a full server may never become another.
+    let is_open =
+        status.custody.recovery.as_ref().is_none_or(|it| it.stage == RecoveryStage::Complete);
+    let up = up.filter(|it| !is_open || !it.space.is_some_and(|space| space.is_full()));
     let up = up.filter(|it| it.member.could_vote()).count();
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
     match &status.custody.recovery {
