@@ -11,6 +11,6 @@ That is done only if there are such servers, and if sending the chunk to them is
 
 **Cost.** One more copy on the writer's link for each stand-in from outside.
 
-**Left.** If all the members that set the pace crawl, as in a half of three such servers, none is replaced. That seed's workload still fails on 2 of seeds 1 to 48, against 12 of seeds 1 to 24 before. Those two were not traced.
+**Left.** If all the members that set the pace crawl, as in a half of three such servers, none is replaced. And a stand-in may crawl too, since a port that is left alone soon reports its full rate again. That seed's workload still fails on 2 of seeds 1 to 48, against 12 of seeds 1 to 24 before. Those are these two cases.
 
 **Test.** `a_keeper_that_holds_its_group_to_a_crawl_is_replaced` in crates/sim/tests/slow_writers.rs: the longest wait falls from 11 to 19 s to under 1.5.

@@ -14,4 +14,8 @@ a writer has nothing settled for 4 to 12 s. No chunk is lost and no answer is wr
 The last is near what the links carry, but not beyond it. A port delivers 11.9 MB/s, and two of the nine are dead for the first 2.6 s. So 6 × 88 MB need at least 5.5 s, before any repair or healing.
 The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 8.2. Writers share each port equally, so all the large chunks end together, at the very end.
 
+**Tried.** For 12003929, a busy server admitted one transfer of a writer that it had refused a second before, if others had got in since. That seed then passed, but its workload failed on 7 of seeds 1 to 32, against 2 without. It was dropped.
+
+With the two fixes, seed 13001420 fails, and it passed before. Its workload fails about as often with them as without (6 and 7 of 16 seeds), and shows the same low estimates.
+
 **Test.** `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
