@@ -183,6 +183,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A server's key could take a holder's place with no copy](bug-claim-displaces-a-holder.md)
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](bug-crawling-links-pass-for-deafness.md)
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](bug-diverged-voters-pass-for-a-majority.md)
+- [A deposed leader took a sound follower for one of another history](bug-sound-follower-taken-for-diverged.md)
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [`drain --wait` called a server drained whose last copies the log did not know](bug-drained-before-its-report.md)
 - [One server's key could give a reader false bytes (open after an upgrade or new keys, until readers are told that every copy has a receipt)](bug-false-record-for-a-reader.md)

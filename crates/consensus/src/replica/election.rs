@@ -207,14 +207,26 @@ impl Replica {
         (ask.commit, ask.commit_term) = (commit.index, commit.term);
         let leased = self.leading.is_some() || self.now() < self.election.lease_until;
         self.raft.election_elapsed = if leased { 0 } else { self.raft.election_timeout() };
-        let before = (self.raft.term, self.raft.vote);
+        let (before, committed) = ((self.raft.term, self.raft.vote), self.commit_index());
         self.step(ask, Echo::default());
+        if kind == VoteKind::Pre && self.commit_index() > committed {
+            self.on_commit_learnt(from.term.saturating_sub(1));
+        }
         if self.raft.vote == from.seat.0 && before != (self.raft.term, self.raft.vote) {
             self.on_vote_cast();
         } else if kind == VoteKind::Pre && from.term > self.raft.term && last >= self.log().last() {
             // Let it finish. Not for a whole timeout: it may be one that can send but not hear.
             self.give_way(self.timing.retry);
             self.withdraw_for(from.seat, last);
+        }
+    }
+
+    /// A voter that does not lead has told of a commit, which was made in its term or earlier. The leader
+    /// of an earlier term may lack that entry, and would take this voter for one of another history.
+    pub(super) fn on_commit_learnt(&mut self, tellers_term: u64) {
+        if tellers_term > self.raft.term {
+            self.raft.become_follower(tellers_term, raft::INVALID_ID);
+            self.settle();
         }
     }
 
@@ -298,8 +310,9 @@ mod tests {
     use chunkcast_wire::ClusterId;
 
     use super::*;
-    use crate::message::PeerMessage;
-    use crate::{Config, Output, found};
+    use crate::log::Entry;
+    use crate::message::{PeerMessage, Report};
+    use crate::{Config, LogWriter, Output, found};
 
     #[test]
     fn requests_for_votes_that_queued_up_during_a_pause_do_not_lengthen_the_next_wait() {
@@ -344,5 +357,79 @@ mod tests {
         is_confirmed_after(1, Body::AskVote { kind: VoteKind::Real, last: own, commit: own });
         assert!(!is_confirmed_after(2, Body::Confirm { round: 1, last: LogId::default() }));
         assert!(is_confirmed_after(2, Body::Confirm { round: 1, last: own }));
+    }
+
+    /// Figure 8 of the Raft paper. Seat 3 led term 2 and gave seat 2 two entries. Seat 1 led term 3
+    /// without them. Then seat 3 led term 4 and committed them, of which seat 4 tells seat 2.
+    fn deposed_leader_hears_of_a_later_commit(news: impl Fn(&Replica, LogId) -> (u64, Body)) {
+        let [mut deposed, mut follower] = [1, 2].map(|me| {
+            let (disk, cluster) = (SimDisk::new(1).shared(), ClusterId(1));
+            let seats = [1, 2, 3, 4, 5].map(|n| (SeatId(n), ServerId(n as u16)));
+            found(&*disk, cluster, SeatId(me), &seats).unwrap();
+            let config = Config { trust_disk: true, ..Config::new(cluster, me) };
+            Replica::open(disk, config, None, Time::ZERO).unwrap()
+        });
+        let exchange = |(replica, writer): &mut (Replica, LogWriter), now, told: &[PeerMessage]| {
+            for message in told {
+                replica.on_message(now, ServerId(message.from.0 as u16), message.clone());
+            }
+            replica.poll(now);
+            let mut sent = Vec::new();
+            while let Some(output) = replica.next_output() {
+                match output {
+                    Output::Work(work) => replica.on_worked(now, writer.run(work)),
+                    Output::Send { message, .. } => sent.push(message),
+                    _ => {}
+                }
+            }
+            sent
+        };
+        let from = |seat, term, body| PeerMessage {
+            from: SeatId(seat),
+            to: SeatId(2),
+            boot: 1,
+            term,
+            body,
+        };
+
+        let after = follower.0.log().last();
+        let entry = Entry::from_raft(&raft::eraftpb::Entry { term: 2, ..Default::default() });
+        let append = Body::Append { epoch: 0, after, entries: vec![entry; 2], commit: after.index };
+        exchange(&mut follower, Time::ZERO, &[from(3, 2, append)]);
+
+        deposed.0.raft.become_follower(2, raft::INVALID_ID);
+        deposed.0.raft.become_candidate();
+        deposed.0.raft.become_leader();
+        deposed.0.settle();
+        let beat = Body::Heartbeat { round: 0, commit: 0, to_boot: None, in_touch_ns: None };
+        let beat = [PeerMessage { boot: deposed.0.boot, ..from(1, 3, beat) }];
+        exchange(&mut follower, Time::ZERO, &beat);
+
+        let commit = LogId { term: 2, index: after.index + 1 };
+        let (later, (term, body)) = (follower.0.election.lease_until, news(&follower.0, commit));
+        exchange(&mut follower, later, &[from(4, term, body)]);
+        assert_eq!(follower.0.commit_index(), commit.index);
+
+        let answers = exchange(&mut follower, later, &beat);
+        assert!(deposed.0.is_leader());
+        exchange(&mut deposed, Time::ZERO, &answers);
+        assert!(!deposed.0.has_diverged(SeatId(2)), "a sound follower is heard no more");
+        assert_eq!(deposed.0.term(), 4);
+    }
+
+    #[test]
+    fn a_commit_that_is_learnt_from_a_pre_vote_does_not_pass_for_another_history() {
+        deposed_leader_hears_of_a_later_commit(|_, commit| {
+            (5, Body::AskVote { kind: VoteKind::Pre, last: commit, commit })
+        });
+    }
+
+    #[test]
+    fn a_commit_that_is_learnt_from_a_report_does_not_pass_for_another_history() {
+        deposed_leader_hears_of_a_later_commit(|follower, commit| {
+            let mut report = Report { term: 4, last: commit, commit, ..follower.report() };
+            report.seats.version += 1;
+            (4, Body::Report { nonce: 0, report: Box::new(report) })
+        });
     }
 }

@@ -88,7 +88,7 @@ impl Replica {
         }
     }
 
-    fn report(&self) -> Report {
+    pub(super) fn report(&self) -> Report {
         Report {
             term: self.raft.term,
             last: self.log().last(),
@@ -118,6 +118,7 @@ impl Replica {
         let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
         if has_news && !self.is_leader() && self.log().holds(report.commit) {
             self.raft.raft_log.commit_to(report.commit.index);
+            self.on_commit_learnt(report.term);
             self.settle();
         }
         // A majority without this voter has that commit, and so all of this log that counts.
