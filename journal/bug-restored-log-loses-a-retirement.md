@@ -12,7 +12,8 @@ none archived the new one, although those that had just restarted carried it out
 
 ## Fix
 
-A log in doubt refuses `retire` as `unavailable`, as a shut successor does.
+A log in doubt refuses `retire` as `unavailable`, as a shut successor does. The leader checks again before it proposes one, since the voter that accepted it may have been paused since before the restore.
+The ledger itself does not check, or an upgrade would replay an older log without a retirement that it had acknowledged.
 
 ## Cost
 
@@ -20,4 +21,4 @@ After a power cut, `retire` waits for the roll call as writes do.
 
 ## Test
 
-`a_restored_log_takes_no_retirement` in the voter's `tests/history.rs`, seen to fail without the fix.
+`a_restored_log_takes_no_retirement` and `a_restored_log_takes_no_retirement_that_a_voter_accepted_before` in the voter's `tests/history.rs`, each seen to fail without its check.

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use chunkcast_disk::sim::Snapshot;
 
 use super::*;
+use crate::council::Council;
+use crate::tests::cluster::location;
 
 const UNAVAILABLE: Reply = Reply::Refused(Refusal::Unavailable);
 /// No server is fenced in these tests, unless one says so.
@@ -114,6 +116,24 @@ fn a_restored_log_takes_no_retirement() {
         cluster.run(SECOND * 3);
         assert_eq!(cluster.status().custody.history.went_back, went_back);
         assert_eq!(cluster.ask(0, Request::Retire(retirement.clone())), UNAVAILABLE);
+        assert_eq!(cluster.status().custody.retirements, 0);
+        cluster.paused.clear();
+    }
+}
+
+/// The voter that took it from the admin was paused, and passes it on only after the restore.
+#[test]
+fn a_restored_log_takes_no_retirement_that_a_voter_accepted_before() {
+    let mut cluster = Cluster::start_with(9, 18, HOUR);
+    cluster.write(1..2, &[6, 7, 8]);
+    let mut cluster = lose_a_commit(cluster);
+    let retirement = SimulatedAdmin.retire(ClusterId(1), Retirable::from_name("run/").unwrap());
+    for went_back in [false, true] {
+        cluster.run(SECOND * 3);
+        assert_eq!(cluster.status().custody.history.went_back, went_back);
+        let (leader, order) = (cluster.leader(), Council::Retire(retirement.clone()));
+        cluster.guest((leader + 1) % 5).say_aside(location(leader).voter_addr(), order.message());
+        cluster.run(SECOND);
         assert_eq!(cluster.status().custody.retirements, 0);
         cluster.paused.clear();
     }
