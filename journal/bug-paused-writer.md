@@ -17,12 +17,15 @@ The kernel does not tell for another user's file, or over NFS. To refuse those w
 At first those were counted from the file's own time. A file server sets that, so if its clock was behind, the wait was shorter by as much, or there was none.
 They are now counted on the uploader's monotonic clock, from its first look at the file. The last look goes past the cache of a file server's client.
 
+A lease that is granted counts only on ext4, XFS, Btrfs, F2FS, ZFS, tmpfs and overlayfs. At first it counted anywhere, but FUSE grants one without asking the machines that share the file, as cluster file systems may.
+A user's own file there got no wait at all, and half of it was stored.
+
 So old files wait too, and must share the wait. `put` of a folder takes its listing as the first look at every file. Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
 ## Cost
 
 A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. If writers cannot be seen, each `put` takes at least 2 s, however old its files are, so a loop of them is slow: put the folder.
-Python pays that once for each folder, and again for files that are new or that it had no time to look at. NFS and SMB were not tried.
+Python pays that once for each folder, and again for files that are new or that it had no time to look at. That goes for every file system that is not named above. NFS, SMB and Lustre were not tried.
 
 ## Still open
 
@@ -30,6 +33,6 @@ A pause of more than 2 s looks like the end, as any pause does if the writer clo
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind` and `lease-misses-another-machines-writer`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
 `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -13,6 +13,10 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 const F_SETSIG: libc::c_int = 10;
 /// NFS and both kinds of SMB refuse a lease with the same error when their server has granted none.
 const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+/// ext4, XFS, Btrfs, F2FS, ZFS, tmpfs and overlayfs. Others, such as Lustre and FUSE, may grant a lease
+/// while another machine writes the file.
+const LOCAL_FILE_SYSTEMS: [u32; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
 
 /// Whether some program keeps this plain file open for writing. If that cannot be told, it waits
 /// until `first_look` is long enough ago and says no. Either way, look afterwards for changes since
@@ -61,21 +65,22 @@ fn has_writer(file: RawFd) -> Option<bool> {
         |command, value: libc::c_int| checked(unsafe { libc::fcntl(file, command, value) });
     // A writer that comes during the lease raises a signal. The usual one would end this process.
     control(F_SETSIG, libc::SIGURG).ok()?;
+    let system = file_system(file)?;
     match control(libc::F_SETLEASE, libc::F_RDLCK) {
         Ok(_) => {
             let _ = control(libc::F_SETLEASE, libc::F_UNLCK);
-            Some(false)
+            LOCAL_FILE_SYSTEMS.contains(&system).then_some(false)
         }
-        Err(error) => (error.kind() == io::ErrorKind::WouldBlock && is_local(file)).then_some(true),
+        Err(_) if REMOTE_FILE_SYSTEMS.contains(&system) => None,
+        Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
     }
 }
 
-fn is_local(file: RawFd) -> bool {
+fn file_system(file: RawFd) -> Option<u32> {
     // SAFETY: all zeros are a valid `statfs`, and the call gets a pointer to a live one.
     unsafe {
         let mut system: libc::statfs = mem::zeroed();
-        libc::fstatfs(file, &mut system) == 0
-            && !REMOTE_FILE_SYSTEMS.contains(&(system.f_type as u32))
+        (libc::fstatfs(file, &mut system) == 0).then_some(system.f_type as u32)
     }
 }
 
