@@ -311,7 +311,7 @@ fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
     let member = status.servers.iter().find(|it| it.member.location.server == server);
     if status.leader.is_none() {
         Some("there is no leader".into())
-    } else if !member.is_some_and(|it| it.member.draining) {
+    } else if !member.is_some_and(|it| it.member.draining) || status.custody.history.went_back {
         None
     } else if status.custody.recovery.as_ref().is_some_and(|it| it.reporting.contains(&server)) {
         Some("it is reporting its copies to the recovered log".into())

@@ -22,6 +22,7 @@ pub fn may_hold_unknown_chunks(status: &CustodyStatus, server: ServerId) -> bool
     unfinished_recovery(status).is_some()
         || status.recovery.as_ref().is_some_and(owes_report)
         || status.history.went_back
+        || status.unexplained.iter().any(|(owner, _)| *owner == server)
         || [&status.history.ahead, &status.history.awaited, &status.foreign, &status.unheard]
             .iter()
             .any(|servers| servers.contains(&server))
