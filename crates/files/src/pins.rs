@@ -11,6 +11,7 @@ use chunkcast_wire::{PIN_SUFFIX, Retirable};
 use tokio::task::JoinSet;
 
 use crate::Files;
+use crate::format::Naming;
 
 const MAX_CALLS_IN_FLIGHT: usize = 32;
 
@@ -21,8 +22,8 @@ pub enum Pin {
     Needed(ChunkId),
     /// This file is not stored, but its upload may only have paused.
     Awaited(ChunkId),
-    /// Its file is retired, or is stored without the part. Neither can change, so the pin, which has
-    /// this ID, may be retired.
+    /// Its file is retired, is stored without the part, or could never have it. None of that can
+    /// change, so the pin, which has this ID, may be retired.
     Spent(ChunkId),
 }
 
@@ -53,6 +54,10 @@ impl Files {
         let Some(file) = file else { return Ok(Some(Pin::Spent(pin))) };
         match self.client.locate(part.clone()).await {
             Err(Error::Retired) => return Ok(None),
+            // A part's name is made from its file's, so no upload wrote a pin that names another.
+            Ok(it) if Naming::Own.id(&file, it.record.chunk.digest).as_ref() != Ok(&part) => {
+                return Ok(Some(Pin::Spent(pin)));
+            }
             Ok(_) | Err(Error::NotFound) => {}
             Err(error) => return Err(error),
         }

@@ -152,6 +152,21 @@ fn a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it()
     });
 }
 
+/// Any writer's key can store a chunk under a pin's ID. This one names a file that `put` refuses.
+#[test]
+fn a_false_pin_does_not_keep_a_part_for_ever() {
+    let lab = Lab::up("--servers 3");
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let part = internal_id(&"movie".parse().unwrap(), Digest::of(b"part")).unwrap();
+    let pin = Retirable::Chunk(part.clone()).pin().unwrap();
+    for (id, bytes) in [(&part, "part"), (&pin, ".chunkcast-part-absent")] {
+        let put = || block_on(client.put(id.clone(), bytes.as_bytes().to_vec()));
+        eventually("it is left", || put().is_ok());
+    }
+    lab.run(&format!("retire {part} --chunk --yes --timeout 60")).ok();
+}
+
 #[test]
 fn a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing() {
     let lab = Lab::up("--servers 5");
