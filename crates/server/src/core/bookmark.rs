@@ -50,9 +50,12 @@ impl Bookmark {
     }
 
     /// A writer hears of a note only when it is durable, and with it the position of its verdict.
-    pub fn add_to_note(&self, job: Job) -> Job {
+    ///
+    /// Call as the job goes to its disk. One that was postponed must not undo those that passed it.
+    pub fn add_position(&self, job: Job) -> Job {
         match (job, self.position) {
             (Job::Note(record), Some(position)) => Job::NoteAt(record, position),
+            (Job::SavePosition(_), Some(position)) => Job::SavePosition(position),
             (job, _) => job,
         }
     }

@@ -226,7 +226,7 @@ impl Shelves {
             }
             self.duplicates.extend(later.iter().map(|it| &it.chunk).filter(is_twice).cloned());
         }
-        if let (Job::Note(record) | Job::NoteAt(record, _), Ok(_)) = (&errand.job, &outcome)
+        if let (Job::Note(record), Ok(_)) = (&errand.job, &outcome)
             && let Some(chunk) = self.duplicates.take(&record.chunk)
         {
             errand.job = Job::Free(chunk);
