@@ -256,6 +256,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
 - [A voter whose own disk was mounted late never started](bug-late-mount-of-the-voters-disk.md)
+- [A refused folder that was full or read-only kept its server's other disks out](bug-bare-folder-stops-the-other-disks.md)
+- [A postponed note moved a disk's saved position of the log back](bug-postponed-note-moves-the-position-back.md)
 - [One server's hung disk kept the other voters of its machine from starting](bug-hung-disk-stops-its-neighbours.md)
 - [A disk that failed and then hung held up its server's reads for ever](bug-failed-disk-that-then-hangs.md)
 - [A full disk that had once crashed in a write could not register with a successor log](bug-full-disk-after-a-crash-holds-up-recover.md)

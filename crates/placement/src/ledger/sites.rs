@@ -11,10 +11,13 @@ impl Ledger {
         request: Registration,
         sites: &[Option<Site>],
     ) -> Admission {
-        let (server, sites) = (request.location.server, &sites[..sites.len().min(MAX_DISKS)]);
+        let server = request.location.server;
+        // A disk that has failed takes no chunks, wherever it lies.
+        let working = sites.iter().zip(&request.disks).map(|(site, state)| state.and(*site));
+        let sites = Vec::from_iter(working.take(MAX_DISKS));
         let known = self.sites.get(&server).cloned().unwrap_or_default();
         let newest = self.session(server).0;
-        for ((disk, site), state) in (0..).zip(sites).zip(&request.disks) {
+        for ((disk, site), state) in (0..).zip(&sites).zip(&request.disks) {
             // A store that was moved has the newest session. One beneath a mount point has not.
             let was_in_use = state.is_some_and(|it| newest > 0 && it.mark.session >= newest);
             if let Some(site) = site.filter(|it| !it.is_vouched_for && !was_in_use)

@@ -191,6 +191,22 @@ fn a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_v
 }
 
 #[test]
+fn the_site_of_a_disk_that_has_failed_is_neither_refused_nor_remembered() {
+    let mut log = Log::new();
+    let mut admits = |mount_depth, works: bool| {
+        let (location, replaces) = (location(0), log.ledger.session(ServerId(0)).0);
+        let disks = vec![Some(DiskState::default()), works.then(DiskState::default)];
+        let site = Site { folder: 1, mount_depth, ..Site::default() };
+        let request = Registration { location, nonce: 1, replaces, disks };
+        log.apply(Command::RegisterAt(request, vec![Some(Site::default()), Some(site)]));
+        log.ledger.session(ServerId(0)).0 > replaces
+    };
+    assert!(admits(2, true));
+    assert!(admits(1, false), "a failed disk keeps the sound one out");
+    assert!(!admits(1, true));
+}
+
+#[test]
 fn a_late_fence_spares_a_server_that_has_returned() {
     let mut log = Log::with_chunk();
     log.register(0, 1, Mark { session: 1, writes: 10 });

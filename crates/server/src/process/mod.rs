@@ -13,6 +13,7 @@ mod note;
 mod opening;
 mod seat;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -27,7 +28,9 @@ use chunkcast_net::{
     ClusterFile, ClusterFileError, Credential, Driver, Endpoint, EndpointConfig, Handle, NetError,
     STREAMS_MAX, keys,
 };
-use chunkcast_store::{OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers};
+use chunkcast_store::{
+    Failure, Job, OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers,
+};
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
 
@@ -450,7 +453,12 @@ fn serve(
     spawn_watched("server", move || {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let tell = |event| drop(events.send(event));
+        let (handle, mut refused) = (driver.handle(), BTreeSet::new());
         let result = driver.run(core, |effect| match effect {
+            ServerEffect::Job { tag, disk, job: Job::Measure } if refused.contains(&disk) => {
+                let why = "the log remembers a mount that is missing".into();
+                handle.send(JobDone { tag, result: Err(Failure::Failed(why)) });
+            }
             ServerEffect::Job { tag, disk, job } => {
                 let workers = workers[usize::from(disk)].as_ref();
                 workers.expect("the core knows which disks opened").submit(tag, job);
@@ -466,8 +474,14 @@ fn serve(
             ServerEffect::NotMounted { disk, earlier } => {
                 let Some(folder) = folders.get(usize::from(disk)).cloned() else { return };
                 let noted = mounts::note_refusal(&folder.join(CHUNKS_FOLDER), &earlier);
-                let error = noted.err().unwrap_or(ServerError::NotMounted(folder));
-                drop(phases.send(Phase::Ending(Err(error))));
+                refused.insert(disk);
+                match noted {
+                    // The next start would be refused too, and the other disks would never serve.
+                    Err(error) if refused.len() < workers.iter().flatten().count() => {
+                        tracing::error!("{error}");
+                    }
+                    _ => drop(phases.send(Phase::Ending(Err(ServerError::NotMounted(folder))))),
+                }
             }
         });
         drop(phases.send(Phase::Ending(result.map(drop).map_err(ServerError::Net))));
