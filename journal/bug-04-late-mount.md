@@ -17,7 +17,7 @@ Writing on into the hidden folder would confirm chunks that the next start canno
 failed, and a voter there stops, until a restart. What was written before the mount stays beneath it, and is rebuilt from other servers if they have it.
 
 Chunks that were written beneath a mount point were hidden by the next restart. So a server now founds no store beneath a known mount point that has nothing mounted on it. It waits for the mount as for a hung disk:
-for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data`, in the unit's `StateDirectory` and in `/dev/shm`.
+for ever if that is its only disk, and else for 60 s. Mount points are known from `/etc/fstab`, and from a list of those that the server has used, which it keeps on each of its disks, in `voter_data`, in the unit's `StateDirectory` or else in `/var/tmp`, and in `/dev/shm`.
 A new disk is mounted where the old one was, so replacing a disk is as before.
 
 At first any mount on a remembered point counted. But systemd binds each of the unit's `ReadWritePaths` onto itself, so a disk on `/srv/chunkcast` always seemed to be there. A mount that shows the very folder that it covers is now no disk.
@@ -30,12 +30,14 @@ That covers an old store beneath the mount point too, as is left when the folder
 
 A server that is refused notes why in `mount-in-doubt` beside the store, and ends. Its next start waits for the mount as above. It cannot ask before it founds a store, since `recover` needs servers with empty folders while no voter runs.
 
+The log has no site if `recover` found no voter's table. A rebooted machine without the unit then passed for one with a lost disk, and its last copies were denied. That is why the list is in `/var/tmp` too.
+
 ## Cost
 
-One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points` and `mount-in-doubt`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
+One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points`, `mount-in-doubt` and `/var/tmp/chunkcast-mounts-*`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
 
 A refused server needs its supervisor to come back, and leaves an empty store beneath the mount point. A container that does not see its host's later mounts must be restarted after the mount.
-A server also waits if its new disk is mounted in another way than the old one, as when a container's volume is another folder of the host. To use the folder as it is, the operator does what the server's log says:
+A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. To use the folder as it is, the operator does what the server's log says:
 create `chunks` in it, or delete `mount-in-doubt`.
 
 ## Still open
@@ -45,10 +47,14 @@ A late mount still hides chunks if nothing shows that a mount is missing:
 - **The disk was never mounted at any start of the server,** and `/etc/fstab` does not list it. Until the mount, that machine is in every respect one that is meant to use its system disk, and such a server must take writes.
   Afterwards the folder beneath is out of an unprivileged process's reach. So no fix is possible.
 - **The bare folder is itself shown by a bind mount,** from no deeper in a file system whose root is in sight, and the disk was bound in the same way. The table of mounts is then the one that a replacement gives, which must be taken.
-- **Every record is gone:** the machine has no list, and the log has no site, because `recover` found no voter's table or the server has not registered since the upgrade. The first could be narrowed by a copy of all sites on every server, which was not tried.
+- **The machine has kept no list, and the server has not registered since the upgrade.** Nothing anywhere says that there was a mount, and an emptied folder on the system disk must be taken. So no fix is possible.
+- **The machine has kept no list, and `recover` found no voter's table.** That takes a container that was made anew, a machine that keeps nothing over a reboot, or a cleaner of `/var/tmp` (often after 30 days), and the loss of all five voters.
+  A copy of all sites on every server would close it. That was not built: the copies would have to be reported before the successor admits any empty store.
+- **There is no site in the log, and an old copy of the store lies beneath the mount point.** Lists are asked only before a store is founded, since an existing one may have been moved there.
 
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
-`a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/late-mount-is-waited-for`, `late-mount-beneath-the-unit` and `late-mount-hides-chunks`, which run in CI.
+`a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/late-mount-is-waited-for`, `late-mount-beneath-the-unit`, `late-mount-hides-chunks` and `unmounted-disk-and-no-table`, which run in CI.
+So does `hidden-folders-become-disks`, which follows the runbook for chunks that were hidden.
 Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` shows what is left, and is expected to fail.

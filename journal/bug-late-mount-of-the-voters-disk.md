@@ -14,7 +14,7 @@ The voter waits for `voter_data` as a store waits for its disk, while the server
 
 ## Cost
 
-If that disk is gone for good, the server has no voter until a new one is mounted, or the operator creates `voter` in the bare folder. Stopping a server that waits takes 13 s, as with a hung disk.
+If that disk is gone for good, the server has no voter until a new one is mounted, or the operator creates `voter` in the bare folder. Its seat moves to another server after `repair_after`, if there is one. `recover` waits as long as it needs that server for its five voters. Stopping a server that waits takes 13 s, as with a hung disk.
 No format changed, and there is a new file `mount-points-of-voter`.
 
 ## Test

@@ -346,9 +346,9 @@ fn progress(status: &ClusterStatus) -> Result<(), String> {
             "{} chunks so far; {reporting} servers are still verifying and reporting their copies",
             HumanCount(status.chunks),
         )),
-        _ if voters < up.min(VOTERS) => {
-            Err(format!("{voters} voters so far; copying the table to more"))
-        }
+        _ if voters < up.min(VOTERS) => Err(format!(
+            "{voters} voters so far; copying the table to more. `status` names any that cannot run"
+        )),
         // Healing, and so the count, waits for the servers that have stopped.
         Some(recovery) if !recovery.reporting.is_empty() => Ok(()),
         _ if !status.healing.surveyed => Err("Counting the chunks that are short of copies".into()),

@@ -3,7 +3,8 @@
 //! Both leave an empty folder, but a new disk is mounted where the old one was. So no store is founded
 //! beneath a known mount point that has nothing mounted on it. Mount points are known from
 //! `/etc/fstab`, and from a list of those that the server has used. That list is kept on each of its
-//! disks, in the folder that systemd gives it for its state, and in memory until the machine reboots.
+//! disks, in the folder that systemd gives it for its state or else in `/var/tmp`, and in memory until
+//! the machine reboots.
 //!
 //! The list also has each store's [`Site`], which shows a mount that is missing behind a container's
 //! volume. The log keeps the sites too, for a machine that has no list left, and has the last word on
@@ -30,6 +31,8 @@ const LIST_FILE: &str = "mount-points";
 /// Beside a store. If it is empty, the server has founded the store unasked, and not the operator. If
 /// the log has refused the store, it has the earlier site.
 const MARKER_FILE: &str = "mount-in-doubt";
+/// Any user may write there, and it outlasts a reboot.
+const USUAL_STATE_FOLDER: &str = "/var/tmp";
 const MOUNT_TABLE: &str = "/proc/self/mountinfo";
 /// A list on a disk that hangs is done without.
 const WAIT_FOR_LIST: Duration = Duration::from_secs(5);
@@ -76,6 +79,8 @@ impl Mounts {
         let name = format!("chunkcast-mounts-{cluster}-{}{suffix}", file.id.0);
         let state = std::env::var_os("STATE_DIRECTORY").unwrap_or_default();
         let state = std::env::split_paths(&state).find(|folder| folder.is_absolute());
+        // A test rig's servers write only to its own folders.
+        let state = state.or_else(|| file.note_folder.is_none().then(|| USUAL_STATE_FOLDER.into()));
         let off_the_disks = state.into_iter().chain([file.note_folder()]).map(|it| it.join(&name));
         let folders = [&file.data].into_iter().chain(&file.more_data).chain(&file.voter_data);
         let on_the_disks = folders.map(|folder| folder.join(format!("{LIST_FILE}{suffix}")));
@@ -123,7 +128,8 @@ impl Mounts {
         if let Some(point) = self.missing(store, known) {
             let point = point.display();
             tracing::error!(
-                "waiting for a disk to be mounted on {point}. If none is meant to be, {remedy}"
+                "waiting for a disk to be mounted on {point}. If none is meant to be, or the right \
+                 one is there already, {remedy}"
             );
         }
         while self.missing(store, known).is_some() && holds() {
