@@ -90,8 +90,8 @@ pub(crate) enum Council {
     Awaiting(Vec<ServerId>),
 
     /// `Raft`, from a voter that has these doubts about the log, or whose log is in doubt and has
-    /// reached this position.
-    RaftInDoubt(Vec<u64>, Option<LogPosition>, PeerMessage),
+    /// reached this position. The flag says that it was closed for good by then.
+    RaftInDoubt(Vec<u64>, Option<(LogPosition, bool)>, PeerMessage),
     /// To the leader, on each tick and when one changes: the sessions of attached servers. `None`
     /// if the process has none, or has just gone.
     Sessions(Vec<(ServerId, Option<Session>)>),

@@ -108,6 +108,11 @@ impl Ledger {
         self.history.went_back || self.history.is_calling()
     }
 
+    /// Whether it is in doubt for good.
+    pub fn went_back(&self) -> bool {
+        self.history.went_back
+    }
+
     /// Whether it is in doubt, or some server knows of a commit that it lacks.
     pub fn may_lack_commits(&self) -> bool {
         self.is_in_doubt() || self.history.is_disputed()
@@ -123,9 +128,12 @@ impl Ledger {
         self.epoch_ends().next_back()
     }
 
-    /// Whether it has applied another entry in this place.
-    pub fn has_diverged_from(&self, position: LogPosition) -> bool {
-        self.index >= position.index && !self.has_position(Some(position))
+    /// Whether it has applied another entry in this place, or is still open where the other log was
+    /// `closed`. A leader that is resumed from a snapshot gives two histories the same epoch.
+    pub fn has_diverged_from(&self, position: LogPosition, closed: bool) -> bool {
+        let missed_the_closing =
+            closed && !self.went_back() && self.founding() == Some(position.founding);
+        self.index >= position.index && (missed_the_closing || !self.has_position(Some(position)))
     }
 
     /// For [`Message::Positions`](chunkcast_wire::Message::Positions), to a server that has shown

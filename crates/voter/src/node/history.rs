@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use chunkcast_consensus::PeerMessage;
 use chunkcast_placement::{Command, Ledger};
 use chunkcast_wire::{
-    Digest, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
+    Digest, LogPosition, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
 };
 
 use super::VoterCore;
@@ -27,6 +27,9 @@ pub(super) struct Doubts {
     /// The term in which this voter last began an epoch, and the doubts that it named.
     begun: Option<(u64, BTreeSet<u64>)>,
     log_was_in_doubt: bool,
+    /// Where this voter first saw that the log went back. One of another history may not have come as
+    /// far as a later position, and would share it once it had taken this log's entries for its own.
+    closed_at: Option<LogPosition>,
 }
 
 impl Doubts {
@@ -40,7 +43,8 @@ impl Doubts {
     }
 
     pub fn wrap(&self, message: PeerMessage, ledger: &Ledger) -> Council {
-        let position = ledger.position().filter(|_| ledger.is_in_doubt());
+        let position = self.closed_at.or(ledger.position()).filter(|_| ledger.is_in_doubt());
+        let position = position.map(|at| (at, ledger.went_back()));
         match self.any() || position.is_some() {
             true => Council::RaftInDoubt(self.open.iter().copied().collect(), position, message),
             false => Council::Raft(message),
@@ -58,6 +62,7 @@ impl VoterCore {
         doubts.open.retain(|&doubt| !ledger.has_doubt(doubt));
         // Doubts live in memory, so a restart must raise them anew. Recovering may end in one.
         self.replica.withhold_note(doubts.any() || self.replica.is_recovering());
+        doubts.closed_at = doubts.closed_at.or(ledger.position()).filter(|_| ledger.went_back());
         let in_doubt = ledger.is_in_doubt();
         if std::mem::replace(&mut doubts.log_was_in_doubt, in_doubt) && !in_doubt {
             // The claims that were left pending meanwhile were not counted.

@@ -325,7 +325,9 @@ impl VoterCore {
                 self.replica.on_message(now, from, message);
             }
             // Old disks can elect a second leader for a term, and Raft cannot tell the two apart.
-            Council::RaftInDoubt(_, Some(at), _) if self.machine.ledger.has_diverged_from(at) => {
+            Council::RaftInDoubt(_, Some((at, closed)), _)
+                if self.machine.ledger.has_diverged_from(at, closed) =>
+            {
                 self.unheard.insert(from);
             }
             Council::RaftInDoubt(doubts, _, message) => {

@@ -301,3 +301,36 @@ fn old_disks_and_replaced_voters_are_not_taken_for_snapshots() {
         }
     }
 }
+
+/// Nothing tells the three that they went back, so they skip no terms, and one gets a second leader. The
+/// two that return would take its entries for their own, and skip those that close the log.
+fn resume_three_while_two_are_off(seed: u64) {
+    let ((mut cluster, [leader, a, b, c, d]), (mut twin, _)) = (settled(seed), settled(seed));
+    cluster.restart_voter(leader, false);
+    cluster.run(SECOND);
+    for number in 0..40 {
+        if number == 20 {
+            [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
+        }
+        cluster.write(number..number + 1, &[6, 7, 8]);
+    }
+    [leader, a, b].into_iter().for_each(|voter| cluster.resume_voter(voter, &mut twin, true));
+    cluster.restart_voter(leader, false);
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+    // The closed log grows past the end of theirs.
+    for number in 50..150 {
+        cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+        cluster.run(SECOND / 100);
+    }
+    [c, d].into_iter().for_each(|voter| cluster.open_voter(voter));
+    cluster.run(SECOND * 5);
+    for voter in [c, d] {
+        let reply = cluster.ask(voter, Request::Locate(chunk(39).id));
+        assert!(matches!(reply, Reply::Refused(_)), "seed {seed}: {reply:?}");
+    }
+}
+
+#[test]
+fn voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones() {
+    (0..12).for_each(resume_three_while_two_are_off);
+}
