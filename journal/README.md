@@ -187,6 +187,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`drain --wait` returned while a claim of the server could still commit](bug-drain-ignores-pending-claims.md)
 - [`drain --wait` called a server drained whose last copies the log did not know](bug-drained-before-its-report.md)
 - [One server's key could give a reader false bytes (open after an upgrade or new keys, until readers are told that every copy has a receipt)](bug-false-record-for-a-reader.md)
+- [Receipts for old copies used up the reserve of a full disk](bug-receipts-use-a-full-disks-reserve.md)
 - [A receipt counted for more than a majority, or than three true copies](bug-receipt-overrules-the-living.md)
 - [After `recover`, a last copy was `unavailable` until the healer came to it](bug-last-copies-wait-their-turn.md)
 - [After `recover`, readers put one receipt into the log many times](bug-repeated-proofs.md)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure};
-use chunkcast_wire::{Chunk, Record, ServerId, Time, Trust};
+use chunkcast_wire::{Chunk, DiskNumber, Record, ServerId, Time, Trust};
 
 use super::ServerCore;
 use super::patrol::Errand;
@@ -67,8 +67,7 @@ impl ServerCore {
             }
             Some(Errand::Receipts) => {
                 self.renewal.retry_at = now + self.renewal.pause;
-                // A full disk keeps its reserve for notes and frees.
-                if self.patrol.lacks_receipts() && (!log_signs || self.disks.is_full()) {
+                if self.patrol.lacks_receipts() && !log_signs {
                     self.patrol.give_up_receipts();
                 }
             }
@@ -76,7 +75,12 @@ impl ServerCore {
         }
     }
 
-    pub(super) fn on_looked_up(&mut self, chunk: Chunk, result: Result<Done, Failure>) {
+    pub(super) fn on_looked_up(
+        &mut self,
+        chunk: Chunk,
+        disk: DiskNumber,
+        result: Result<Done, Failure>,
+    ) {
         let lacks_receipt = match result {
             Ok(Done::Found(Some(record))) => record.chunk != chunk || !self.has_receipt(&record),
             // It has been freed since it was listed.
@@ -84,6 +88,10 @@ impl ServerCore {
             _ => true,
         };
         self.patrol.on_looked_up(lacks_receipt.then_some(chunk));
+        // A full disk keeps its reserve for the notes of new copies, and for frees.
+        if lacks_receipt && self.disks.is_disk_full(disk) {
+            self.patrol.give_up_receipts();
+        }
     }
 
     /// Call when any job on a copy ends. A disk may refuse a note, and after new keys a voter may sign

@@ -102,6 +102,10 @@ impl Shelves {
         self.disks.values().all(DiskHealth::is_full)
     }
 
+    pub fn is_disk_full(&self, disk: DiskNumber) -> bool {
+        self.disks.get(&disk).is_some_and(DiskHealth::is_full)
+    }
+
     /// Of all working disks together, once each has been measured.
     pub fn space(&self) -> Option<Space> {
         self.disks.values().filter(|disk| !disk.is_broken()).map(DiskHealth::space).sum()

@@ -17,6 +17,10 @@ const STEP: Duration = Duration::from_millis(10);
 
 struct Rig {
     store: Store,
+    /// A second disk, which is empty.
+    spare: Option<Store>,
+    /// Whether the first has only its reserve left.
+    is_full: bool,
     core: ServerCore,
     out: Outbox<ServerEffect>,
     now: Time,
@@ -30,25 +34,32 @@ struct Rig {
     verified: BTreeSet<Chunk>,
 }
 
-fn start(recovered: Recovered, now: Time) -> ServerCore {
+fn start(recovered: Vec<Recovered>, now: Time) -> ServerCore {
     let location = Location { server: FOUNDER, rack: 0, addr: "10.0.0.1:7000".parse().unwrap() };
     let mut map = ClusterMap::seed(location.addr, &[location], &[FOUNDER]);
     map.founding = Some(Founding::first(1));
     let config = ServerConfig::new(location, SimulatedAdmin.verifier(CLUSTER), 1);
-    ServerCore::new(config, map, vec![Some(recovered)], chunkcast_store::assembler(), now)
+    let recovered = recovered.into_iter().map(Some).collect();
+    ServerCore::new(config, map, recovered, chunkcast_store::assembler(), now)
+}
+
+fn open_store() -> (Store, Recovered) {
+    let config = StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::new(CLUSTER, FOUNDER) };
+    Store::open(SimDisk::new(0).shared(), config).unwrap()
 }
 
 impl Rig {
     fn new() -> Rig {
-        let config = StoreConfig { segment_bytes: 1 << 20, ..StoreConfig::new(CLUSTER, FOUNDER) };
-        let (store, recovered) = Store::open(SimDisk::new(0).shared(), config).unwrap();
+        let (store, recovered) = open_store();
         for chunk in (0..OLD_COPIES).map(chunk) {
             store.run(vec![Job::keep(chunk.clone(), Default::default())]);
             store.run(vec![Job::Note(Record::new(chunk, placement()))]);
         }
         Rig {
             store,
-            core: start(recovered, Time::ZERO),
+            spare: None,
+            is_full: false,
+            core: start(vec![recovered], Time::ZERO),
             out: Outbox::default(),
             now: Time::ZERO,
             signer: FOUNDER,
@@ -84,11 +95,15 @@ impl Rig {
                 }
             }
             for effect in std::mem::take(&mut self.out.effects) {
-                let ServerEffect::Job { tag, job, .. } = effect else { continue };
+                let ServerEffect::Job { tag, disk, job } = effect else { continue };
                 if let Job::Verify(chunk) = &job {
                     self.verified.insert(chunk.clone());
                 }
-                let result = self.store.run(vec![job]).remove(0);
+                let result = match (&self.spare, job) {
+                    (Some(spare), job) if disk == 1 => spare.run(vec![job]).remove(0),
+                    (_, Job::Measure) if self.is_full => Ok(Done::Measured(Default::default())),
+                    (_, job) => self.store.run(vec![job]).remove(0),
+                };
                 self.core.on_input(self.now, JobDone { tag, result }, &mut self.out);
             }
         }
@@ -98,7 +113,8 @@ impl Rig {
     fn answers(&mut self, message: Message) -> Vec<Message> {
         match message {
             Message::Register(request) => {
-                let incarnations = Incarnations::one(1);
+                let mut incarnations = Incarnations::one(1);
+                incarnations.0[1] = if self.spare.is_some() { 2 } else { 0 };
                 let admission = Admission::Welcome { session: 1, incarnations, lapses: 0 };
                 vec![Message::Admitted { nonce: request.nonce, admission }]
             }
@@ -142,7 +158,7 @@ fn old_copies_earn_receipts_at_a_bounded_rate_and_that_ends_under_steady_writes(
     assert!(!rig.core.has_receipts(&[FOUNDER, ServerId(1)]));
 
     // The next start only looks them up.
-    (rig.core, rig.writes) = (start(Recovered::default(), rig.now), 0);
+    (rig.core, rig.writes) = (start(vec![Recovered::default()], rig.now), 0);
     rig.verified.clear();
     assert!(rig.run(5) && rig.verified.is_empty());
 }
@@ -170,4 +186,13 @@ fn a_voter_without_a_warrant_neither_ends_the_walk_nor_starves_the_scrub() {
     assert!(!rig.run(1));
     (rig.signer, rig.writes) = (FOUNDER, 0);
     assert!(rig.run(20) && rig.all_have_receipts());
+}
+
+#[test]
+fn receipts_leave_the_reserve_of_a_full_disk_alone_although_another_has_room() {
+    let mut rig = Rig { spare: Some(open_store().0), is_full: true, ..Rig::new() };
+    rig.core = start(vec![Recovered::default(), Recovered::default()], rig.now);
+    assert!(!rig.run(10) && rig.old_claims == 0, "{}", rig.old_claims);
+    rig.is_full = false;
+    assert!(rig.run(30) && rig.all_have_receipts());
 }
