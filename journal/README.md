@@ -203,6 +203,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [One failed read set a spooled message aside](bug-one-failed-read-of-the-spool.md)
 - [One bad file kept the whole spool shut](bug-one-bad-file-shuts-the-spool.md)
 - [A series that awaited its trigger was called incomplete](bug-armed-series-is-given-up.md)
+- [A series with no `end` got no verdict if the next one was short](bug-aborted-series-gets-no-verdict.md)
+- [A receiver that was told to stop first sent its whole spool](bug-stop-waits-for-the-spool.md)
 - [A stopping receiver called a series incomplete, and then completed it](bug-stale-last-verdict.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](bug-killed-receiver-keeps-its-share.md)
 - [`status` said `healthy` while multicast or large packets were lost](bug-healthy-without-multicast.md)

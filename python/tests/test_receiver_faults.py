@@ -1,6 +1,7 @@
 """The receiver, when it is killed, when its peer breaks the protocol, and when a run is retired."""
 
 import itertools
+import json
 import os
 import socket
 import stat
@@ -828,3 +829,96 @@ def test_one_file_that_cannot_be_read_does_not_keep_the_spool_shut(
         await_acknowledged(receiver, len(messages), seconds=30)
         await_complete(receiver, "run/1-X")
         assert receiver.stop() == (4 if name == "bad.message" else 0)
+
+
+def test_a_series_with_no_end_gets_its_verdict_although_the_next_one_is_soon_complete(
+    cluster,
+    run,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    with receiving(cluster, port, run, tmp_path, "--series", "2") as receiver:
+        send(push, series(1, 4)[:3] + series(2, 1))
+        assert receiver.process.wait(60) == 3
+        verdicts = {it["series"]: it["complete"] for it in map(json.loads, receiver.process.stdout)}
+    assert verdicts == {f"{run}/1-X": False, f"{run}/2-X": True}
+
+
+# Nothing can rename or remove a file whose inode is in a bad sector.
+BAD_INODE = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <string.h>
+
+int rename(const char *from, const char *to) {
+    if (strstr(from, "/bad.")) return errno = EIO, -1;
+    return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
+}
+"""
+
+
+@pytest.mark.parametrize("name", ["0/bad.draft", "1/bad.message", "1/bad.series"])
+def test_one_file_that_cannot_be_moved_does_not_keep_the_spool_shut(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+    name,
+):
+    push, port = detector
+    spool, messages = tmp_path / "spool", series(1, 3)
+    with receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver:
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        receiver.await_metric("spooled_total", len(messages))
+    own_cluster.dev("heal")
+    bad = next(spool.iterdir()) / name
+    bad.parent.mkdir(exist_ok=True)
+    bad.symlink_to(bad.name)
+    with receiving(with_library(own_cluster, tmp_path, BAD_INODE), port, "run", spool) as receiver:
+        await_acknowledged(receiver, len(messages), seconds=30)
+        await_complete(receiver, "run/1-X")
+        assert receiver.stop() == (0 if bad.suffix == ".series" else 4)
+
+
+# The spool gives back 500 messages a second, and its syncs take no time.
+SLOW_READS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <pthread.h>
+#include <string.h>
+#include <unistd.h>
+
+ssize_t read(int file, void *into, size_t most) {
+    static pthread_mutex_t head = PTHREAD_MUTEX_INITIALIZER;
+    ssize_t got = ((ssize_t (*)(int, void *, size_t))dlsym(RTLD_NEXT, "read"))(file, into, most);
+    if (got > 10 && !memcmp(into, "run/1-X/0", 9)) {
+        pthread_mutex_lock(&head);
+        usleep(2000);
+        pthread_mutex_unlock(&head);
+    }
+    return got;
+}
+int fsync(int file) { return 0; }
+int fdatasync(int file) { return 0; }
+"""
+
+
+def test_a_stop_does_not_wait_until_a_large_spool_is_sent(
+    own_cluster,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    spool, slow = tmp_path / "spool", with_library(own_cluster, tmp_path, SLOW_READS)
+    messages = [message("image", image_id=index, data=b"x") for index in range(10_000)]
+    with receiving(slow, port, "run", spool, "--host", "writer:0") as receiver:
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(push, messages)
+        while len(list(spool.rglob("*.message"))) < len(messages):
+            time.sleep(0.2)
+    own_cluster.dev("heal")
+    with receiving(slow, port, "run", spool) as receiver:
+        await_acknowledged(receiver, 1000)
+        assert receiver.stop() == 4

@@ -126,7 +126,7 @@ impl Delivery {
             let delivery = self.clone();
             let open = move || {
                 let (spool, left) = Spool::open(&delivery.disk.root, capacity_bytes)?;
-                delivery.tracker.inherit_from_spool(&spool)?;
+                delivery.tracker.inherit_from_spool(&spool);
                 io::Result::Ok((spool, left))
             };
             match spawn_blocking(open).await? {

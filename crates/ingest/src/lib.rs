@@ -172,8 +172,8 @@ impl Receiver {
     }
 
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
-    /// grown. After [`Receiver::stop`], this gives a verdict on every series that is left. That is
-    /// its last, unless the spool is still sending some of it.
+    /// grown. After [`Receiver::stop`], this gives the last verdict on every series that is left,
+    /// unless the spool is still sending. It does not wait for that.
     pub fn verdicts(&self, mut report: impl FnMut(Verdict)) -> Result<(), chunkcast_client::Error> {
         let (tracker, counters) = (&self.delivery.tracker, &self.delivery.counters);
         let is_stopping = self.reader.is_none();
@@ -188,7 +188,7 @@ impl Receiver {
         };
         loop {
             self.runtime.block_on(tracker.check(&self.files, is_stopping, &mut report))?;
-            if !is_stopping || tracker.has_judged_all() {
+            if !is_stopping || tracker.has_judged_all() || self.delivery.is_resending() {
                 return Ok(());
             }
         }

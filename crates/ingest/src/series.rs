@@ -69,6 +69,9 @@ impl fmt::Display for Verdict {
 pub struct Tracker {
     run: Run,
     all: Mutex<BTreeMap<String, Watched>>,
+    /// When the detector last sent a message of any series, even one that is no longer watched. It is
+    /// locked only while `all` is.
+    last_heard_at: Mutex<Option<Instant>>,
     /// The notes in the spool. Only the threads that wait for its disk lock this.
     spooled_notes: Mutex<BTreeMap<String, Weak<Note>>>,
     /// Says that [`Tracker::update_notes`] has work.
@@ -149,8 +152,8 @@ struct Due {
 
 impl Tracker {
     pub fn new(run: Run) -> Tracker {
-        let (all, spooled_notes, notes_changed) = Default::default();
-        Tracker { run, all, spooled_notes, notes_changed }
+        let (all, last_heard_at, spooled_notes, notes_changed) = Default::default();
+        Tracker { run, all, last_heard_at, spooled_notes, notes_changed }
     }
 
     pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
@@ -162,7 +165,10 @@ impl Tracker {
             let now = Instant::now();
             watched.source = watched.source.max(source);
             watched.last_message_at = now;
-            watched.heard_at = watched.heard_at.max((source == Source::Detector).then_some(now));
+            if source == Source::Detector {
+                watched.heard_at = Some(now);
+                *lock(&self.last_heard_at) = Some(now);
+            }
             watched.changed_at = now;
             watched.check_at = now + FIRST_CHECK_AFTER;
             Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
@@ -177,12 +183,11 @@ impl Tracker {
     }
 
     /// This waits for the disk.
-    pub fn inherit_from_spool(&self, spool: &Spool) -> io::Result<()> {
-        for series in spool.noted_series()? {
+    pub fn inherit_from_spool(&self, spool: &Spool) {
+        for series in spool.noted_series() {
             let note = self.watch(&series, |watched| Arc::downgrade(&watched.note));
             lock(&self.spooled_notes).insert(series, note);
         }
-        Ok(())
     }
 
     /// A note that cannot be read holds up no other.
@@ -275,7 +280,7 @@ impl Tracker {
     fn due(&self, stopping: bool) -> Vec<Due> {
         let (now, all) = (Instant::now(), self.lock());
         let surplus = all.len().saturating_sub(MAX_WATCHED_SERIES);
-        let newest = all.values().filter_map(|watched| watched.heard_at).max();
+        let newest = *lock(&self.last_heard_at);
         let mut by_age = Vec::from_iter(all.iter());
         by_age.sort_by_key(|(_, it)| (it.heard_at, it.last_message_at));
         let mut due = Vec::from_iter(by_age.into_iter().enumerate());

@@ -36,6 +36,8 @@ pub struct Spool {
     /// The open folder, which holds the lock.
     handle: File,
     capacity_bytes: u64,
+    /// Those that earlier receivers left.
+    notes: Vec<PathBuf>,
     state: Mutex<State>,
 }
 
@@ -89,25 +91,35 @@ impl Spool {
         if let Err(error) = handle.set_permissions(Permissions::from_mode(FOLDER_MODE)) {
             tracing::warn!("cannot keep other users out of {}: {error}", folder.display());
         }
+        // A file that cannot be moved holds up no other.
+        let mut unmoved = Vec::new();
         for other in fs::read_dir(root)? {
             let other = other?.path();
             if other.is_dir()
                 && let Some(_lock) = try_lock(&other)?
             {
                 for path in files_in(&other, &[EXTENSION, DRAFT_EXTENSION, NOTE_EXTENSION])? {
-                    fs::rename(&path, folder.join(path.file_name().unwrap_or_default()))?;
+                    let moved =
+                        fs::rename(&path, folder.join(path.file_name().unwrap_or_default()));
+                    unmoved.extend(moved.err().map(|error| (path, error)));
                 }
             }
         }
         for draft in files_in(&folder, &[DRAFT_EXTENSION])? {
-            settle_draft(&draft)?;
+            unmoved.extend(settle_draft(&draft).err().map(|error| (draft, error)));
+        }
+        let mut files = files_in(&folder, &[EXTENSION, NOTE_EXTENSION])?;
+        for (path, error) in unmoved {
+            tracing::error!("cannot move {}, so it is read where it is: {error}", path.display());
+            files.push(path);
         }
         // A receiver that was killed may not have synced them.
-        let unsynced = files_in(&folder, &[EXTENSION, NOTE_EXTENSION])?;
-        let unsynced = unsynced.into_iter().map(|path| Entry::new(path, 0)).collect();
+        let unsynced = files.iter().map(|path| Entry::new(path.clone(), 0)).collect();
+        let (notes, messages): (Vec<_>, _) =
+            files.into_iter().partition(|it| it.extension() == Some(NOTE_EXTENSION.as_ref()));
         let mut state = State { unsynced, ..State::default() };
         let mut entries = Vec::new();
-        for path in files_in(&folder, &[EXTENSION])? {
+        for path in messages {
             // If this fails, so does reading it, and that is reported.
             let bytes = fs::metadata(&path).map_or(1, |it| it.len()).next_multiple_of(BLOCK_BYTES);
             state.usage.messages += 1;
@@ -119,7 +131,7 @@ impl Spool {
                 entries.push(Entry::new(path, bytes));
             }
         }
-        Ok((Spool { folder, handle, capacity_bytes, state: Mutex::new(state) }, entries))
+        Ok((Spool { folder, handle, capacity_bytes, notes, state: Mutex::new(state) }, entries))
     }
 
     /// `None` if the spool is full. The message outlasts this process at once, and outlasts a power
@@ -208,22 +220,22 @@ impl Spool {
     }
 
     /// A note that cannot be read stays for the next receiver, and holds nothing up.
-    pub fn noted_series(&self) -> io::Result<Vec<String>> {
+    pub fn noted_series(&self) -> Vec<String> {
         let mut all = Vec::new();
-        for path in files_in(&self.folder, &[NOTE_EXTENSION])? {
+        for path in &self.notes {
             let shown = path.display();
-            match fs::read(&path).map(|it| String::from_utf8_lossy(&it).trim_end().to_owned()) {
-                Ok(series) if self.note_of(&series) == path => all.push(series),
+            match fs::read(path).map(|it| String::from_utf8_lossy(&it).trim_end().to_owned()) {
+                Ok(series) if name_of(&self.note_of(&series)) == name_of(path) => all.push(series),
                 Ok(_) => {
                     tracing::warn!("{shown} is torn, so a series may get no verdict");
-                    drop(remove_file(&path));
+                    drop(remove_file(path));
                 }
                 Err(error) => {
                     tracing::error!("cannot read {shown}, so a series may get no verdict: {error}");
                 }
             }
         }
-        Ok(all)
+        all
     }
 
     /// Makes every message that was added before this call durable.
