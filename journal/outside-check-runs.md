@@ -153,3 +153,25 @@ The 78 scripts that the known bugs came with, unchanged, run once on 8 cores: 77
   If no server is late, both waits end at the same call. If one is, the healer can gain a further `recover` on the readers, which took 2 s in one trial. The script said `ok:`.
 
 In the simulator, seeds 7,100,000 to 7,109,999 all passed, and [9,990 of 10,000 heavy ones](bug-slow-writers-on-heavy-seeds.md).
+
+## On fb2ecd9, 9913b95 and f6d8826
+
+| Run | Commit | Seed | Cores | Scenarios | The machine's load, on 32 cores |
+|---|---|---|---|---|---|
+| 11 | fb2ecd9 | 401 | 4 | the 22 from `doomed-holders` to `strangers` | 30 to 154 |
+| 12 | 9913b95 | 401 | 4, at the end shared with a build and run 13 | the five new ones, from `retired-parts` to `retire-in-a-restored-log`; `upgrade` was from 881a991 | 35 to 77 |
+
+Each ran once, on a release build. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. On fb2ecd9 the judge caught all 49 lies of `--spoil`.
+
+| Promise | Run 11 | Run 12 | Where, and why |
+|---|---|---|---|
+| B10 | **6** of 600 | held | `multicast-minority`: one chunk that was committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). All 8,581 and 10,412 reads of acknowledged chunks were served, or `busy` under overload |
+| D6, D15 | **5** of 15,189, **1** of 1,107,210 | held | `wrongly-trusted-disks`: five refusals in one process took 2.23 s, and a read with a timeout of 2 s took 3.7 s. The load was 47 to 99, and the client processes noted stalls of up to 1.6 s around both. Most likely they lacked a processor; that is not proved |
+| B1 to B9, B11, B14 to B16, B19, D2 to D5, D7 to D9, D12 to D14, D18 | held | held | B15: 318,633 and 121,211 chunks were read back |
+| B18, D10, D17, D19, D21, D26 | held | not checked | B18 only in part |
+| D23 | not checked | held | `retired-parts`: of 40 uploads, 29 were confirmed and whole, 8 were refused as `retired` and left their IDs free, and 3 were killed and left a whole file or none |
+| D1 | no breach | no breach | as above |
+| B12, B13, B17, D11, D16, D20, D22, D24, D25 | not checked | not checked | |
+
+**`retired-parts` fails on 881a991,** with seed 1 and no load beside it: 13 of 40 confirmed files [had lost a part](bug-part-retired-during-its-upload.md). The other four new scenarios were not tried on a build without their fixes.
+`overloaded-readers` got 1,325 `busy` answers to reads. None of the five was changed after its first run.
