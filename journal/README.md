@@ -215,7 +215,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [What one server's key can do to a `recover`](bug-lies-to-a-successor.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](bug-narrow-uplinks-fall-below-unicast.md)
-- [Ports share a full uplink unequally (open)](bug-ports-share-an-uplink-unequally.md)
+- [Ports share a full uplink unequally (partly open)](bug-ports-share-an-uplink-unequally.md)
 - [A new disk replayed every retirement before its server freed anything](bug-new-disk-replays-retirements.md)
 - [`ls --missing --pattern` passed a run that lacked a whole series](bug-pattern-hides-an-absent-series.md)
 - [Two pinned seeds passed without their fixes](bug-pinned-seeds-tested-nothing.md)
@@ -254,7 +254,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [While the log waited for servers, the client's error did not say so](bug-errors-name-no-command.md)
 - [`failure-at-peak.toml` loses frames on a real disk, because the device slows](bug-failure-at-peak-on-disk.md)
 - [No bug: `status` says `healthy` while a large file lacks a part](bug-healthy-with-a-lost-part.md)
-- [Dozens of writers on a lossy path wait for seconds (open)](bug-many-writers-on-a-lossy-path.md)
+- [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)

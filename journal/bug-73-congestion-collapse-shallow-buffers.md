@@ -20,6 +20,9 @@ half the cluster and 150 to 256 KiB it cost 4 to 8%, on one seed. Switches that 
 With 24 servers and 200 KiB, on two seeds, `fanout` fell from 487 to 452 MB/s. Faster growth on lossy paths, a bound of 10%, and tolerating 8% more loss gave 458, 465 and 468, each with more repairs.
 None won the loss back, so none was kept. There the default transport has 93% of what `fanout` has now, but 86% of what it had.
 
+[One tolerance for all ports behind a shallow buffer](bug-ports-share-an-uplink-unequally.md) later raised `fanout` there to 461 MB/s. **The rest is still open**, and only more loss has bought any of it:
+3.27, 3.40 and 3.65 bytes sent for each byte gave 446, 461 and 471 MB/s. The last is over the 15% of repairs that the test below allows. `fanout_fills_uplinks_with_shallow_buffers` in crates/sim/tests/routing.rs is expected to fail.
+
 With processes on the relay, 12 servers and 100 Mb/s links, one run of 7 s each on a busy machine, in MB/s:
 
 | | b1c0774 | Now | `fanout` at b1c0774 | `fanout` now |

@@ -14,3 +14,8 @@ That is done only if there are such servers, and if sending the chunk to them is
 **Left.** If all the members that set the pace crawl, as in a half of three such servers, none is replaced. And a stand-in may crawl too, since a port that is left alone soon reports its full rate again. That seed's workload still fails on 2 of seeds 1 to 48, against 12 of seeds 1 to 24 before. Those are these two cases.
 
 **Test.** `a_keeper_that_holds_its_group_to_a_crawl_is_replaced` in crates/sim/tests/slow_writers.rs: the longest wait falls from 11 to 19 s to under 1.5.
+
+## A stand-in can crawl too
+
+With other timing, seed 12002898 failed again: the stand-in was chosen on an old report, its port crawled, and it was not late for 8 s. A stand-in whose port has under a fifth of the capacity of a keeper that is whole
+is now late after 500 ms, if it has over 1.5 s to go. That can cost one more copy. The same test shows it.

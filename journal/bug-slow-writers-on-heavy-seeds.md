@@ -7,7 +7,7 @@ a writer has nothing settled for 4 to 12 s. No chunk is lost and no answer is wr
 |---|---|---|
 | 12000580 | [Another writer's queue put off repairs](bug-anothers-queue-delays-repairs.md). | fixed |
 | 12002898 | [A keeper that crawled was never replaced](bug-crawling-keeper-paces-its-group.md). | fixed |
-| 12002512, 12009107, 12009350 | Servers that are not told their links' rate estimate 500 to 3,000 kB/s for ports of 12,500, for seconds on end. In the last, small writes also wait behind their writer's large one. | open |
+| 12002512, 12009107, 12009350 | [Loss and reordering passed for overflow](bug-many-writers-on-a-lossy-path.md). | fixed |
 | 12003929 | 64 writers on three starved servers. A server whose claims are backed up says `busy`, and takes whoever asks first when it has room again. One writer is refused four times in a row, for chunks that the other two servers hold already. | open |
 | 12006166 | An outage leaves 88 MB waiting, to be sent six wide over ports of 100 Mb/s that lose 5%. | open |
 

@@ -39,7 +39,7 @@ its best rate, which counted as evidence of room. Its unicasts filled the link a
 
 **Fix.** That evidence counts only if a port of the half carries more than all that the writer sends, so that other writers are there.
 
-## Where that leaves them
+## Where that left them
 
 The transport's model, with servers at 1 Gb/s and chunks of 1 MB, in MB/s. These are the ranges of 8 to 12 seeds, and of 60 to 100 in the first row.
 
@@ -58,11 +58,28 @@ The transport's model, with servers at 1 Gb/s and chunks of 1 MB, in MB/s. These
 **Cost.** Where the dead server happened to leave two halves with no member in common, three writers fall from 240 to about 150. Writers whose links are a quarter of the servers' lose a fifth on average, and up to 40%.
 Both stay above `fanout`.
 
-**Still open.** One or two writers whose links are four times the servers' get as little as 75% and 55% of `fanout`'s goodput. Other shapes now and then get 80 to 90%, as eight writers of 4 MB chunks do.
-Trial unicasts, and trusting a best rate above the ports', mended the fast writers. But each left a lone writer with an ordinary link at 50 MB/s on many seeds, most likely since
-the queue on its own link lowers the servers' estimates of their ports, and unicast then looks ever better.
+## One or two fast writers stayed on the few halves
+
+**How it showed.** With links four times the servers', they got as little as 75% and 55% of `fanout`'s goodput.
+
+**Cause.** They took their links to be no faster than a port. Their best rate could not say otherwise, as confirmations that come in bunches inflate it.
+
+**Fix.** A writer now measures how fast it sends, and how fast that is carried from the first byte's sending to the last one's confirmation. The second never exceeds the link.
+Until the first has been 1.4 times the second, the link has room, so unicast is its own trial. This replaces `has_shown_room`.
+
+| Writers, link | Before | Now, 20 seeds | `fanout` |
+|---|---|---|---|
+| 1, 4 Gb/s | 120 to 246 | 154 to 161 | 160 |
+| 2, 4 Gb/s | 153 to 240 | 249 to 278 | 277 |
+| 1, 10 Gb/s | 122 to 223 | 229 to 274 | 273 |
+| 1, 1 Gb/s | 93 to 123 | 95 to 123, and 85 at worst in 100 | 40 |
+
+**Cost.** A lone writer with an ordinary link pays for a few trials. Fast writers whose dead server left two halves with no member in common now get only what `fanout` does.
+
+**Still open.** For some seconds after the death, goodput is now and then 75 to 90% of `fanout`'s: on 2 seeds of 100 in the first row, and on about a fifth in the third.
 
 **Test.** `a_writer_with_no_bound_does_not_fill_its_own_link_with_unicasts_past_a_dead_server` in crates/transfer/tests/network/faults.rs fails on 8 of 8 seeds without the first fix.
 `writers_with_no_bound_keep_nine_tenths_of_the_goodput_of_unicast_past_a_dead_server` gives 0.59 without the second fix.
 `writers_with_no_bound_leave_a_crowded_port_although_the_mean_load_is_low` and `a_lone_writer_with_no_bound_does_not_take_its_own_queue_for_full_ports` run the seeds that showed the rest.
-`two_fast_writers_with_no_bound_keep_nine_tenths_of_unicast_past_a_dead_server` is expected to fail, and shows what is left.
+`two_fast_writers_with_no_bound_keep_nine_tenths_of_unicast_past_a_dead_server` and its twin for one writer fail without the last fix.
+`a_very_fast_writer_with_no_bound_keeps_nine_tenths_of_unicast_on_every_seed` is expected to fail, and shows what is left.

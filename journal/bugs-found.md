@@ -837,11 +837,13 @@ Mended later, as [bug 81](bug-81-room-left-unused.md).
   ([the trace](congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
 - **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed, which was mended later as [bug 78](bug-78-random-loss-passes-for-overflow.md). One at the first restored the limits, but lowered goodput on a crowded host.
 
-## Open: a port that overestimates its capacity can still be flooded
+## Not seen again: a port that overestimates its capacity was flooded
 
 - **Showed:** 3,741 overflow drops on seed 13 of `a_burst_at_204_receivers_draws_few_nacks`, with the controller of commit `f2fd5ab`. That commit is gone, but the rule at fault is not.
 - **Cause:** a port of 12.5 MB/s with no configured rate had probed up to 19. It reported a load of 57% while its queue passed 20 ms, so its six writers did not count it as crowded, and all left it out within 8 ms.
 - **Not mended.** Commit `63b140c` also waits for a shared port that has just answered, and passed that test on 40 seeds. It was never tested without the other commit, and was removed with it.
+- **The present controller does not show it.** `a_port_that_overestimates_its_capacity_is_not_flooded` gives six writers ports that have just lost half of their rate. Nothing overflows on 20 seeds.
+  That is a test and no proof. A port that really is much slower than its group is still overrun, by design.
 
 ## Open: five reads were `unavailable` on a starved host
 

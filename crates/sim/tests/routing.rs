@@ -82,10 +82,7 @@ fn narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
     assert!(part >= 0.9, "{part:.2} of fanout's goodput");
 }
 
-// Known issue: a buffer of a dozen packets overflows while the uplink is far from full, and a multicast
-// goes at the pace of the port that this has cut most.
 #[test]
-#[should_panic(expected = "of fanout's goodput")]
 fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() {
     let settings = ["fabric.buffer_kib=128", "duration_s=12"].map(String::from);
     let workload = Workload::parse(FULL_UPLINK, &settings).unwrap();
@@ -95,29 +92,53 @@ fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() 
     assert!(ours >= 0.9 * fanout, "{:.2} of fanout's goodput", ours / fanout);
 }
 
-// Known issue: ports behind one full uplink take unequal parts of it, and a write to the least crawls.
+// Known issue: in the first seconds, ports behind one full uplink take unequal parts of it, and a write
+// to the least crawls.
 #[test]
 #[should_panic(expected = "with no write settled")]
 fn no_writer_starves_behind_full_uplinks() {
-    for seed in 1..=12 {
+    for seed in 1..=48 {
         let settings = ["fabric.buffer_kib=256", "duration_s=12", &format!("seed={seed}")];
         let report = report(FULL_UPLINK, &settings, Transport::Multicast);
         assert_eq!(report.first_violations, [], "seed {seed}");
     }
 }
 
-// Known issue: with a dozen packets of buffer in front of uplinks as narrow as one port, some writes
-// take over 10 s while later ones pass them.
+fn behind_tiny_buffers(seed: u64) -> Report {
+    let seed = format!("seed={seed}");
+    let cluster = ["cluster.servers=12", "writers.count=12", "duration_s=12", "warmup_s=2"];
+    let fabric = ["fabric.uplink_mbit=100", "fabric.buffer_kib=128", &seed];
+    report(FULL_UPLINK, &[&cluster[..], &fabric].concat(), Transport::Multicast)
+}
+
+#[test]
+fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
+    for seed in 1..=4 {
+        let longest_ms = behind_tiny_buffers(seed).ack_ms.unwrap().max;
+        assert!(longest_ms < 8000.0, "seed {seed}: a write took {longest_ms:.0} ms");
+    }
+}
+
+// Known issue: a write that goes six wide in the first seconds can take over 8 s, while later ones pass it.
 #[test]
 #[should_panic(expected = "no-write-starves")]
 fn no_write_starves_behind_tiny_buffers() {
-    for seed in 1..=12 {
-        let seed = format!("seed={seed}");
-        let cluster = ["cluster.servers=12", "writers.count=12", "duration_s=12", "warmup_s=2"];
-        let fabric = ["fabric.uplink_mbit=100", "fabric.buffer_kib=128", &seed];
-        let report = report(FULL_UPLINK, &[&cluster[..], &fabric].concat(), Transport::Multicast);
+    for seed in 1..=48 {
+        let report = behind_tiny_buffers(seed);
         let starved =
             report.first_violations.iter().find(|it| it.rule.to_string() == "no-write-starves");
-        assert!(starved.is_none(), "{seed}: {}", starved.unwrap());
+        assert!(starved.is_none(), "seed {seed}: {}", starved.unwrap());
     }
+}
+
+// Known issue: only by losing far over a tenth of its packets does `fanout` keep an uplink full whose buffer
+// holds three. It did that, and had 487 MB/s, until ports slowed down for such loss.
+#[test]
+#[should_panic(expected = "of the 500 MB/s that the uplinks allow")]
+fn fanout_fills_uplinks_with_shallow_buffers() {
+    let text = include_str!("../../../scripts/repro/congestion-collapse-shallow-buffers.toml");
+    let cluster = ["cluster.servers=24", "writers.count=32", "duration_s=2.5"];
+    let fabric = ["fabric.uplink_mbit=2000", "fabric.buffer_kib=200"];
+    let goodput = report(text, &[&cluster[..], &fabric].concat(), Transport::Fanout).goodput_mb_s;
+    assert!(goodput >= 480.0, "{goodput:.0} of the 500 MB/s that the uplinks allow");
 }

@@ -69,14 +69,20 @@ fn no_writer_waits_four_seconds_for_anothers_slow_link_or_a_keeper_that_crawls()
     assert_each_seed_passes(&[12_000_580, 12_002_898]);
 }
 
-// Known issue: on about one heavy seed in 2,000, a writer has nothing settled for over 4 s.
+// Known issue: on about one heavy seed in 5,000, a writer has nothing settled for over 4 s.
 #[test]
 #[should_panic(expected = "majority-writes")]
 fn no_writer_of_the_slowest_heavy_seeds_waits_four_seconds() {
-    assert_each_seed_passes(&[12_002_512, 12_003_929, 12_006_166, 12_009_107, 12_009_350]);
+    assert_each_seed_passes(&[12_003_929, 12_006_166]);
 }
 
-// Known issue: dozens of writers that send six wide over a path that loses 5% wait for over 4 s.
+#[test]
+fn loss_and_reordering_do_not_pass_for_congestion_on_the_heavy_seeds_that_showed_it() {
+    assert_each_seed_passes(&[11_000_726, 12_002_512, 12_009_107, 12_009_350]);
+}
+
+// Known issue: on some seeds, dozens of writers that send six wide offer one port more than it carries
+// in 4 s. They then wait that long with no loss too.
 #[test]
 #[should_panic(expected = "majority-writes")]
 fn dozens_of_writers_on_a_lossy_path_wait_under_four_seconds() {

@@ -86,6 +86,11 @@ impl Gaps {
         self.frontier
     }
 
+    /// Whether this piece has been taken for lost, and has not come since.
+    pub fn lacks(&self, index: u32) -> bool {
+        index < self.frontier && !self.have.contains(index)
+    }
+
     pub fn is_whole(&self) -> bool {
         self.have.count() == self.pieces
     }

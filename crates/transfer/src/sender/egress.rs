@@ -20,6 +20,12 @@ const PERIOD: Duration = Duration::from_millis(25);
 const LONGEST_TRICKLE_GAP: Duration = Duration::from_millis(250);
 /// The usual rate is averaged over about the first of these, and the best one fades over the second.
 const RATE_MEMORY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
+/// A sample of the link's rate lasts this long at least, and the highest ones fade over the second.
+const LINK_SAMPLE: Duration = Duration::from_millis(8);
+const LINK_MEMORY: Duration = Duration::from_secs(20);
+/// The link has been overrun if data was sent this many times faster than any was carried, and
+/// counts as that until the two are within the second factor.
+const OVERRUN: (f64, f64) = (1.4, 1.3);
 const GRAIN: Duration = Duration::from_micros(250);
 const MAX_ENTRIES: usize = 4096;
 
@@ -35,6 +41,11 @@ pub struct Egress {
     period_ends: Time,
     /// The usual and the best rate of confirmations as of `moved_at`, in bytes a second.
     rates: (f64, f64),
+    /// When the first byte of the present sample was sent, and the bytes confirmed from it on.
+    sample: Option<(Time, usize)>,
+    /// The highest rates at which samples were sent and were carried, as of `moved_at`.
+    peaks: (f64, f64),
+    is_overrun: bool,
     held_since: Option<Time>,
     wary_until: Time,
     asked_at: Time,
@@ -52,7 +63,7 @@ impl Egress {
 
     pub fn on_arrived(&mut self, now: Time, stamp: Stamp) {
         let sent = time_of(now, stamp);
-        while let Some((_, bytes)) = self.unconfirmed.pop_front_if(|(at, _)| *at <= sent) {
+        while let Some((sent_at, bytes)) = self.unconfirmed.pop_front_if(|(at, _)| *at <= sent) {
             if now >= self.period_ends {
                 let last = if now - self.period_ends < PERIOD { self.confirmed.1 } else { 0 };
                 (self.confirmed, self.period_ends) = ((last, 0), now + PERIOD);
@@ -63,8 +74,33 @@ impl Egress {
                 usual + bytes as f64 / RATE_MEMORY.0.as_secs_f64(),
                 best.max(self.confirmed.1 as f64 / PERIOD.as_secs_f64()),
             );
+            self.peaks = self.peaks_at(now);
             (self.bytes, self.moved_at) = (self.bytes - bytes, now);
+            self.add_to_sample(now, sent_at, bytes);
         }
+    }
+
+    /// Bytes count as carried over the whole time from sending the first to confirming the last, so
+    /// confirmations that come in bunches cannot make the link seem faster than it is.
+    fn add_to_sample(&mut self, now: Time, sent_at: Time, bytes: usize) {
+        let is_over = |(from, _): &mut (Time, usize)| sent_at - *from >= LINK_SAMPLE;
+        if let Some((from, bytes)) = self.sample.take_if(is_over) {
+            let rate = |until: Time| bytes as f64 / (until - from).as_secs_f64();
+            self.peaks = (self.peaks.0.max(rate(sent_at)), self.peaks.1.max(rate(now)));
+            let margin = if self.is_overrun { OVERRUN.1 } else { OVERRUN.0 };
+            self.is_overrun = self.peaks.0 > margin * self.peaks.1;
+        }
+        self.sample.get_or_insert((sent_at, 0)).1 += bytes;
+    }
+
+    fn peaks_at(&self, now: Time) -> (f64, f64) {
+        let left = (-(now - self.moved_at).div_duration_f64(LINK_MEMORY)).exp();
+        (left * self.peaks.0, left * self.peaks.1)
+    }
+
+    /// The link's rate in bytes a second, or infinity if it has lately kept up with all that was sent.
+    pub fn link_rate(&self, now: Time) -> f64 {
+        if self.is_overrun { self.peaks_at(now).1 } else { f64::INFINITY }
     }
 
     /// The usual and the best rate at which data has lately been confirmed, in bytes a second.

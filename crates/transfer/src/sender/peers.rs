@@ -32,7 +32,7 @@ const LEAST_FIT_CAPACITY: f64 = 12.5e6;
 /// A server with this multiple of the mean number of our copies makes no other server slow.
 const OVERUSED_LOAD: f64 = 1.5;
 /// From this load on, data queues at a port.
-const CROWDED_LOAD: f64 = 0.75;
+pub const CROWDED_LOAD: f64 = 0.75;
 /// A server averages its load over about this long, so an older report says little about it.
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// A writer's link has room for unicast if it carries this many shares: three for one write, and one

@@ -70,9 +70,11 @@ const PROBE_PER_PACKET: f64 = 0.002;
 const MOST_PROBE_PACKETS: f64 = 50.0;
 const PROBE_PER_SECOND: f64 = 6.0;
 const MOST_PROBE_SECONDS: f64 = 0.2;
-/// On a lossy path, growth raises the loss at which it and the cuts balance. So there it is only this
-/// times the geometric mean of packets and seconds, which still helps a slow port more than a fast one.
-const LOSSY_PROBE: f64 = 0.04;
+/// Behind a shallow buffer, growth raises the loss at which it and the cuts balance. So there it is only
+/// this times the geometric mean of packets and seconds, which helps a slow port more than a fast one.
+const SHALLOW_PROBE: f64 = 0.04;
+/// Losses are many there, and scatter the ports' limits. This brings them together within seconds.
+const SHALLOW_ADDITIVE_INCREASE: f64 = 10.0 * ADDITIVE_INCREASE;
 /// A limit that no congestion confirms grows by this part in a second, so that a slow link that has
 /// been mended comes back into use although writers avoid it.
 const EXPIRY_PER_SECOND: f64 = 0.25;
@@ -181,6 +183,11 @@ impl CongestionController {
         self.path.note_blind();
     }
 
+    /// See [`PathMonitor::note_overtaken`].
+    pub fn note_overtaken(&mut self) {
+        self.path.note_overtaken();
+    }
+
     /// See [`PathMonitor::note_lateness`].
     pub fn note_lateness(&mut self, lateness_us: u32) {
         self.path.note_lateness(lateness_us);
@@ -202,7 +209,6 @@ impl CongestionController {
         self.standing_intervals =
             if signal.standing_queue > 1.0 { self.standing_intervals.saturating_add(1) } else { 0 };
         let held_back_writers = (self.limit.value / self.share).min(self.writers as f64);
-        self.limit.is_lossy = self.path.is_lossy();
         self.limit.update(signal, self.standing_intervals, held_back_writers);
         self.follow_trial();
         self.update_overbooking(signal);
@@ -253,8 +259,6 @@ struct RateLimit {
     link: f64,
     /// No congestion has been seen yet, so the value is only how far we have got.
     in_startup: bool,
-    /// See [`PathMonitor::is_lossy`].
-    is_lossy: bool,
     smoothed_rate: f64,
     previous_rate: f64,
     /// The intervals that have ended since the last that had no data.
@@ -269,7 +273,6 @@ impl RateLimit {
             value: link.map_or(INITIAL_RATE, |link| INITIAL_PART_OF_LINK * link),
             link: link.unwrap_or(f64::INFINITY),
             in_startup: true,
-            is_lossy: false,
             smoothed_rate: 0.0,
             previous_rate: 0.0,
             intervals_with_data: 0,
@@ -295,11 +298,11 @@ impl RateLimit {
 
         if standing_intervals >= STANDING_INTERVALS {
             self.on_standing_queue(signal.rate.max(self.previous_rate));
-        } else if lost_too_many || (signal.busy && is_used) {
+        } else if lost_too_many || ((signal.busy || signal.shallow) && is_used) {
             self.follow_loss(signal, rate, writers);
             self.in_startup |= is_unpaced_loss;
         }
-        if standing_intervals > 0 || (signal.busy && lost_too_many) {
+        if standing_intervals > 0 || ((signal.busy || signal.shallow) && lost_too_many) {
             self.seconds_since_congestion = 0.0;
         } else {
             self.seconds_since_congestion += signal.seconds;
@@ -328,7 +331,8 @@ impl RateLimit {
         let factor =
             (-LOSS_GAIN * signal.excess_losses).min(MOST_GAIN_PER_SECOND * signal.seconds).exp();
         self.value = floor + (self.value - floor) * factor;
-        self.value += ADDITIVE_INCREASE * writers * signal.seconds;
+        let increase = if signal.shallow { SHALLOW_ADDITIVE_INCREASE } else { ADDITIVE_INCREASE };
+        self.value += increase * writers * signal.seconds;
         if self.in_startup && signal.excess_losses > 0.0 && self.value < STARTUP_EXIT * rate {
             self.in_startup = false;
             self.seconds_since_congestion = 0.0;
@@ -338,12 +342,13 @@ impl RateLimit {
     /// Looks for more capacity, after an interval with no sure sign of congestion.
     fn probe(&mut self, signal: &CongestionSignal, is_used: bool) {
         let (expires_after, fastest_after) = EXPIRY_SECONDS;
+        let is_idle = !signal.busy && !signal.shallow;
         if self.in_startup {
             // Cuts must get time to add up, or moderate loss would never end the startup.
-            if !signal.busy || self.seconds_since_congestion > RATE_MEMORY_SECONDS {
+            if is_idle || self.seconds_since_congestion > RATE_MEMORY_SECONDS {
                 self.value = self.value.max(STARTUP_GAIN * signal.rate);
             }
-        } else if !signal.busy || self.seconds_since_congestion > expires_after {
+        } else if is_idle || self.seconds_since_congestion > expires_after {
             let age = self.seconds_since_congestion.clamp(expires_after, fastest_after);
             self.value *= 1.0 + EXPIRY_PER_SECOND * age.powi(2) * signal.seconds;
         }
@@ -351,8 +356,8 @@ impl RateLimit {
             let packets = signal.packets.min(MOST_PROBE_PACKETS);
             let seconds = signal.seconds.min(MOST_PROBE_SECONDS);
             self.value *= 1.0
-                + if self.is_lossy {
-                    LOSSY_PROBE * (packets * seconds).sqrt()
+                + if signal.shallow {
+                    SHALLOW_PROBE * (packets * seconds).sqrt()
                 } else {
                     PROBE_PER_PACKET * packets + PROBE_PER_SECOND * seconds
                 };

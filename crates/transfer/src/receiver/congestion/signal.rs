@@ -16,9 +16,13 @@
 //!
 //! - Offers overtake the data. If their delay varies about as much as the data's, that is jitter, and
 //!   only delay beyond it is a queue.
-//! - A buffer can be too shallow to show any delay. Its overflow spares the offers, so little more
-//!   loss is presumed to be the path's own than they suffer.
+//! - Overflow spares the offers. So the loss that they suffer too is the path's own whatever the
+//!   delay, and little more than that is presumed to be.
 //! - Loss that slowing down does not lessen is the path's own, whatever the delay: see [`LossTrial`].
+//!
+//! A **shallow** buffer, of a few packets, overflows long before its link is full, and its delay is
+//! lost in the noise. Heavy loss that lasts shows it. Delay then counts for nothing, so that all the
+//! ports behind it tolerate the same loss. If they did not, the most tolerant would starve the others.
 
 use std::time::Duration;
 
@@ -84,11 +88,18 @@ const MOST_LOSSES_IN_A_GAP: u32 = 3;
 const TOLERATED_LOSS_IF_BUSY: f64 = 0.009;
 /// The same while no queue shows. Loss this heavy comes from a policer, or a very shallow buffer.
 const TOLERATED_LOSS_IF_IDLE: f64 = 0.08;
+/// The same behind a shallow buffer. With room for three packets, this fills nine tenths of a link.
+const TOLERATED_LOSS_IF_SHALLOW: f64 = 0.1;
 /// Lasting loss is presumed to be the path's own up to this, plus a multiple of the offers' loss, of
-/// which there are few. Beyond that, no more is tolerated than if the bottleneck were busy. Overflow
-/// that is taken for the path's own loss raises the tolerance, and would feed on itself without a bound.
+/// which there are few. Beyond that it is heavy. Overflow that is taken for the path's own loss raises
+/// the tolerance, and would feed on itself without a bound.
 const LASTING_LOSS: f64 = 0.04;
 const OFFER_LOSS_MARGIN: f64 = 2.0;
+/// Slowing down ends heavy loss sooner than this, unless other ports take what we give up.
+const HEAVY_LOSS_SECONDS: f64 = 0.7;
+const LOSS_MEMORY_PACKETS: f64 = 64.0;
+/// No more than this multiple of heavy loss is remembered, or one burst would seem to last.
+const MOST_REMEMBERED_LOSS: f64 = 1.5;
 /// The path's own loss is tolerated with this margin, since it is only an estimate.
 const RANDOM_LOSS_MARGIN: f64 = 1.5;
 const RANDOM_LOSS_MEMORY_PACKETS: f64 = 2048.0;
@@ -109,8 +120,10 @@ pub struct CongestionSignal {
     pub fastest_rate: f64,
     /// The queue that even the luckiest packet met, as a multiple of the longest allowed.
     pub standing_queue: f64,
-    /// Whether many packets have lately had to wait in some queue.
+    /// Whether many packets have lately had to wait in some queue, and that is not a shallow one.
     pub busy: bool,
+    /// Whether the bottleneck's buffer seems to hold only a few packets.
+    pub shallow: bool,
     /// The packets lost beyond what is tolerated. It is negative if fewer were lost.
     pub excess_losses: f64,
     /// The fraction of packets that the path loses whatever the rate.
@@ -192,8 +205,11 @@ pub struct PathMonitor {
     /// How much the offers' delay varies, and the fraction of them that is lost.
     jitter: MovingAverage,
     offer_loss: MovingAverage,
-    /// The loss while the bottleneck is not busy.
+    /// The loss of the last few packets, and the loss while the bottleneck is not busy.
+    loss: MovingAverage,
     idle_loss: MovingAverage,
+    /// How much longer loss has lately been heavy than it has not.
+    heavy_seconds: f64,
     pub trial: LossTrial,
     /// A token bucket of losses that are tolerated.
     loss_budget: f64,
@@ -219,7 +235,9 @@ impl PathMonitor {
             lateness: MovingAverage::new(0.0, DELAY_MEMORY_PACKETS),
             jitter: MovingAverage::new(PRIOR_OFFERS, JITTER_MEMORY_OFFERS),
             offer_loss: MovingAverage::new(PRIOR_OFFERS, LOSS_MEMORY_OFFERS),
+            loss: MovingAverage::new(LOSS_MEMORY_PACKETS, LOSS_MEMORY_PACKETS),
             idle_loss: MovingAverage::new(RANDOM_LOSS_PRIOR_PACKETS, RANDOM_LOSS_MEMORY_PACKETS),
+            heavy_seconds: 0.0,
             trial: LossTrial::new(if link.is_finite() { base_delay } else { f64::INFINITY }),
             loss_budget: 0.0,
             bunching_us: 0,
@@ -232,12 +250,6 @@ impl PathMonitor {
     pub fn peak_delay(&self) -> Duration {
         let peak_us = self.peak_delay_us.max(self.interval.most_delay_us);
         Duration::from_micros(peak_us.into()).min(Duration::from_secs(1))
-    }
-
-    /// Whether it goes on losing much more than the offers do, or than a trial has shown to be its own.
-    pub fn is_lossy(&self) -> bool {
-        let proven = self.trial.own_loss() + LASTING_LOSS;
-        self.trial.recent_loss() > proven.max(self.most_presumed_loss())
     }
 
     /// Notes an offer of an open transfer that skipped `lost` others, and whose delay was `jitter_us`
@@ -284,6 +296,14 @@ impl PathMonitor {
     /// seem less lossy when it is idle, and so blame its loss on queues when it is busy.
     pub fn note_blind(&mut self) {
         self.interval.blind_packets += 1;
+    }
+
+    /// Notes that the last packet had been counted as lost, and was only overtaken.
+    pub fn note_overtaken(&mut self) {
+        match self.interval.losses.checked_sub(1) {
+            Some(losses) => self.interval.losses = losses,
+            None => self.loss_budget += 1.0,
+        }
     }
 
     /// Notes how late the last packet was, for whatever reason.
@@ -371,7 +391,6 @@ impl PathMonitor {
             self.waited.value *= (-seconds / WAITED_MEMORY_SECONDS).exp();
         }
 
-        let busy = self.waited.value > BUSY_FRACTION;
         let packets = f64::from(interval.packets - interval.blind_packets);
         let sample = Sample {
             seconds,
@@ -382,11 +401,16 @@ impl PathMonitor {
             delays: interval.delays,
         };
         let losses = LossBounds {
-            tolerated: self.tolerated_loss(true),
+            tolerated: RANDOM_LOSS_MARGIN * self.random_loss() + TOLERATED_LOSS_IF_BUSY,
             presumable: RANDOM_LOSS_MARGIN * self.most_presumed_loss(),
             of_offers: self.offer_loss.value,
         };
         self.trial.on_interval(&sample, &losses);
+        self.update_heavy_loss(&sample);
+        let waited = self.waited.value > BUSY_FRACTION;
+        let shallow = self.heavy_seconds > HEAVY_LOSS_SECONDS
+            || (!waited && self.trial.recent_loss() > self.heavy_loss());
+        let busy = waited && !shallow;
         CongestionSignal {
             seconds,
             packets,
@@ -394,7 +418,8 @@ impl PathMonitor {
             fastest_rate: interval.most_bytes_of_one_transfer as f64 / seconds,
             standing_queue: self.standing_queue(&interval, seconds, rate),
             busy,
-            excess_losses: self.excess_losses(&interval, packets, busy),
+            shallow,
+            excess_losses: self.excess_losses(&interval, packets, busy, shallow),
             random_loss: self.random_loss(),
         }
     }
@@ -410,11 +435,33 @@ impl PathMonitor {
         LASTING_LOSS + OFFER_LOSS_MARGIN * self.offer_loss.value
     }
 
-    fn random_loss(&self) -> f64 {
-        self.idle_loss.value.min(self.most_presumed_loss()).max(self.trial.own_loss())
+    /// Loss over this is much more than the offers suffer, or than a trial has shown to be the path's own.
+    fn heavy_loss(&self) -> f64 {
+        self.most_presumed_loss().max(self.trial.own_loss() + LASTING_LOSS)
     }
 
-    fn tolerated_loss(&self, busy: bool) -> f64 {
+    fn update_heavy_loss(&mut self, sample: &Sample) {
+        self.loss.add(sample.loss(), sample.packets.min(MOST_WEIGHT_PACKETS));
+        self.loss.value = self.loss.value.min(MOST_REMEMBERED_LOSS * self.heavy_loss());
+        let is_heavy = sample.packets > 0.0 && self.loss.value > self.heavy_loss();
+        self.heavy_seconds += if is_heavy { sample.seconds } else { -sample.seconds };
+        self.heavy_seconds = self.heavy_seconds.clamp(0.0, 2.0 * HEAVY_LOSS_SECONDS);
+    }
+
+    /// The path's own loss, as far as that is known without the help of delay. Offers are few, so
+    /// they are believed only while the data's loss is not far lower.
+    fn evident_loss(&self) -> f64 {
+        self.offer_loss.value.min(OFFER_LOSS_MARGIN * self.loss.value).max(self.trial.own_loss())
+    }
+
+    fn random_loss(&self) -> f64 {
+        self.idle_loss.value.min(self.most_presumed_loss()).max(self.evident_loss())
+    }
+
+    fn tolerated_loss(&self, busy: bool, shallow: bool) -> f64 {
+        if shallow {
+            return RANDOM_LOSS_MARGIN * self.evident_loss() + TOLERATED_LOSS_IF_SHALLOW;
+        }
         RANDOM_LOSS_MARGIN * self.random_loss()
             + if busy { TOLERATED_LOSS_IF_BUSY } else { TOLERATED_LOSS_IF_IDLE }
     }
@@ -435,10 +482,16 @@ impl PathMonitor {
     }
 
     /// Also updates the estimate of the path's own loss.
-    fn excess_losses(&mut self, interval: &Interval, packets: f64, busy: bool) -> f64 {
+    fn excess_losses(
+        &mut self,
+        interval: &Interval,
+        packets: f64,
+        busy: bool,
+        shallow: bool,
+    ) -> f64 {
         let losses = f64::from(interval.losses);
-        let tolerated = self.tolerated_loss(busy || self.is_lossy());
-        if !busy && interval.is_timed() && packets > 0.0 {
+        let tolerated = self.tolerated_loss(busy, shallow);
+        if !busy && !shallow && interval.is_timed() && packets > 0.0 {
             self.idle_loss.add((losses / packets).min(1.0), packets.min(MOST_WEIGHT_PACKETS));
         }
         let balance = self.loss_budget + tolerated * packets - losses;

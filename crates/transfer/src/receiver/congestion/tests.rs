@@ -96,6 +96,7 @@ fn busy_interval(limit: &RateLimit, excess_losses: f64) -> CongestionSignal {
         fastest_rate: rate,
         standing_queue: 0.0,
         busy: true,
+        shallow: false,
         excess_losses,
         random_loss: 0.0,
     }

@@ -57,7 +57,7 @@ impl Sample {
         self.bytes / self.seconds
     }
 
-    fn loss(&self) -> f64 {
+    pub fn loss(&self) -> f64 {
         (self.losses / self.packets.max(1.0)).min(1.0)
     }
 
