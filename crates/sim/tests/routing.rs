@@ -97,7 +97,7 @@ fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() 
 #[test]
 #[should_panic(expected = "with no write settled")]
 fn no_writer_starves_behind_full_uplinks() {
-    for seed in 1..=48 {
+    for seed in (20..=48).chain(1..20) {
         let settings = ["fabric.buffer_kib=256", "duration_s=12", &format!("seed={seed}")];
         let report = report(FULL_UPLINK, &settings, Transport::Multicast);
         assert_eq!(report.first_violations, [], "seed {seed}");
