@@ -16,7 +16,7 @@ Both guarantees come from a majority of three, and not from the fourth voter. So
 The log opens as one of four voters with one down. Every commit is on all three others.
 `recover` then still waited for a fifth voter. Once the log is open, it now waits for no full server.
 
-A server that gets room becomes a fifth voter. If that is the server with the idle vote, it is given a new seat, as one that has lost its folder is.
+A server that gets room becomes a fifth voter. If that is the server with the idle vote, it is given a new seat, as one that has lost its folder is. If it fails to take it, it [gets the idle vote back](bug-fourth-vote-is-not-given-back.md).
 
 ## What stays open
 

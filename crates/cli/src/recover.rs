@@ -16,7 +16,7 @@ use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::{
     Addr, ClusterMap, Founding, Holder, MAX_STEP_SERVERS, REPLICAS, RecoveryRequest, RecoveryStage,
-    RecoveryStatus, RecoveryStep, Refusal, Reply, VOTERS,
+    RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
 };
 use indicatif::HumanCount;
 use serde_json::json;
@@ -118,14 +118,16 @@ impl Recover {
         self.servers.map(|_| RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
+        let mut offered = Offered::default();
         let status = await_status(&client, founding, |status| {
+            offered.watch(&status.seats);
             if asked_at.elapsed() >= PROGRESS_EVERY {
                 asked_at = Instant::now();
                 if only_strangers_are_awaited(&client, status) {
                     return Ok(());
                 }
             }
-            progress(status).inspect_err(|_| last_busy = Instant::now())?;
+            progress(status, &offered.failed).inspect_err(|_| last_busy = Instant::now())?;
             let awaited = awaited_but_not_up(status);
             if awaited.is_empty() {
                 return Ok(());
@@ -330,7 +332,23 @@ fn awaiting(status: &ClusterStatus) -> String {
     format!("the log waits to hear from {awaited}; start them, or repeat this with --lost")
 }
 
-fn progress(status: &ClusterStatus) -> Result<(), String> {
+/// Finds the servers that lose a seat before it has a vote, as when their `voter_data` is full.
+#[derive(Default)]
+struct Offered {
+    learners: Vec<Seat>,
+    failed: BTreeSet<ServerId>,
+}
+
+impl Offered {
+    fn watch(&mut self, seats: &[Seat]) {
+        let gone = self.learners.drain(..).filter(|it| seats.iter().all(|seat| seat.id != it.id));
+        self.failed.extend(gone.map(|seat| seat.server));
+        self.learners.extend(seats.iter().filter(|seat| seat.joining.is_some()));
+        self.failed.retain(|&it| !seats.iter().any(|s| s.server == it && s.joining.is_none()));
+    }
+}
+
+fn progress(status: &ClusterStatus, failed: &BTreeSet<ServerId>) -> Result<(), String> {
     let up = status.servers.iter().filter(|it| it.up);
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
     let reporting = up.clone().filter(|it| reporting.contains(&it.member.location.server)).count();
@@ -338,6 +356,7 @@ fn progress(status: &ClusterStatus) -> Result<(), String> {
     let is_open =
         status.custody.recovery.as_ref().is_none_or(|it| it.stage == RecoveryStage::Complete);
     let up = up.filter(|it| !is_open || !it.space.is_some_and(|space| space.is_full()));
+    let up = up.filter(|it| !is_open || !failed.contains(&it.member.location.server));
     let up = up.filter(|it| it.member.could_vote()).count();
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
     match &status.custody.recovery {

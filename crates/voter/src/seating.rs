@@ -12,7 +12,7 @@ use chunkcast_wire::timeouts::{
     BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
     SEAT_WIPED,
 };
-use chunkcast_wire::{Incarnation, Member, Seat, SeatId, ServerId, Time, VOTERS};
+use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time, VOTERS};
 
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
 /// A new leader takes this long at most to find that a seat is wiped, deserted or short of space.
@@ -134,12 +134,15 @@ impl Seating {
 
         let seat_of = |server| seats.iter().find(|(_, seat)| seat.server == server);
         let free = healthy.clone().filter(|member| seat_of(member.location.server).is_none());
+        let needs_every_seat =
+            seats.len() == VOTERS_TO_OPEN && ledger.founding().is_some_and(|it| it.recoveries > 0);
         if let Some(&(fitness, learner)) = seats.iter().find(|(_, seat)| seat.joining.is_some()) {
             if fitness < Fitness::ShortOfSpace {
                 *self.failures.entry(learner.server).or_default() += 1;
                 let mut others = free.map(|member| member.location.server);
-                let is_the_last_hope = seats.len() == VOTERS_TO_OPEN
-                    && ledger.lacks_only_voters()
+                let is_open = ledger.recovery_stage() == RecoveryStage::Complete;
+                let is_the_last_hope = needs_every_seat
+                    && (is_open && fitness == Fitness::Gone || ledger.lacks_only_voters())
                     && is_up(learner.server)
                     && peers.iter().all(|peer| peer.caught_up || peer.seat == learner.id)
                     && others.all(|it| !has_room(it) || self.failures.contains_key(&it));
@@ -172,6 +175,14 @@ impl Seating {
                 self.failures.insert(worst.server, 1);
             }
             return Some(if worst.id == self.me { Move::HandOver } else { remove(worst) });
+        }
+        // Its voter's disk may be full although its chunks' has room. So one that has failed to take
+        // its seat is given another only once it has been away or full.
+        for &(_, seat) in seats.iter().filter(|_| needs_every_seat) {
+            let votes = peer(seat).is_none_or(|peer| peer.caught_up);
+            if votes || !is_up(seat.server) || !has_room(seat.server) {
+                self.failures.remove(&seat.server);
+            }
         }
         let failures = |server| self.failures.get(&server).copied().unwrap_or(0);
         let add = |member: &Member| {
@@ -220,10 +231,9 @@ impl Seating {
         }
         // With no server to spare, one that lost its voter gives up its seat to be given a new one.
         // A damaged seat still votes, so it does so only while all the others are there.
-        let needs_every_seat =
-            seats.len() == VOTERS_TO_OPEN && ledger.founding().is_some_and(|it| it.recoveries > 0);
         let may_go = |&&(fitness, seat): &&(Fitness, Seat)| match fitness {
-            Fitness::Gone => has_room(seat.server) || !(needs_every_seat || could_start_anew),
+            Fitness::Gone if needs_every_seat => is_better(seat.server),
+            Fitness::Gone => has_room(seat.server) || !could_start_anew,
             Fitness::Damaged => {
                 let mut others = peers.iter().filter(|peer| peer.seat != seat.id);
                 !self.damaged.contains(&self.me) && others.all(|peer| peer.caught_up)

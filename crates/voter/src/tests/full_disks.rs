@@ -1,5 +1,7 @@
 //! A successor log among servers of which few have room for a voter.
 
+use std::collections::BTreeSet;
+
 use super::cluster::{CLIENT, CLUSTER, location};
 use super::*;
 use crate::succeed;
@@ -31,10 +33,15 @@ fn recovering(servers: u16, with_room: u16) -> Cluster {
 }
 
 fn run_and_tell_spaces(cluster: &mut Cluster, seconds: u32) {
+    let full = cluster.no_room.clone();
+    run_and_tell_full(cluster, seconds, &full);
+}
+
+fn run_and_tell_full(cluster: &mut Cluster, seconds: u32, full: &BTreeSet<u16>) {
     for _ in 0..seconds / 4 {
         let leader = location(cluster.leader()).voter_addr();
         for server in Vec::from_iter(cluster.disks.keys().copied()) {
-            let free_bytes = if cluster.no_room.contains(&server) { 0 } else { 1 << 40 };
+            let free_bytes = if full.contains(&server) { 0 } else { 1 << 40 };
             let space = Space { capacity_bytes: 1 << 40, free_bytes, ..Space::default() };
             cluster.guest(server).say_aside(leader, Message::Space(space));
         }
@@ -99,6 +106,46 @@ fn whichever_full_server_gets_room_becomes_the_fourth_voter() {
         cluster.cut = [0].into();
         cluster.write(0..1, &[1, 2, server]);
     }
+}
+
+/// Something else takes the room again, or the voter's folder is on another disk than the chunks.
+#[test]
+fn a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote() {
+    let voters = |cluster: &mut Cluster| {
+        let leader = cluster.leader();
+        let seats = cluster.voters[&leader].core.ledger().map().seats.iter();
+        Vec::from_iter(seats.filter(|it| it.joining.is_none()).map(|it| it.server.0))
+    };
+    for (servers, seconds_of_room) in [(4, 4), (5, 4), (4, 24)] {
+        let mut cluster = recovering(servers, 3);
+        let mut others = cluster.no_room.clone();
+        voters(&mut cluster).iter().for_each(|voter| _ = others.remove(voter));
+        run_and_tell_full(&mut cluster, seconds_of_room, &others);
+        let full = if seconds_of_room > 4 { others } else { cluster.no_room.clone() };
+        run_and_tell_full(&mut cluster, 24, &full);
+        for _ in 0..10 {
+            assert_eq!(voters(&mut cluster).len(), 4, "two voters are a majority");
+            run_and_tell_full(&mut cluster, 4, &full);
+        }
+        run_and_tell_spaces(&mut cluster, 4);
+        cluster.no_room.clear();
+        run_and_tell_spaces(&mut cluster, 40);
+        cluster.cut = [0].into();
+        cluster.write(0..1, &[1, 2, 3]);
+    }
+}
+
+// Known issue: a server has one seat at most, so its idle vote goes before it is given a new one.
+#[test]
+#[should_panic(expected = "two voters are a majority")]
+fn a_successor_keeps_four_votes_while_the_idle_one_is_replaced() {
+    let mut cluster = recovering(4, 3);
+    let leader = cluster.leader();
+    let space = Space { capacity_bytes: 1 << 40, free_bytes: 1 << 40, ..Space::default() };
+    cluster.guest(3).say_aside(location(leader).voter_addr(), Message::Space(space));
+    cluster.run(2 * SECOND);
+    let seats = cluster.voters[&leader].core.ledger().map().seats.iter();
+    assert_eq!(seats.filter(|it| it.joining.is_none()).count(), 4, "two voters are a majority");
 }
 
 // Known issue: a commit on two disks would not survive two old ones, so no safe fix is possible.
