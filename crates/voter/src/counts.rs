@@ -311,8 +311,14 @@ mod tests {
             (MemoryNote::default(), OwnCounts::new(u64::MAX), Counts::new(ME));
         hear_boots(&mut counts, &[PEER], 0..100);
         let said = |peer: u16| u64::MAX - u64::from(peer) * 7919 % 1000;
+        // A seat's count must not rise either, or a snapshot would make up for what it has forgotten.
+        let seats = [Lane::Control, Lane::Bulk].map(|lane| (1..=5).map(move |it| (it, lane)));
+        let seats = Vec::from_iter(seats.into_iter().flatten());
+        for &(seat, lane) in &seats {
+            own.set(ServerId(seat), Count { lane, ..count(0, seat.into()) }, |_| true);
+        }
         for peers in 1..400 {
-            own.set(ServerId(!peers), count(0, said(peers)), |it| it.0 == !peers);
+            own.set(ServerId(!peers), count(0, said(peers)), |it| it.0 == !peers || it.0 <= 5);
             counts.save_note(&own, &note).unwrap();
             let mut bytes = note.read_counts();
             assert!(bytes.len() <= NOTED_COUNTS_BYTES);
@@ -320,6 +326,9 @@ mod tests {
             let noted = |peer: u16| loaded.get(ServerId(!peer), Lane::Bulk).round_trips;
             assert!((1..peers).all(|peer| noted(peer) >= said(peer)));
             assert_eq!(noted(peers), said(peers));
+            for &(seat, lane) in &seats {
+                assert_eq!(loaded.get(ServerId(seat), lane).round_trips, u64::from(seat));
+            }
 
             *bytes.last_mut().unwrap() ^= 1;
             note.write_counts(&bytes).unwrap();

@@ -514,13 +514,12 @@ mod tests {
             }
             let mut save_at = |seconds: u32, is_full: bool| {
                 let now = Time::ZERO + seconds * Duration::from_secs(1);
-                shelves.submit(1, Some(1), job.clone());
-                while let Some((tag, ..)) = shelves.to_run.pop() {
-                    shelves.on_done(
-                        now,
-                        tag,
-                        if is_full { Err(Failure::Full) } else { Ok(Done::Saved) },
-                    );
+                // A retirement goes to every disk, and must be repeated if one refuses it.
+                shelves.submit(1, (!matches!(job, Job::Retire(_))).then_some(1), job.clone());
+                while let Some((tag, disk, _)) = shelves.to_run.pop() {
+                    let is_refused = is_full && disk == 1;
+                    let outcome = if is_refused { Err(Failure::Full) } else { Ok(Done::Saved) };
+                    shelves.on_done(now, tag, outcome);
                 }
                 (shelves.finished.pop().unwrap().2.is_ok(), shelves.dropped.clone())
             };
