@@ -173,5 +173,27 @@ Each ran once, on a release build. Every scenario was staged, and none had wrong
 | D1 | no breach | no breach | as above |
 | B12, B13, B17, D11, D16, D20, D22, D24, D25 | not checked | not checked | |
 
-**`retired-parts` fails on 881a991,** with seed 1 and no load beside it: 13 of 40 confirmed files [had lost a part](bug-part-retired-during-its-upload.md). The other four new scenarios were not tried on a build without their fixes.
+**`retired-parts` fails on 881a991,** with seed 1 and no load beside it: 12 of 40 confirmed files [had lost a part](bug-part-retired-during-its-upload.md). The other four new scenarios were not tried on a build without their fixes.
 `overloaded-readers` got 1,325 `busy` answers to reads. None of the five was changed after its first run.
+
+| Run | Commit | Seed | Cores | Scenarios | The machine's load |
+|---|---|---|---|---|---|
+| 13 | f6d8826 | 402 | 8 | the 23 that the check had at fcecef5, with the judge of that time | 38 to 86 |
+| 14 | f6d8826 | 402 | 8 | `recover-with-full-disks` and `recover-interrupted`, since `recover` had changed after run 11: no breach | 26 to 54 |
+
+Each ran once, on a release build. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. No commit after f6d8826 was checked.
+
+| Promise | Run 13 | Where, and why |
+|---|---|---|
+| B10 | **18** of 1,008 | `partitions`: five chunks whose writes began under 20 ms before a cut, and that were [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). All 27,082 reads of acknowledged chunks held |
+| B11 | **92** of 95,590 | `starved`: `no-majority`, [as when voters give no sign for 1.4 s](bug-slow-majority-or-none.md). 60 were new clients', and 32 came from one older client as the starving began. Run 10 had 417 |
+| D15 | **3** of 1,492,913 | `starved`: writes with a timeout of 5 s ended as `conflict` after 7.1 s, in clients that noted no stall. New; see below |
+| B1 to B9, B12 to B19, D2 to D14, D16, D18 to D20, D22 to D25 | held | B15: 575,658 chunks were read back. B18 and D23 to D25 only in part |
+| D1 | no breach | as above |
+| D17, D21, D26 | not checked | |
+
+**The late `conflict`.** After a conflict, `Files::put` looks the ID up, to see whether it holds the same bytes in other parts, and that lookup gets the whole timeout anew. fcecef5 has that step too.
+It needs no starved host. With `delay_us = 100000` on the relay, a put of other bytes with a timeout of 1.1, 1.2, 1.3 or 1.4 s ended as `conflict` after 1.7 s. It was open at f6d8826.
+
+The 78 scripts that the known bugs came with, unchanged, run once on f6d8826, six at a time on 8 cores: 77 said `ok:`, and none said `BUG:`.
+`recover-fails-with-many-server-names` said `setup:`, as before; [its port](bug-27-recover-with-many-names.md) said `ok:`.
