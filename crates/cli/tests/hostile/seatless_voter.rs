@@ -7,7 +7,7 @@ const THIEF: ServerId = ServerId(5);
 /// `Council::Raft(PeerMessage { from, to, boot, term, body: Body::Removed })`, whose types are
 /// private. The sender's seat is one that was never issued.
 fn removed(seat: SeatId) -> Message {
-    let (version, raft, removed) = (4u8, 3u8, 13u8);
+    let (version, raft, removed) = (5u8, 3u8, 13u8);
     let (from, boot, term) = (SeatId(1000), 1u64, 1u64);
     Message::Council(codec::encode(&(version, raft, from, seat, boot, term, removed)).into())
 }
