@@ -4,7 +4,10 @@ import json
 import multiprocessing
 import os
 import pickle
+import re
 import time
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import pytest
@@ -256,3 +259,26 @@ def test_a_pickled_client_connects_anew_with_the_same_key(cluster, client, run):
         assert copy.get(f"{run}/0") == b"frame"
         with pytest.raises(chunkcast.Denied):
             copy.put(f"{run}/1", b"")
+
+
+def test_a_put_that_meets_a_conflict_and_a_locate_end_by_their_timeouts(own_cluster):
+    """Each is several calls, and the path is so long that time runs out in a later one."""
+    with own_cluster.connect() as client:
+        client.put("run/a", bytes(261))  # Of a manifest's size, so it must be read to be located.
+    own_cluster.dev("down")
+    relay = own_cluster.folder / "relay.toml"
+    relay.write_text(re.sub(r"(?m)^delay_us = .*", "delay_us = 100000", relay.read_text()))
+    own_cluster.dev("up")
+
+    def took(call, timeout):
+        began = time.monotonic()
+        with suppress(chunkcast.Conflict, chunkcast.Busy, chunkcast.Unavailable):
+            call(timeout=timeout)
+        return time.monotonic() - began
+
+    with own_cluster.connect() as client:
+        client.put("run/b", b"")
+        for call in partial(client.put, "run/a", b"other"), partial(client.locate, "run/a"):
+            # A loaded machine can make any call late, but none early.
+            timeout = min(took(call, 60) for _ in range(3)) - 0.2
+            assert any(took(call, timeout) < timeout + 0.1 for _ in range(20))

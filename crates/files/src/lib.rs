@@ -29,6 +29,7 @@ mod reader;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
 use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
@@ -138,9 +139,11 @@ impl Files {
             parts.write(&bytes).await?;
             return self.commit(id, &parts.finish().await?, IfPresent::Succeed).await;
         }
+        let began = Instant::now();
         match self.client.put(id.clone(), bytes).await {
             Err(failed) if failed.error == Error::Conflict => {
-                self.settle_conflict(id, Digest::of(&failed.bytes)).await
+                let file = self.with_time_left(began).locate(id).await?;
+                self.settle_conflict(&file, Digest::of(&failed.bytes)).await
             }
             outcome => outcome.map_err(|failed| failed.error),
         }
@@ -184,10 +187,12 @@ impl Files {
             let parts = digests.map(|it| manifest.naming.id(&id, it)).collect::<Result<_, _>>()?;
             self.pin(&id, &parts).await?;
         }
+        let began = Instant::now();
         match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
-                self.restore_shared_parts(&id, &manifest, content).await?;
-                self.settle_conflict(id, content.digest).await
+                let file = self.with_time_left(began).locate(id).await?;
+                self.restore_shared_parts(&file, &manifest, content).await?;
+                self.settle_conflict(&file, content.digest).await
             }
             outcome => outcome,
         }
@@ -197,11 +202,11 @@ impl Files {
     /// Writing it again must bring back any of those that it has lost.
     async fn restore_shared_parts(
         &self,
-        id: &ChunkId,
+        file: &FileInfo,
         new: &Manifest,
         content: &Content,
     ) -> Result<(), Error> {
-        let old = self.locate(id.clone()).await?.manifest;
+        let (id, old) = (file.id(), file.manifest);
         let Some(old) = old.filter(|it| it.part_list == new.part_list && it.naming != new.naming)
         else {
             return Ok(());
@@ -215,15 +220,19 @@ impl Files {
 
     /// The ID holds another chunk, but that may stand for the same bytes, cut into other parts. If
     /// so, each of its chunks is written again, since only a write has three holders confirm it.
-    async fn settle_conflict(&self, id: ChunkId, digest: Digest) -> Result<Placement, Error> {
-        let file = self.locate(id.clone()).await?;
+    async fn settle_conflict(&self, file: &FileInfo, digest: Digest) -> Result<Placement, Error> {
         if file.digest != digest {
             return Err(Error::Conflict);
         }
-        for part in self.internal_ids(&file).await? {
+        for part in self.internal_ids(file).await? {
             self.rewrite(part).await?;
         }
-        self.rewrite(id).await
+        self.rewrite(file.id().clone()).await
+    }
+
+    /// The calls about one chunk share one timeout.
+    fn with_time_left(&self, began: Instant) -> Files {
+        Files::new(self.client.with_time_left(began))
     }
 
     async fn rewrite(&self, id: ChunkId) -> Result<Placement, Error> {
@@ -232,7 +241,9 @@ impl Files {
     }
 
     pub async fn locate(&self, id: ChunkId) -> Result<FileInfo, Error> {
-        self.describe(self.client.locate(id).await?).await
+        let began = Instant::now();
+        let located = self.client.locate(id).await?;
+        self.with_time_left(began).describe(located).await
     }
 
     /// Says which file a record stands for. Only a chunk of a manifest's exact size must be read.

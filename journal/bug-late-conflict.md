@@ -1,0 +1,22 @@
+# A `put` that met a conflict ended after its timeout
+
+## How it showed
+
+In the outside check's `starved`, 3 writes with a timeout of 5 s ended as `conflict` after 7.1 s. With 100 ms of delay on the path, every timeout from 1.1 to 1.4 s ended after 1.7 s.
+
+## Cause
+
+A conflict may only mean that the ID holds the manifest of the same bytes, so `put` then looks the file up. That lookup had a timeout of its own. So had the read with which `locate` tells a manifest
+from a chunk of the same size.
+
+## Fix
+
+These calls about one chunk now share one timeout. Each part of a large file still has its own, as documented.
+
+## Cost
+
+A write whose time runs out between the conflict and the lookup is told `busy`, and learns of the conflict when it is retried.
+
+## Test
+
+`test_a_put_that_meets_a_conflict_and_a_locate_end_by_their_timeouts` in `python/tests/test_client.py`.
