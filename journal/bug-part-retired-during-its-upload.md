@@ -20,7 +20,7 @@ That holds for the Rust library's `retire_chunk` too. The parts of a file in a r
 `retire` first retires the pin, but only if its file is retired, or is stored without that part. Neither can change, so it may pause there for any time. It writes no mark, so one that is refused or killed holds up no upload,
 and it works in a full cluster. No other write can make it start again. Files from before pins are still found by their manifests, and older clients can no longer connect.
 
-Any writer's key can store a chunk under a pin's ID. One that named a file that `put` refuses kept its part for ever. A part's name is made from its file's, so `retire` now checks that, and retires a false pin.
+Any writer's key can store a chunk under a pin's ID. One that named a file that `put` refuses kept its part for ever. A part's name is made from its file's, so `retire` now checks that, and retires a false pin. A writer can also make a part whose name fits, so a pin that names a refused file is false in any case.
 
 | Other option | Against |
 |---|---|

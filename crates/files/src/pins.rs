@@ -10,8 +10,8 @@ use chunkcast_client::{ChunkId, Client, Error};
 use chunkcast_wire::{PIN_SUFFIX, Retirable};
 use tokio::task::JoinSet;
 
-use crate::Files;
 use crate::format::Naming;
+use crate::{Files, check_name};
 
 const MAX_CALLS_IN_FLIGHT: usize = 32;
 
@@ -51,7 +51,9 @@ impl Files {
             Err(Error::NotFound | Error::Retired) => return Ok(None),
             bytes => str::from_utf8(&bytes?).ok().and_then(|it| ChunkId::new(it).ok()),
         };
-        let Some(file) = file else { return Ok(Some(Pin::Spent(pin))) };
+        let Some(file) = file.filter(|it| check_name(it).is_ok()) else {
+            return Ok(Some(Pin::Spent(pin)));
+        };
         match self.client.locate(part.clone()).await {
             Err(Error::Retired) => return Ok(None),
             // A part's name is made from its file's, so no upload wrote a pin that names another.

@@ -152,19 +152,24 @@ fn a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it()
     });
 }
 
-/// Any writer's key can store a chunk under a pin's ID. This one names a file that `put` refuses.
+/// Any writer's key can store a chunk under a pin's ID. These name files that cannot have the part.
 #[test]
 fn a_false_pin_does_not_keep_a_part_for_ever() {
     let lab = Lab::up("--servers 3");
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
     let client = Client::connect(&cluster, Options::default()).unwrap();
-    let part = internal_id(&"movie".parse().unwrap(), Digest::of(b"part")).unwrap();
-    let pin = Retirable::Chunk(part.clone()).pin().unwrap();
-    for (id, bytes) in [(&part, "part"), (&pin, ".chunkcast-part-absent")] {
-        let put = || block_on(client.put(id.clone(), bytes.as_bytes().to_vec()));
-        eventually("it is left", || put().is_ok());
+    let refused = ".chunkcast-part-absent";
+    // The last part has the very name that a part of that file would have.
+    let fitting = format!("part {} {refused}", Digest::of(b"part"));
+    for (name, file) in [("part", refused), ("another", "absent"), (&fitting, refused)] {
+        let part = internal_id(&"movie".parse().unwrap(), Digest::of(name.as_bytes())).unwrap();
+        let pin = Retirable::Chunk(part.clone()).pin().unwrap();
+        for (id, bytes) in [(&part, "part"), (&pin, file)] {
+            let put = || block_on(client.put(id.clone(), bytes.as_bytes().to_vec()));
+            eventually("it is left", || put().is_ok());
+        }
+        lab.run(&format!("retire {part} --chunk --yes --timeout 60")).ok();
     }
-    lab.run(&format!("retire {part} --chunk --yes --timeout 60")).ok();
 }
 
 #[test]
