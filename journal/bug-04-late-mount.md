@@ -31,6 +31,7 @@ That covers an old store beneath the mount point too, as is left when the folder
 A server that is refused notes why in `mount-in-doubt` beside the store, and ends. Its next start waits for the mount as above. It cannot ask before it founds a store, since `recover` needs servers with empty folders while no voter runs.
 
 The log has no site if `recover` found no voter's table. A rebooted machine without the unit then passed for one with a lost disk, and its last copies were denied. That is why the list is in `/var/tmp` too.
+Only a file that is private to the server's account counts as a list. Another user who took its name first could still keep it from being written. The list then stays under its draft's random name, and is found there.
 
 ## Cost
 

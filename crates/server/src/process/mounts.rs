@@ -183,6 +183,7 @@ impl Mounts {
     }
 
     fn update(&self, list: &Path, stores: &[PathBuf]) -> io::Result<()> {
+        let list = &own_file(list);
         let old = read_list(list);
         let mut new = old.clone();
         for real in stores.iter().map(|it| resolve(it)) {
@@ -204,13 +205,17 @@ impl Mounts {
         let draft = list.with_extension(format!("{:016x}", rand::random::<u64>()));
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
         let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+        let is_taken = || list.symlink_metadata().is_ok() && read_private(list).is_err();
         written
-            .and_then(|()| fs::rename(&draft, list))
+            .and_then(|()| {
+                fs::rename(&draft, list).or_else(|it| is_taken().then_some(()).ok_or(it))
+            })
             .inspect_err(|_| drop(fs::remove_file(&draft)))
     }
 
     fn known(&self) -> Result<Known, ServerError> {
-        let reader = |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&list)));
+        let reader =
+            |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&own_file(&list))));
         let readers = self.lists.iter().cloned().map(reader).collect();
         let lists = open_side_by_side(readers, WAIT_FOR_LIST)?;
         let entries = lists.into_iter().flatten().flatten().flatten();
@@ -308,6 +313,14 @@ fn parse_site(text: &str) -> Option<Site> {
 
 fn site_in(entry: &Path) -> Option<Site> {
     parse_site(entry.to_str()?)
+}
+
+/// Another user may have taken the list's name. Its draft, whose name is random, then stays in use.
+fn own_file(list: &Path) -> PathBuf {
+    let beside = list.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
+    let drafts = beside.map(|it| it.path()).filter(|it| it.file_stem() == list.file_name());
+    let mut files = [list.to_owned()].into_iter().chain(drafts);
+    files.find(|it| read_private(it).is_ok()).unwrap_or_else(|| list.into())
 }
 
 /// Mount points and sites, with a zero byte between them.
@@ -453,6 +466,23 @@ mod tests {
     fn a_disk_that_nothing_has_a_record_of_is_waited_for() {
         let awaited = Machine::new().awaited(&[], "a");
         assert!(awaited.is_some(), "a store is founded beneath the mount point");
+    }
+
+    #[test]
+    fn a_list_is_kept_although_a_stranger_has_taken_its_name() {
+        let machine = Machine::new();
+        let [first, second, shared] = &machine.mounts.lists[..] else { panic!("three lists") };
+        // Like another user's file in a shared folder, this cannot be replaced.
+        fs::create_dir(shared).unwrap();
+        machine.mount(&["a"]);
+        drop(machine.mounts.update(shared, &[machine.root.join("a/chunks")]));
+        assert!(!first.exists() && !second.exists());
+        assert_eq!(machine.awaited(&[], "a"), Some("a".into()), "the mount is forgotten");
+        fs::remove_dir(shared).unwrap();
+        assert_eq!(machine.awaited(&[], "a"), Some("a".into()));
+        machine.run_on(&[]);
+        assert_eq!(machine.awaited(&[], "a"), None);
+        assert_eq!(fs::read_dir(machine.root.join("memory")).unwrap().count(), 1);
     }
 
     #[test]
