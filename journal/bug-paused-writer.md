@@ -31,8 +31,11 @@ Python pays that once for each folder, and again for files that are new or that 
 
 A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
+On overlayfs, as in a container's own folders, a writer that has mapped its file and closed the descriptor is not seen either, since the mapping holds only the file in the layer beneath. Such a file gets no wait.
+Leaving overlayfs off the list would cover a pause of up to 2 s, and cost every `put` there that long. That was not done. A container's volumes are not affected.
+
 ## Test
 
 `a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind` and `lease-misses-another-machines-writer`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
-`test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.
+`test_a_file_whose_writer_closes_it_between_writes_is_refused` and `scripts/repro/lease-misses-a-mapping-on-overlayfs` show what is left, and are expected to fail.

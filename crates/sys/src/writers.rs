@@ -54,7 +54,8 @@ fn refresh_metadata(file: RawFd) {
 }
 
 /// The kernel grants a read lease only if nobody has the file open or mapped for writing. It tells
-/// only the file's owner and root, and knows only of this machine.
+/// only the file's owner and root, and knows only of this machine. On overlayfs it misses a mapping
+/// whose descriptor is closed.
 fn has_writer(file: RawFd) -> Option<bool> {
     // SAFETY: takes no pointers.
     if unsafe { libc::fcntl(file, libc::F_GETFL) } & libc::O_ACCMODE != libc::O_RDONLY {
