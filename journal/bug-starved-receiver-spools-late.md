@@ -25,6 +25,7 @@ One more thread, and a few more messages are spooled when the cluster is slow. G
 
 `test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool` in `python/tests/test_receiver_faults.py` puts 30 busy processes on the receiver's core, sends 200 images at 100 a second,
 and allows 1 s from the send to the spool for all but nine. Without the fix that took 1.8 to 7.2 s in three runs, and with it 0.05 to 0.1 s in five.
+In a review it passed without the fix in three runs of five, and its first form in one of three: both took 0.65 to 1.6 s. So it cannot be the fix's only test.
 
 Its clock is the processor time of those 31 processes, which is real time on a quiet machine. By the wall clock it failed when others used the same core: ZeroMQ's thread had then run for 35 ms and waited 5 s,
 so the test measured how long messages lay unread.
