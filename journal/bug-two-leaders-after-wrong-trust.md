@@ -24,7 +24,7 @@ and the voter denied chunks that the new leader had since committed. So the caus
 
 The first fix is still needed if three voters are [resumed from snapshots](bug-resumed-voter.md) while two are off, since those three skip no terms. It was too weak there: a resumed leader names its epoch as it did before,
 so the two saw no difference, stayed open and denied a chunk. A closed log now says so, with the position at which the sender first saw that, and a voter that is still open there drops the message.
-That is not the whole cure. Such a voter may answer until it has applied that far, and notices nothing if no server knew of a lost commit. Neither was staged.
+What that left is in [a file of its own](bug-return-to-three-resumed-voters.md).
 
 ## Cost
 

@@ -30,6 +30,8 @@ pub(super) struct Doubts {
     /// Where this voter first saw that the log went back. One of another history may not have come as
     /// far as a later position, and would share it once it had taken this log's entries for its own.
     closed_at: Option<LogPosition>,
+    /// A voter whose log is closed may have confirmed the reads up to this token.
+    closed_for_reads: u64,
 }
 
 impl Doubts {
@@ -40,6 +42,16 @@ impl Doubts {
     pub fn add(&mut self, doubts: Vec<u64>) {
         let room = MAX_DOUBTS.saturating_sub(self.open.len());
         self.open.extend(doubts.into_iter().take(room));
+    }
+
+    pub fn on_closed_log_heard(&mut self, last_read: u64) {
+        self.closed_for_reads = last_read;
+    }
+
+    /// Whether this ledger may have skipped the closing, which it cannot tell before it has applied
+    /// that far. The message that brings it there can also confirm a read.
+    pub fn may_have_missed_the_closing(&self, read: u64, ledger: &Ledger) -> bool {
+        read <= self.closed_for_reads && !ledger.went_back()
     }
 
     pub fn wrap(&self, message: PeerMessage, ledger: &Ledger) -> Council {

@@ -330,7 +330,10 @@ impl VoterCore {
             {
                 self.unheard.insert(from);
             }
-            Council::RaftInDoubt(doubts, _, message) => {
+            Council::RaftInDoubt(doubts, position, message) => {
+                if position.is_some_and(|(_, closed)| closed) {
+                    self.doubts.on_closed_log_heard(self.queries.last_token());
+                }
                 self.doubts.add(doubts);
                 self.on_council(now, stream, from, Council::Raft(message), net);
             }

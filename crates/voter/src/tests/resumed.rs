@@ -334,3 +334,47 @@ fn resume_three_while_two_are_off(seed: u64) {
 fn voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones() {
     (0..12).for_each(resume_three_while_two_are_off);
 }
+
+/// As above, but the three commit so much before any server can tell them that the log closes, if it
+/// does, beyond the end of what the two have. Those are asked for a chunk as they return.
+fn return_to_three_that_have_run_on(seed: u64, witnesses: &[u16], asked_for: usize) {
+    let ((mut cluster, [leader, a, b, c, d]), (mut twin, _)) = (settled(seed), settled(seed));
+    cluster.deaf.extend((0..9).filter(|it| !witnesses.contains(it)));
+    cluster.restart_voter(leader, false);
+    cluster.run(SECOND);
+    for number in 0..40 {
+        if number == 20 {
+            [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
+        }
+        cluster.write(number..number + 1, &[6, 7, 8]);
+    }
+    cluster.paused.extend([6, 7, 8]);
+    [leader, a, b].into_iter().for_each(|voter| cluster.resume_voter(voter, &mut twin, true));
+    [a, b, leader].into_iter().for_each(|voter| cluster.restart_voter(voter, false));
+    (50..150).for_each(|number| _ = cluster.write(number..number + 1, &[3, 4, 5]));
+    if !witnesses.is_empty() {
+        cluster.paused.clear();
+        cluster.until_status("it notices", |status| status.custody.history.went_back);
+    }
+    for voter in [c, d] {
+        cluster.open_voter(voter);
+        for _ in 0..200 {
+            let request = Request::Locate(chunk(asked_for).id);
+            let asked = cluster.say(0, voter, Message::Request { number: 1, request });
+            let denial = Message::Reply { number: 1, reply: Reply::Located(None) };
+            assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}: a chunk is denied");
+        }
+    }
+}
+
+#[test]
+fn voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_closing() {
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[6, 7, 8], 39));
+}
+
+// Known issue: logs are compared by terms and indexes, and no server can say that commits were lost.
+#[test]
+#[should_panic(expected = "a chunk is denied")]
+fn voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks() {
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50));
+}
