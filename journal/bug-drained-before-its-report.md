@@ -16,14 +16,19 @@ It waits while the server is reporting. It then fails as `unavailable`, and says
 has a disk that has not reported, or keeps unexplained copies. The drain itself stays in force.
 At first unexplained copies were left out, and in a log that went back it waited for a survey that never comes.
 
+A server that was off, and that the log had stopped waiting for, was still called drained: one that was declared lost, or one of the last two after [a second `init`](bug-22-second-init-changes-a-chunk.md)
+or [a restore](bug-03-the-log-went-back.md). The status now names every server that has yet to register, report or answer the roll call. `drain --wait` waits for such a server if it is up, and else says to keep its disk.
+A server also sends its count of unexplained copies before the end of its report, and no longer just after.
+
 ## Cost
 
 During a recovery, `drain --wait` succeeds for no server. Repeat it afterwards. A server with unexplained copies is not called drained until they are adopted or discarded.
 
-It can only go by what the log knows. A server that is off, and that the log has stopped waiting for, is called drained: one that was declared lost, or one of the last two after [a second `init`](bug-22-second-init-changes-a-chunk.md)
-or [a restore](bug-03-the-log-went-back.md). So is one that has yet to find its unexplained copies.
+A dead server is not called drained either, if it has been off since before a recovery, a power cut of all voters or the founding. Its known copies still move.
+The status has one more list of servers.
 
 ## Test
 
 `scripts/repro/drained-before-its-report`, which runs in CI and was seen to fail without the fix. It stages the unfinished recovery, and `drained-with-unexplained-copies` the two later cases.
-A foreign server was tried by hand. One that is ahead or lacks a disk was not.
+`drained-while-off`, seen to fail in all three cases, has the servers that the log does not wait for.
+A foreign server was tried by hand. One that is ahead or lacks a disk is only in the unit test `a_server_that_is_ahead_or_owes_a_disks_report_may_hold_unknown_chunks`.

@@ -315,6 +315,11 @@ fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
         None
     } else if status.custody.recovery.as_ref().is_some_and(|it| it.reporting.contains(&server)) {
         Some("it is reporting its copies to the recovered log".into())
+    } else if member.is_some_and(|it| it.up)
+        && status.custody.unaccounted.contains(&server)
+        && !custody::may_hold_unknown_chunks(&status.custody, server)
+    {
+        Some("it has yet to tell the log what it knows".into())
     } else if !surveyed {
         Some("the leader is counting its copies".into())
     } else if to_move + one + two > 0 {
@@ -335,7 +340,9 @@ fn confirm_drained(status: &ClusterStatus, server: ServerId) -> Result<()> {
     let member = status.servers.iter().find(|it| it.member.location.server == server);
     let is_draining = member.is_some_and(|it| it.member.draining);
     ensure!(is_draining, "the drain of {server} was called off, so it may still hold copies");
-    if custody::may_hold_unknown_chunks(&status.custody, server) {
+    if custody::may_hold_unknown_chunks(&status.custody, server)
+        || status.custody.unaccounted.contains(&server)
+    {
         return Err(Error::Unavailable).context(format!(
             "{server} may hold chunks that the log does not know; keep its disk, and see `status`"
         ));

@@ -64,6 +64,9 @@ pub struct CustodyStatus {
     /// as long as it refuses unknown IDs because of them.
     pub unheard: Vec<ServerId>,
     pub history: HistoryStatus,
+    /// Servers that have yet to register with this log, report to it or answer its roll call, whether
+    /// or not it still waits for them.
+    pub unaccounted: Vec<ServerId>,
 }
 
 #[cfg(test)]

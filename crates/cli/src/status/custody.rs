@@ -150,3 +150,26 @@ pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
         "unexplained_copies": unexplained.collect::<serde_json::Map<_, _>>(),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_is_ahead_or_owes_a_disks_report_may_hold_unknown_chunks() {
+        let mut ahead = CustodyStatus::default();
+        ahead.history.ahead.push(ServerId(1));
+        let recovery = RecoveryStatus {
+            stage: RecoveryStage::Complete,
+            reporting: Vec::new(),
+            unheard: Vec::new(),
+            missing_disks: vec![(ServerId(1), 1)],
+            count_is_in_doubt: false,
+            outlived: Vec::new(),
+        };
+        for status in [ahead, CustodyStatus { recovery: Some(recovery), ..Default::default() }] {
+            assert!(may_hold_unknown_chunks(&status, ServerId(1)));
+            assert!(!may_hold_unknown_chunks(&status, ServerId(2)));
+        }
+    }
+}

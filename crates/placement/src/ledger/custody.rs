@@ -50,7 +50,13 @@ impl Ledger {
     }
 
     pub fn custody_status(&self) -> CustodyStatus {
+        let is_unaccounted = |&server: &ServerId| {
+            self.session(server).0 == 0
+                || self.owes_report(server)
+                || self.history.has_yet_to_answer(server)
+        };
         CustodyStatus {
+            unaccounted: self.map().members.keys().copied().filter(is_unaccounted).collect(),
             founding: self.founding(),
             history: self.history.status(),
             retirements: self.custody.retirements,

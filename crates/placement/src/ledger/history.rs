@@ -68,6 +68,10 @@ impl History {
         }
     }
 
+    pub(super) fn has_yet_to_answer(&self, server: ServerId) -> bool {
+        self.unheard.contains_key(&server)
+    }
+
     pub(super) fn awaits(&self, server: ServerId) -> bool {
         self.unheard.get(&server) == Some(&true)
     }

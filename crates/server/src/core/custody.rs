@@ -61,7 +61,6 @@ impl ServerCore {
         if let Some(request) = request {
             net.send(route, request);
         }
-        self.send_report_progress(now, route, net);
         let unexplained = self.copies.unexplained.max(self.copies.unexplained_before);
         let copies = unexplained + self.retirements.copies_kept();
         let report = &mut self.unexplained_report;
@@ -70,6 +69,8 @@ impl ServerCore {
             report.send_at = now + UNEXPLAINED_REPORT;
             net.send(route, Message::Unexplained { copies });
         }
+        // The count goes first, or for a moment the log would seem to know every copy here.
+        self.send_report_progress(now, route, net);
     }
 
     pub(super) fn on_walk_finished(&mut self, errand: Errand) {

@@ -27,6 +27,7 @@ struct Seen {
     map: (Option<Founding>, u64),
     deleted: bool,
     unexplained: u64,
+    had_count_at_report: Option<bool>,
 }
 
 /// The real voter is gone. The thief hands out a map of `founding` in which it is the only voter,
@@ -52,6 +53,7 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
     let (assembler, mut now) = (chunkcast_store::assembler(), Time::ZERO);
     let mut core = ServerCore::new(config, map, vec![Some(disk)], assembler, now);
     let (mut out, mut seen, mut to_thief) = (Outbox::default(), Seen::default(), BTreeSet::new());
+    let mut has_count = false;
     let visit = StreamId::Accepted(1);
     core.on_stream(now, visit, StreamEvent::up_with_usual_key(Role::Server(THIEF)), &mut out);
     core.on_stream(now, visit, StreamEvent::Message(Message::Map(forged.clone())), &mut out);
@@ -88,8 +90,12 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
                         vec![Message::Outcomes { session, outcomes: outcomes.collect() }]
                     }
                     Message::Unexplained { copies } => {
-                        seen.unexplained = copies;
+                        (seen.unexplained, has_count) = (copies, true);
                         continue;
+                    }
+                    Message::Reported { .. } => {
+                        seen.had_count_at_report.get_or_insert(has_count);
+                        vec![pong]
                     }
                     Message::Standby => continue,
                     _ => vec![pong],
@@ -165,4 +171,11 @@ fn only_an_admins_signature_replaces_the_log() {
         assert_eq!(follows(signer), Some(Founding::first(1)), "{signer:?}");
     }
     assert_eq!(follows(Role::Admin), Some(successor), "the signature alone was missing");
+}
+
+#[test]
+fn a_successor_is_told_of_unexplained_copies_before_the_report_ends() {
+    let successor = Founding::first(1).successor(1).unwrap();
+    let seen = attack_with(successor, Role::Admin, signed(CLUSTER, "other/"));
+    assert_eq!(seen.had_count_at_report, Some(true));
 }
