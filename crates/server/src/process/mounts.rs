@@ -29,7 +29,7 @@ use super::{ServerError, ServerFile, spawn};
 /// Within each data folder, and `voter_data`.
 const LIST_FILE: &str = "mount-points";
 /// Beside a store. If it is empty, the server has founded the store unasked, and not the operator. If
-/// the log has refused the store, it has the earlier site.
+/// the log or a list has refused the store, it has the earlier site.
 const MARKER_FILE: &str = "mount-in-doubt";
 /// Any user may write there, and it outlasts a reboot.
 const USUAL_STATE_FOLDER: &str = "/var/tmp";
@@ -41,6 +41,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct Mounts {
     lists: Vec<PathBuf>,
+    /// Those of them that are on none of the server's disks, and so miss no start.
+    machines_lists: Vec<PathBuf>,
     /// Without the file system that has this, the server would not have started.
     cluster_file: PathBuf,
     fstab: PathBuf,
@@ -52,6 +54,14 @@ struct Known {
     in_fstab: Vec<PathBuf>,
     remembered: Vec<PathBuf>,
     sites: Vec<Site>,
+}
+
+impl Known {
+    fn from_entries(entries: impl Iterator<Item = PathBuf>) -> Known {
+        let (remembered, sites): (Vec<_>, Vec<_>) = entries.partition(|it| it.is_absolute());
+        let sites = sites.iter().filter_map(|it| site_in(it)).collect();
+        Known { in_fstab: Vec::new(), remembered, sites }
+    }
 }
 
 /// The mount that a path is beneath.
@@ -82,10 +92,12 @@ impl Mounts {
         // A test rig's servers write only to its own folders.
         let state = state.or_else(|| file.note_folder.is_none().then(|| USUAL_STATE_FOLDER.into()));
         let off_the_disks = state.into_iter().chain([file.note_folder()]).map(|it| it.join(&name));
+        let off_the_disks = Vec::from_iter(off_the_disks);
         let folders = [&file.data].into_iter().chain(&file.more_data).chain(&file.voter_data);
         let on_the_disks = folders.map(|folder| folder.join(format!("{LIST_FILE}{suffix}")));
         Mounts {
-            lists: on_the_disks.chain(off_the_disks).collect(),
+            lists: on_the_disks.chain(off_the_disks.clone()).collect(),
+            machines_lists: off_the_disks,
             cluster_file: file.cluster.clone(),
             fstab: "/etc/fstab".into(),
             mounted: MOUNT_TABLE.into(),
@@ -99,8 +111,13 @@ impl Mounts {
         self.wait_if_absent(store)?;
         // Unlike a list, this must count whoever owns it. It can only make the server wait.
         let marker = store.with_file_name(MARKER_FILE);
-        let refusal = fs::read_to_string(&marker).ok().and_then(|text| parse_site(&text));
-        if let Some(earlier) = refusal.filter(|_| !is_absent()) {
+        let refusal = || fs::read_to_string(&marker).ok().and_then(|text| parse_site(&text));
+        if refusal().is_none()
+            && let Some(earlier) = self.site_that_hid(store)
+        {
+            note_refusal(store, &earlier)?;
+        }
+        if let Some(earlier) = refusal().filter(|_| !is_absent()) {
             let known = Known { sites: vec![earlier], ..Known::default() };
             let remedy = format!("delete {} while the server waits", marker.display());
             self.wait_while(|| !matches!(marker.try_exists(), Ok(false)), store, &known, &remedy);
@@ -112,6 +129,25 @@ impl Mounts {
             write_marker(store, "")?;
         }
         Ok(false)
+    }
+
+    /// The site last in use, if `store` is an old copy that lay beneath its mount. The log may have no
+    /// site to say so. A store that was moved off its disk has brought the disk's list along.
+    fn site_that_hid(&self, store: &Path) -> Option<Site> {
+        let lacks = |lists: &[PathBuf]| {
+            let known = Known::from_entries(lists.iter().flat_map(|it| read_list(it)));
+            Some((self.missing(store, &known)?, known.sites))
+        };
+        let (point, sites) = lacks(&self.machines_lists)?;
+        // An operator who overrules a list makes an empty folder.
+        let has_files = fs::read_dir(store).ok()?.next().is_some();
+        if !has_files || lacks(&[store.with_file_name(LIST_FILE)]).is_some() {
+            return None;
+        }
+        // Lists from before sites have only the mount point.
+        let site = self.site(store)?;
+        let earlier = sites.into_iter().find(|it| site.lacks_mount_of(it));
+        earlier.or(Some(Site { mount_depth: depth(&point), ..site }))
     }
 
     /// Returns once `folder` exists, or lies beneath no known mount point that is bare.
@@ -154,7 +190,6 @@ impl Mounts {
 
     fn site(&self, store: &Path) -> Option<Site> {
         let Beneath { disks_point, inner_path, sees_root, .. } = self.beneath(&resolve(store))?;
-        let depth = |path: &Path| path.components().count().try_into().unwrap_or(u8::MAX);
         let hash = |path: &Path| {
             let digest = Digest::of(PathBuf::from_iter(path).as_os_str().as_bytes());
             u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
@@ -218,11 +253,9 @@ impl Mounts {
             |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&own_file(&list))));
         let readers = self.lists.iter().cloned().map(reader).collect();
         let lists = open_side_by_side(readers, WAIT_FOR_LIST)?;
-        let entries = lists.into_iter().flatten().flatten().flatten();
-        let (remembered, sites): (Vec<_>, Vec<_>) = entries.partition(|it| it.is_absolute());
-        let sites = sites.iter().filter_map(|it| site_in(it)).collect();
+        let listed = Known::from_entries(lists.into_iter().flatten().flatten().flatten());
         let targets = rows(&self.fstab).into_iter().filter_map(|row| row.into_iter().nth(1));
-        Ok(Known { in_fstab: targets.filter(|it| it.is_absolute()).collect(), remembered, sites })
+        Ok(Known { in_fstab: targets.filter(|it| it.is_absolute()).collect(), ..listed })
     }
 
     /// A known mount point that lies between `store` and the one that it is beneath now. If only
@@ -339,6 +372,10 @@ fn rows(table: &Path) -> Vec<Vec<PathBuf>> {
     let unescape =
         |field: &str| escapes.iter().fold(field.to_owned(), |it, (a, b)| it.replace(a, b));
     lines.map(|it| it.split_ascii_whitespace().map(|it| unescape(it).into()).collect()).collect()
+}
+
+fn depth(path: &Path) -> u8 {
+    path.components().count().try_into().unwrap_or(u8::MAX)
 }
 
 /// Follows the links in as much of the path as exists.
@@ -458,6 +495,45 @@ mod tests {
         mounts.update(&mounts.lists[2], std::slice::from_ref(&store)).unwrap();
         assert!(show("8:2", "/subvolumes/one") && show("8:2", "/"));
         assert!(!show("8:0", "/srv/disk") && !show("8:0", "/disk"));
+    }
+
+    #[test]
+    fn an_old_store_beneath_the_mount_point_is_doubted_but_one_that_was_moved_there_is_not() {
+        for has_sites in [true, false] {
+            let machine = Machine::new();
+            let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+            machine.run_on(&["a"]);
+            if !has_sites {
+                let point = machine.root.join("a").into_os_string();
+                mounts.lists.iter().for_each(|list| fs::write(list, point.as_bytes()).unwrap());
+            }
+            let is_doubted = |mounted| {
+                machine.mount(mounted);
+                let site = mounts.site(&store).unwrap();
+                mounts.site_that_hid(&store).is_some_and(|earlier| site.lacks_mount_of(&earlier))
+            };
+            fs::create_dir_all(store.join("journal")).unwrap();
+            assert!(!is_doubted(&[]), "it was moved, with its list");
+            fs::remove_file(&mounts.lists[0]).unwrap();
+            assert!(is_doubted(&[]) && !is_doubted(&["a"]));
+            fs::remove_dir(store.join("journal")).unwrap();
+            assert!(!is_doubted(&[]), "the operator has made it");
+        }
+    }
+
+    // Known issue: it has the disk's list, as a store that was moved has. Only the log tells them apart.
+    #[test]
+    #[should_panic(expected = "an old store is opened")]
+    fn an_old_store_that_was_copied_from_the_disk_is_doubted() {
+        let machine = Machine::new();
+        let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+        machine.run_on(&["a"]);
+        let copied = fs::read(&mounts.lists[0]).unwrap();
+        machine.run_on(&["a"]);
+        machine.mount(&[]);
+        fs::write(&mounts.lists[0], copied).unwrap();
+        fs::create_dir_all(store.join("journal")).unwrap();
+        assert!(mounts.site_that_hid(&store).is_some(), "an old store is opened");
     }
 
     // Known issue: until the mount, this machine is one that is meant to use its system disk.

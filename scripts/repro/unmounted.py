@@ -1,0 +1,39 @@
+"""A recovery with no voter's table, while the disk with a chunk's last copy is not mounted."""
+
+import json
+import shutil
+
+from cluster import Bug, Setup, outcome, say, system, within
+
+SIZE, LAST = 6, 5
+
+
+def recover_without(cluster, disk, erased):
+    """`disk` is mounted for server LAST of a healthy cluster. Its reboot erases the lists in the folders `erased`."""
+    for n in range(200):
+        id = f"run/{n}"
+        cluster.must("put", id, "-", input=b"frame")
+        holders = json.loads(cluster.must("locate", id, "--json"))["holders"]
+        if f"server:{LAST}" in holders:
+            break
+    else:
+        raise Setup(f"no chunk came to lie on server:{LAST}")
+
+    cluster.kill(*range(SIZE))
+    cluster.forget_notes(erased)
+    system("umount", cluster.data(LAST))
+    for n in range(LAST):
+        shutil.rmtree(cluster.data(n) if f"server:{n}" in holders else cluster.data(n) / "voter")
+    cluster.start(*range(SIZE))
+    within(20, lambda: all((cluster.dir / f"server-{n}.log").read_text().count("serving") == 2 for n in range(LAST)))
+
+    def recover():
+        return cluster.cli("recover", "--yes", "--servers", SIZE, "--timeout", 5)
+
+    say(f"recover: {outcome(recover())}")
+    if cluster.cli("get", id, "--timeout", 2).returncode == 3 or cluster.put(id, b"other", timeout=2).returncode == 0:
+        raise Bug(f"{id} was denied or changed")
+    system("mount", "--bind", disk, cluster.data(LAST))
+    if not within(40, lambda: recover().returncode == 0 and cluster.cli("get", id).stdout == b"frame"):
+        raise Bug(f"with its disk mounted, {id} gives {outcome(cluster.cli('get', id))}")
+    return f"{id} was never denied"
