@@ -31,8 +31,15 @@ Any writer's key can store a chunk under a pin's ID. One that named a file that 
 
 One small chunk and two lookups for each 8 MiB of such a file, and a second retirement to free each part; not measured. `status` counts the pins as chunks. Streams have version 6, since all voters must apply the same rule.
 
-An upload that dies between its pins and its manifest looks like one that has paused. Its parts can be freed only after the file is sent again, or other bytes are put under its ID.
 Once a part is retired, the same bytes cannot be stored under that file's ID, since the part's ID is refused for ever.
+
+## Still open
+
+An upload that dies or finds the cluster full between its pins and its manifest looks like one that has paused. Its parts can be freed only after the file is sent again, or other bytes are put under its ID.
+A full cluster takes neither write. Nothing is lost, and no answer is wrong.
+
+A fix is left to try: let an admin retire the file's ID although nothing is stored under it, which makes its pins spent. The voters refuse that now, so that a slip of the keyboard uses up no name.
+`a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned` is expected to fail.
 
 ## Test
 
