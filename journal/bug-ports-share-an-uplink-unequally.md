@@ -15,12 +15,24 @@ A write that leaves a half goes to the three best ports by unicast, if its write
 |---|---|---|---|---|
 | 12 servers, 128 KiB | 15.5 | 18.7 | 10.3 s | 3.3 s |
 | 48 servers, 256 KiB | 81 | 91 | 8.5 s | 3.3 s |
-| 48 servers, 128 KiB, no `link_mbit` (`fanout`: 66) | 53 | 58 to 74 | 4.8 s | 3.9 s |
+| 48 servers, 128 KiB, no `link_mbit` (`fanout`: 66) | 53 | 52 to 80 | 4.8 s | 3.9 s |
 
 No write starved on those 16 seeds of the first row, against 8 of 12 before. After other changes to the writer, one does on seed 5.
 
 **Cost.** Ports that have found a buffer shallow keep it overflowing, at 10 to 20% loss, for as long as the uplink stays full. If heavy loss of another cause lasts 0.7 s, they do that to a buffer of eight packets too.
-Goodput is no lower there, but repairs are then a third of the writers' bytes in place of 4%. No message changed. Real machines were not measured.
+Simulated goodput is no lower there, but repairs are then a third of the writers' bytes in place of 4%. No message changed.
+
+Real processes were measured in network namespaces: 8 servers, and 8 writers with no bound behind one uplink of 60 Mb/s. Each row is one run of 10 s on a busy machine, with both builds side by side.
+
+| The uplink's queue | 881a991: MB/s, longest write, loss | With the fix |
+|---|---|---|
+| 8 packets, no priority for offers | 4.5, 4.2 s, 34% | 5.0, 2.9 s, 16% |
+| The same with `fanout` | 2.5, 5.2 s, 77% | 2.5, 5.4 s, 31% |
+| 32 packets, no priority | 5.0, 2.7 s, 20% | 5.9, 2.5 s, 13% |
+| 100 packets, no priority | 7.2, 2.7 s, none | 7.2, 2.1 s, none |
+| 8 packets | 5.6, 3.6 s, 9% | 5.1, 2.9 s, 12% |
+| 8 packets, after 1.5 s of 20% loss | 5.9, 2.8 s, 7% | 5.5, 2.3 s, 12% |
+| 16 packets, after the same | 6.1, 2.9 s, 4% | 6.1, 2.2 s, 9% |
 
 | Tried | Result |
 |---|---|
@@ -32,6 +44,7 @@ Goodput is no lower there, but repairs are then a third of the writers' bytes in
 **Still open.** Until the loss is heavy, which takes seconds from a cold start, the ports still differ severalfold. Now and then a writer waits 4 to 6 s.
 A write to six ports also needs all their shares at one moment, while its writer's later writes take each as it comes free. That seems to be what held that write to two pieces a second, and it is not mended.
 `fanout` gains more from the fix than multicast does: in the first row it went from 18.4 to about 22 MB/s, so multicast has 85% of that.
+The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and is expected to fail.
 
 **Test.** `tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast` and `no_write_starves_behind_tiny_buffers_once_the_ports_have_settled` in crates/sim/tests/routing.rs.
 CI expects `no_writer_starves_behind_full_uplinks` and `no_write_starves_behind_tiny_buffers` to fail.

@@ -32,6 +32,7 @@ A sound spare that has just been made a keeper may be dropped for the repairs of
 ## Still open
 
 A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.
+On real processes, with three copies at nine tenths of the link, the longest write of a run took 1.7 to 2.8 s, against under 1 s with `fanout`.
 `status` and `doctor` send too little to meet the limit, so keep storm control off as [deploy.md](../docs/deploy.md) says.
 
 ## Test

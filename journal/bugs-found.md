@@ -837,13 +837,14 @@ Mended later, as [bug 81](bug-81-room-left-unused.md).
   ([the trace](congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
 - **Not mended.** [One attempt](congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed, which was mended later as [bug 78](bug-78-random-loss-passes-for-overflow.md). One at the first restored the limits, but lowered goodput on a crowded host.
 
-## Not seen again: a port that overestimates its capacity was flooded
+## Open: a port that overestimates its capacity can still be flooded
 
 - **Showed:** 3,741 overflow drops on seed 13 of `a_burst_at_204_receivers_draws_few_nacks`, with the controller of commit `f2fd5ab`. That commit is gone, but the rule at fault is not.
 - **Cause:** a port of 12.5 MB/s with no configured rate had probed up to 19. It reported a load of 57% while its queue passed 20 ms, so its six writers did not count it as crowded, and all left it out within 8 ms.
 - **Not mended.** Commit `63b140c` also waits for a shared port that has just answered, and passed that test on 40 seeds. It was never tested without the other commit, and was removed with it.
-- **The present controller does not show it.** `a_port_that_overestimates_its_capacity_is_not_flooded` gives six writers ports that have just lost half of their rate. Nothing overflows on 20 seeds.
-  That is a test and no proof. A port that really is much slower than its group is still overrun, by design.
+- **The present controller shows it too.** With 12 writers, 12 equal ports and no fault, 20 to 2,000 packets overflow within 2 s on 6 seeds of 40. In the one that was traced, a port of 12.5 MB/s had probed up to 60.
+  Repairs were 1% of the bytes there, and every write ended. `a_port_that_overestimates_its_capacity_is_not_flooded` is expected to fail.
+  Six writers do not show it, even on ports that have just lost half of their rate: `a_port_that_loses_half_of_its_rate_is_not_flooded`.
 
 ## Open: five reads were `unavailable` on a starved host
 
@@ -917,3 +918,10 @@ Mended later, as [bug 81](bug-81-room-left-unused.md).
 - **Showed:** `scripts/overload failure-at-peak,multicast,disk,rate=73,writers.skew=1` at commit fefcfb5, in its only run. It lost 456 frames, never acknowledged 91 writes,
   and had waits of up to 7.6 s ([the run](../docs/overload.md#faults-near-the-disks-peak)). The checker found no violation.
 - **Cause:** [slow spells of the device](bug-failure-at-peak-on-disk.md), which fio alone meets too.
+
+## No hang: `every_write_ends_after_any_mix_of_faults` failed once on case 263
+
+- **Showed:** with a draft of the fix for [shallow buffers](bug-ports-share-an-uplink-unequally.md), 11 writes were open 4 s after the last fault. The test allows 9.
+- **Cause:** three servers, `fanout`, 20% loss and a backlog of 250 writes. The oldest open write was 0.7 s old, and the backlog was gone 0.1 s later.
+- **Now:** 3,600 cases pass. On 602 cases with such loss and three or four servers, the backlog is gone after 1.4 s in the median and 3.4 s at worst, against 1.6 and 3.8 s before that fix.
+  The margin is thin, so a change of timing may bring up such a case again. The test is unchanged.

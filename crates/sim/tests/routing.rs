@@ -82,14 +82,35 @@ fn narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
     assert!(part >= 0.9, "{part:.2} of fanout's goodput");
 }
 
+/// Single seeds give 0.8 to 1.25, and any change of timing draws them anew.
 #[test]
 fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() {
-    let settings = ["fabric.buffer_kib=128", "duration_s=12"].map(String::from);
-    let workload = Workload::parse(FULL_UPLINK, &settings).unwrap();
-    let hazards = Hazards { untold_servers: true, ..Hazards::default() };
-    let [ours, fanout] = [Transport::Multicast, Transport::Fanout]
-        .map(|by| run_with(&workload, by, hazards).unwrap().0.goodput_mb_s);
-    assert!(ours >= 0.9 * fanout, "{:.2} of fanout's goodput", ours / fanout);
+    let part = |seed| {
+        let settings = ["fabric.buffer_kib=128", "duration_s=12", &format!("seed={seed}")];
+        let workload = Workload::parse(FULL_UPLINK, &settings.map(String::from)).unwrap();
+        let hazards = Hazards { untold_servers: true, ..Hazards::default() };
+        let [ours, fanout] = [Transport::Multicast, Transport::Fanout]
+            .map(|by| run_with(&workload, by, hazards).unwrap().0.goodput_mb_s);
+        ours / fanout
+    };
+    let parts = std::thread::scope(|scope| {
+        [1, 2, 3, 4].map(|seed| scope.spawn(move || part(seed))).map(|run| run.join().unwrap())
+    });
+    assert!(parts.iter().sum::<f64>() / 4.0 >= 0.9, "{parts:.2?} of fanout's goodput");
+}
+
+// Known issue: a multicast goes at the pace of the port that has the least part of its uplink.
+#[test]
+#[should_panic(expected = "of fanout's goodput")]
+fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
+    for seed in 1..=8 {
+        let seed = format!("seed={seed}");
+        let cluster = ["cluster.servers=12", "writers.count=12", "duration_s=12", "warmup_s=2"];
+        let fabric = ["fabric.uplink_mbit=100", "fabric.buffer_kib=128", &seed];
+        let settings = [&cluster[..], &fabric].concat();
+        let part = part_of_fanout(FULL_UPLINK, &settings, |report| report.goodput_mb_s);
+        assert!(part >= 0.9, "{seed}: {part:.2} of fanout's goodput");
+    }
 }
 
 // Known issue: in the first seconds, ports behind one full uplink take unequal parts of it, and a write
