@@ -273,4 +273,4 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
 - [A keeper whose port crawled was never replaced](bug-crawling-keeper-paces-its-group.md)
-- [A leader behind a slow link keeps the lead (open)](bug-slow-leader-keeps-the-lead.md)
+- [A leader behind a slow link kept the lead](bug-slow-leader-keeps-the-lead.md)

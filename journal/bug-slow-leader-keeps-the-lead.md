@@ -1,19 +1,24 @@
-# A leader behind a slow link keeps the lead (open)
+# A leader behind a slow link kept the lead
 
-**How it showed.** In the simulator, two of five voters fall from 100 Mb/s to 2 Mb/s for 5 s, behind 4 MiB of buffer. Eight writers offer 400 small chunks a second.
-They drop up to 1,600 of 2,400 frames from their full buffers, although three voters are sound. No chunk that was acknowledged is lost, and no answer is wrong.
+**How it showed.** In the simulator, the leader and one other of eight servers fall from 100 Mb/s to 2 Mb/s for 5 s, behind 4 MiB of buffer. Eight writers offer 400 small chunks a second.
+They dropped 242 to 1,594 of 2,400 frames from their full buffers, although at least three voters were sound. No chunk that was acknowledged was lost, and no answer was wrong.
 
-**Cause.** It depends on whether one of the two leads. With eight servers and seeds 1 to 6, so many frames were dropped:
+**Causes.**
 
-| Slow | Multicast | `fanout` |
-|---|---|---|
-| the leader and a follower | 242 to 1,594 | 179 to 416 |
-| two followers | 0 to 12 | 0 to 16 |
-| two servers that do not vote | 10 to 34 | 0 |
+1. The leader [gave way](bug-52-leader-loses-large-packets.md) only if its entries were half a second late, and twice as late as its heartbeats. Here both wait 150 to 450 ms in one queue.
+2. Followers lose touch with such a leader, so servers and writers move to the only voter that has a leader: the slow one. They stayed there after an election, as a slow voter is never silent.
 
-Every claim crosses the leader's link, and then goes out to four followers. The leader [gives way](bug-52-leader-loses-large-packets.md) only if its entries are half a second late, and twice as late as its heartbeats.
-Here both wait in one queue, and writers and servers hold back as it grows, so that is seldom seen.
+**Fix.** Round trips alone cannot tell a slow port from equally slow links, where only the leader's has a queue. So a queue only starts the comparison of bug 52, which times padding between the followers.
 
-**Tried.** No fix. Comparing round trips would not do: on equally slow links the leader's is the only one that queues, and the lead would go round for ever. Followers would have to time their paths at a smaller delay than now.
+- A leader whose last two probes to most voters each took 100 ms tells them so. It divides that delay by each 64 KiB of its own that is under way, which any leader would have to send.
+- A follower that sends 64 KiB to another in a quarter of that time, in a series of ten trials that grow to that size, blames the leader. These trials follow each other at once.
+- If a majority does, the leader hands over to one of them, since their own ports have just proved sound.
+- A node whose last two pongs each took 100 ms pings one other voter every 400 ms, and moves to any that answers eight times as quickly (`links/src/attachment.rs`).
 
-**Test.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in crates/sim/tests/slow_voters.rs, which CI expects to fail.
+**Cost.** One more message between voters. While all voters are slow, each node sends up to 2.5 more pings a second, and followers time a little padding every 2 to 10 s.
+A leader whose host alone is starved over two probes, 200 ms apart, may now hand over too.
+
+**Left.** Seeds 1 to 8 still drop 0 to 46 frames. Waiting for a third late probe made that up to 188. With two slow servers that do not lead it is 0 to 94. One cause is that a writer's timers follow its slowest answers, so a lost repair can cost it a second.
+
+**Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in crates/sim/tests/slow_voters.rs fails without either half of the fix.
+`a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) shows the second half, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.

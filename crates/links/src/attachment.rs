@@ -8,6 +8,9 @@
 //! handshakes, however many nodes were using it. Each node has its own order of preference, so they
 //! spread evenly over the remaining voters, and return to their first choice once it is well.
 //!
+//! A voter behind a slow link is never silent. So while its pongs come late, the node pings one other
+//! on each heartbeat, and moves to any that is far quicker. If all are slow, it stays.
+//!
 //! # Whose map counts
 //!
 //! Only a voter's, and a successor's only if an admin has signed for it. The map of any other server
@@ -36,6 +39,8 @@ use crate::map_seeker::{MapSeeker, crowd_factor};
 /// Servers of the largest clusters wait at most this many times as long as a client to replace a
 /// silent stream or to open a spare one.
 const MAX_DIAL_STRETCH: u32 = 4;
+/// Another voter must answer this many times as quickly to be worth sending everything again.
+const FAR_QUICKER: u32 = 8;
 
 /// A node's tie to the log, and the map that comes over it.
 pub struct Attachment {
@@ -60,6 +65,8 @@ pub struct Attachment {
     /// Since when the voter in use has been missing, silent or without a leader.
     leaderless_since: Option<Time>,
     search: Search,
+    /// The place of the voter that was last compared with a slow one in use, and when.
+    compared: (usize, Time),
     majority: MajorityWatch,
     /// When the owner was asked to poll again.
     wake_at: Time,
@@ -109,6 +116,7 @@ impl Attachment {
             answers: FailureDetector::new(timeouts::ANSWER_GAP),
             leaderless_since: Some(now),
             search: Search::default(),
+            compared: (0, Time::ZERO),
             majority: MajorityWatch::new(now),
             wake_at: Time::NEVER,
             refusers: BTreeSet::new(),
@@ -364,19 +372,40 @@ impl Attachment {
             self.majority.on_proof(Proof { answered_at: self.most_vouched_at(), ..proof });
         }
         self.majority.on_delay(now, now - pinged_at);
+        let standing_delay = self.in_use().and_then(Connection::standing_delay);
         if self.current == Some(stream) {
+            if standing_delay.is_some() {
+                self.compare_another(now);
+            }
             return;
         }
+        let is_quicker = standing_delay.is_some_and(|it| (now - pinged_at) * FAR_QUICKER <= it);
         let in_use_is_silent = self.in_use().is_none_or(|it| now >= it.suspect_at());
         // Only a routine ping leads back to the first choice, and those are seconds apart.
         let may_return = index == 0 && prompt && self.links[0].upkeep_pinged_at == pinged_at;
+        let may_return = may_return && self.connection(index).standing_delay().is_none();
         let is_better = match status.leader_term {
-            Some(_) => now >= self.search_from() || self.route().is_none() || may_return,
+            Some(_) if is_quicker || may_return => true,
+            Some(_) => now >= self.search_from() || self.route().is_none(),
             // It will at least say at once when there is a leader again.
             None => in_use_is_silent,
         };
         if is_better && now < self.connection(index).late_at() {
             self.switch_to(now, index, net);
+        }
+    }
+
+    /// Brings the routine ping of the next voter forward, unless that has yet to answer the last.
+    fn compare_another(&mut self, now: Time) {
+        let ((last, at), count) = (self.compared, self.links.len());
+        let is_idle = |&index: &usize| match &self.links[index].connection {
+            Some(it) => Some(it.stream) != self.current && !it.owes_pong(),
+            None => self.links[index].failed_dials == 0,
+        };
+        let next = (1..=count).map(|step| (last + step) % count).find(is_idle);
+        if let Some(index) = next.filter(|_| now - at >= timeouts::HEARTBEAT) {
+            self.links[index].upkeep_at = now;
+            self.compared = (index, now);
         }
     }
 

@@ -43,10 +43,7 @@ fn offers_of_full_batches_do_not_bury_the_proofs_of_a_slow_majority() {
     keeps_its_majority(&["writers={count=4, chunks_per_s=1500, sizes=[[1000, 1]]}"]);
 }
 
-// Known issue: a leader whose link crawls keeps the lead, and every write waits for it.
-// See journal/bug-slow-leader-keeps-the-lead.md.
 #[test]
-#[should_panic(expected = "frames were lost behind a slow leader")]
 fn three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones() {
     let lost_with = |seed| {
         let target = r#"fault.0.target="leader,non_leaders:1""#;
@@ -58,6 +55,18 @@ fn three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_one
     };
     let lost: u64 = (1..=3).map(lost_with).sum();
     assert!(lost < 200, "{lost} of 7,200 frames were lost behind a slow leader");
+}
+
+/// Only the leader's link has a queue then, as it carries the most.
+#[test]
+fn a_leader_keeps_the_lead_if_all_voters_are_as_slow() {
+    for (seed, factor) in [(1, 0.04), (2, 0.1)] {
+        let slow = [r#"fault.0.target="voters:5""#.into(), format!("fault.0.factor={factor}")];
+        let settings = [slow, ["cluster.servers=8".into(), format!("seed={seed}")]].concat();
+        let workload = Workload::parse(SLOW_VOTERS, &settings).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!((report.violations, report.elections), (0, Some(0)), "with {settings:?}: {report}");
+    }
 }
 
 /// Two voters restart behind the others. Every leader is then killed before it can bring them up to

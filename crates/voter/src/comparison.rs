@@ -3,10 +3,14 @@
 //! A port that loses large packets passes heartbeats, and stops TCP or lets it go on in fits. From that
 //! stream alone it looks like a network that is slow for everyone. So while it crawls, the follower
 //! times some padding to the other followers, which tells how another leader would do.
+//!
+//! A port that is merely slow delays heartbeats and entries alike, and steadily. Round trips alone
+//! cannot tell that from equally slow links, where only the leader's has a queue. Padding can.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::PEER_PROBE;
 use chunkcast_wire::{ServerId, Time};
 
 use crate::peers::BYTES_PER_PROBE;
@@ -14,7 +18,10 @@ use crate::peers::BYTES_PER_PROBE;
 /// A path to another follower must be this many times as fast. On equal links it is about four
 /// times, because all four followers share the leader's.
 const BETTER: u32 = 32;
-/// So many trials in a row, one on each tick, so that luck cannot pass for a sound path.
+/// The same for a standing delay. That is counted for bytes to all followers together, while trials
+/// that follow each other at once share the links, so on equal links it is less than a trial takes.
+const BETTER_THAN_DELAY: u32 = 4;
+/// So many trials in a row, so that luck cannot pass for a sound path.
 const PASSES_NEEDED: u32 = 10;
 /// Trials begin small and double, and pause after a failure, so that they add little to slow links.
 const FIRST_TRIAL_BYTES: usize = BYTES_PER_PROBE / 8;
@@ -32,6 +39,8 @@ pub(crate) struct Comparison {
     trials: BTreeMap<ServerId, Trials>,
     /// When it last crawled although some path had passed its trials.
     blamed_at: Option<Time>,
+    /// When the leader last told of a standing queue.
+    delayed_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -50,6 +59,7 @@ impl Comparison {
             worst: (pace, now),
             trials: BTreeMap::new(),
             blamed_at: None,
+            delayed_at: None,
         }
     }
 
@@ -65,6 +75,17 @@ impl Comparison {
         if self.trials.values().any(|it| it.passes >= PASSES_NEEDED) {
             self.blamed_at = Some(now);
         }
+    }
+
+    pub fn on_delay(&mut self, now: Time, delay: Duration) {
+        self.delayed_at = Some(now);
+        self.on_crawl(now, delay.saturating_mul(BETTER / BETTER_THAN_DELAY));
+    }
+
+    /// Whether neither trials nor their verdict should wait for a tick. Fits must be seen to come
+    /// again, but a standing queue has lasted already, and writers' buffers are filling.
+    pub fn is_urgent(&self, now: Time) -> bool {
+        self.delayed_at.is_some_and(|at| now - at < PEER_PROBE * 2) && !self.blames_leader(now)
     }
 
     pub fn blames_leader(&self, now: Time) -> bool {
@@ -92,5 +113,8 @@ impl Comparison {
         };
         tracing::debug!(%with, ?took, pace = ?self.worst.0, passes, "timed a path");
         *trials = Trials { passes, next_at, is_open: false };
+        if passes >= PASSES_NEEDED && self.is_urgent(now) {
+            self.blamed_at = Some(now);
+        }
     }
 }

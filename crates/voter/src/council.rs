@@ -107,6 +107,8 @@ pub(crate) enum Council {
     ShowReceipts(ServerId, Vec<ChunkId>),
     /// After `Belongs`, and on each tick: the counts that any voter is known to have heard.
     Hearsay(Vec<Boot>),
+    /// From the leader, on each tick while small messages to most voters wait in a standing queue.
+    Delayed(Duration),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -132,6 +134,7 @@ impl Council {
             | Council::HasRoom
             | Council::Hindered(_)
             | Council::Crawling(_)
+            | Council::Delayed(_)
             | Council::Awaiting(_)
             | Council::Hearsay(_)
             | Council::Beacon { .. }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::STANDING_DELAY;
 use chunkcast_wire::{
     Addr, Backoff, ClusterMap, FailureDetector, Message, NetOut, ServerId, StreamId, Time, timeouts,
 };
@@ -19,6 +20,11 @@ pub(crate) const BYTES_PER_PROBE: usize = 64 << 10;
 
 /// A bulk stream crawls if its echoes are this late, and those of the control stream are not.
 const CRAWLING_LAG: Duration = Duration::from_millis(500);
+/// A control stream has a standing queue if so many echoes in a row were late. A single stall that
+/// delays them all is about as long as an election timeout.
+const LATE_ECHOES: usize = 2;
+/// They share the leader's link, and each is sent the same.
+const FOLLOWERS: usize = 4;
 
 struct Link {
     stream: Option<Stream>,
@@ -35,6 +41,8 @@ struct Stream {
     count: Count,
     /// Those that are unanswered. The stream is given up before many gather.
     probes: VecDeque<Probe>,
+    /// What the last echoes took, the newest first.
+    delays: [Duration; LATE_ECHOES],
     unechoed_bytes: usize,
     bytes_since_probe: usize,
     detector: FailureDetector,
@@ -118,6 +126,19 @@ impl Peers {
         (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
     }
 
+    /// If even small messages to the peer keep waiting in a queue, the least that they wait. It is
+    /// counted for each [`BYTES_PER_PROBE`] of this voter's own, which any leader would have to send.
+    pub fn standing_delay(&self, now: Time, server: ServerId) -> Option<Duration> {
+        let stream = self.stream(server, Lane::Control)?;
+        let overdue = stream.probes.iter().map(|it| now - it.sent_at);
+        let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
+        let least = delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)?;
+        let streams = self.links.iter().filter(|((peer, _), _)| *peer == server);
+        let streams = streams.filter_map(|(_, link)| link.stream.as_ref());
+        let under_way: usize = streams.map(|it| it.unechoed_bytes + it.bytes_since_probe).sum();
+        Some(least / (under_way * FOLLOWERS / BYTES_PER_PROBE).max(1) as u32)
+    }
+
     /// Sends padding, which [`Peers::on_echo`] times.
     pub fn send_trial(&mut self, now: Time, to: ServerId, bytes: usize, net: &mut NetOut) {
         let stream = self.links.get_mut(&(to, Lane::Bulk)).and_then(|link| link.stream.as_mut());
@@ -198,6 +219,7 @@ impl Peers {
                 told: None,
                 count: self.counts.get(to, lane),
                 probes: VecDeque::new(),
+                delays: Default::default(),
                 unechoed_bytes: 0,
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
@@ -241,6 +263,9 @@ impl Peers {
     ) -> Option<Duration> {
         let stream = self.links.get_mut(&(server, lane))?.stream.as_mut()?;
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
+        let took = now - sent_at;
+        stream.delays.rotate_right(1);
+        stream.delays[0] = took;
         stream.unechoed_bytes -= own_bytes;
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
         stream.detector.on_answer(now);
@@ -253,7 +278,7 @@ impl Peers {
             let newest = self.able_to_vote_at.entry(server).or_default();
             *newest = sent_at.max(*newest);
         }
-        is_trial.then(|| now - sent_at)
+        is_trial.then_some(took)
     }
 
     /// Returns whether the stream had been up.

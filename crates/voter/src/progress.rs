@@ -24,7 +24,7 @@ const REPORT_LIFE: Duration = PEER_PROBE.saturating_mul(5);
 pub(crate) struct Hindrance {
     /// How long its last checkpoint took, or the present one has if that is longer.
     pub checkpoint: Duration,
-    /// Small messages pass between it and the leader, and large ones crawl, as they
+    /// Messages crawl between it and the leader, or large ones do, as they
     /// [do not](crate::comparison) to another follower.
     pub is_choked: bool,
 }
@@ -62,6 +62,11 @@ impl Hindrances {
     pub fn is_choked(&self, now: Time, seats: &Seats) -> bool {
         let choked = seats.voters.values().filter(|&&it| self.of(now, it).is_choked);
         choked.count() > seats.voters.len() / 2
+    }
+
+    /// The seats that have not shown their own ports to be sound.
+    pub fn unproven(&self, now: Time, seats: &Seats) -> Vec<SeatId> {
+        seats.all().filter(|(_, it)| !self.of(now, *it).is_choked).map(|(seat, _)| seat).collect()
     }
 
     /// If this leader's checkpoint has stalled, the seats that would do no better.

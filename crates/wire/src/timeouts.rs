@@ -88,6 +88,9 @@ pub const ANSWER_GAP: TimeoutBounds = TimeoutBounds { min: ms(10), initial: ms(2
 /// How long a ping may go unanswered before another peer is tried as well. The lower bound is above
 /// the scheduling noise of a quiet host, and the first answer also waits for a handshake.
 pub const PING: TimeoutBounds = TimeoutBounds { min: ms(20), initial: ms(40), max: ms(400) };
+/// Small messages that take this long, one after another, are waiting in a standing queue. It is
+/// then worth finding out whether another voter would do better.
+pub const STANDING_DELAY: Duration = ms(100);
 /// How long a voter may report no leader before the others are asked. It is longer than an
 /// election, so that nobody moves because of one.
 pub const LEADERLESS_VOTER: Duration = ms(600);

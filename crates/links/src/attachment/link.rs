@@ -51,6 +51,8 @@ pub struct Connection {
     pub wants_ping: bool,
     /// When each unanswered ping left, oldest first. Pongs come in the same order.
     pings: VecDeque<Time>,
+    /// What the last two pongs took.
+    delays: [Duration; 2],
     detector: FailureDetector,
     /// When the ping left that last drew a proof, and the latest date that the proof can have had.
     last_proof: Option<(Time, Time)>,
@@ -69,6 +71,7 @@ impl Connection {
             pinged_at: Time::ZERO,
             wants_ping: false,
             pings: VecDeque::new(),
+            delays: Default::default(),
             detector: FailureDetector::new(bounds),
             last_proof: None,
             vouched_at: None,
@@ -86,6 +89,7 @@ impl Connection {
     /// Returns when the ping left that this pong answers.
     pub fn on_pong(&mut self, now: Time) -> Option<Time> {
         let sent_at = self.pings.pop_front()?;
+        self.delays = [now - sent_at, self.delays[0]];
         self.detector.on_answer(now);
         if self.owes_pong() {
             self.detector.expect(now);
@@ -112,6 +116,11 @@ impl Connection {
     /// The voter has answered a claim or a request, so it is alive and hears us.
     pub fn on_answer(&mut self, now: Time) {
         self.detector.on_sign_of_life(now);
+    }
+
+    /// If pongs keep coming late, the least that they take.
+    pub fn standing_delay(&self) -> Option<Duration> {
+        self.delays.into_iter().min().filter(|&it| it >= timeouts::STANDING_DELAY)
     }
 
     pub fn owes_pong(&self) -> bool {

@@ -153,6 +153,24 @@ fn a_silent_voter_is_left_and_returned_to_only_after_a_rest() {
 }
 
 #[test]
+fn a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one() {
+    for (others, is_left) in [(1, true), (100, false)] {
+        let mut rig = Rig::settled();
+        rig.writing = true;
+        // It is never silent for much longer than usual.
+        for delay in 1..=300 {
+            rig.voters.iter_mut().for_each(|voter| voter.delay = delay.min(others));
+            rig.voters[0].delay = delay;
+            rig.run(20);
+        }
+        for _ in 0..if is_left { 300 } else { 1 } {
+            assert_eq!((rig.voter_in_use() != Some(0), rig.handshakes), (is_left, 5));
+            rig.run(100);
+        }
+    }
+}
+
+#[test]
 fn the_servers_of_a_dead_voter_spread_over_the_others_with_no_handshake() {
     let mut moved_to = [0; 5];
     for server in (5..600).step_by(5).take(20) {

@@ -39,8 +39,8 @@ impl VoterCore {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     let trial = self.peers.on_echo(now, server, lane, can_vote);
                     self.counts_are_saved = false;
-                    if let Some((comparison, took)) = self.comparison.as_mut().zip(trial) {
-                        comparison.on_trial_ended(now, server, took);
+                    if let Some(took) = trial {
+                        self.on_trial_ended(now, server, took, net);
                     }
                 }
                 Some(Council::WentBack) if self.is_voter(server) => {
@@ -379,9 +379,11 @@ impl VoterCore {
             Council::Hindered(hindrance) if seated => {
                 if let Some(office) = &mut self.office {
                     office.hindrances.on_report(now, from, hindrance);
+                    self.watch_progress(now, net);
                 }
             }
             Council::Crawling(pace) if leads => self.on_crawl(now, from, pace),
+            Council::Delayed(delay) if leads => self.on_delay(now, from, delay, net),
             Council::AskStatus(token) if seated => {
                 self.say(now, from, &Council::Status(token, self.status(now)), net);
             }
