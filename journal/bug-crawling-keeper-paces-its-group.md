@@ -7,7 +7,11 @@ Nor did it ever count as late, which is judged against the other keepers, since 
 
 **Fix.** The writer times for how long each member *holds the transfer up*: its port is under a fifth of another's, or its credit is used up while another member has the data.
 The second sign is needed because a port that credit keeps nearly idle may never learn that it is slow. After half a second of that, the member is left out, and a spare or a server outside the group stands in.
-That is done only if there are such servers, and if sending the chunk to them is quicker than going on (`sender/write.rs`). A queue on the writer's own side delays all members alike, and replaces nobody.
+That is done only if there are such servers, and if sending the chunk to them is quicker than going on (`sender/write.rs`).
+
+**The first fix slowed a writer whose own link crawled.** On real processes behind 8 Mb/s, with no rates configured, a chunk of 2 MB often took 5 to 7 s instead of 2.3, and was sent three times.
+Some ports took the writer's rate for their own while others knew no limit, so the former seemed to crawl. And a writer with no bound took further copies to cost nothing.
+It now counts them at the rate that it has measured for its link. `a_writer_whose_own_link_crawls_replaces_no_keeper` fails without that.
 
 **Cost.** One more copy on the writer's link for each stand-in from outside.
 

@@ -65,7 +65,11 @@ fn a_leader_keeps_the_lead_if_all_voters_are_as_slow() {
         let settings = [slow, ["cluster.servers=8".into(), format!("seed={seed}")]].concat();
         let workload = Workload::parse(SLOW_VOTERS, &settings).unwrap();
         let (report, _) = run(&workload, Transport::Multicast).unwrap();
-        assert_eq!((report.violations, report.elections), (0, Some(0)), "with {settings:?}: {report}");
+        assert_eq!(
+            (report.violations, report.elections),
+            (0, Some(0)),
+            "with {settings:?}: {report}"
+        );
     }
 }
 

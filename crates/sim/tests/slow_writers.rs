@@ -2,7 +2,7 @@
 
 use chunkcast_check::{Host, SECOND};
 use chunkcast_lab::Workload;
-use chunkcast_sim::{Transport, run};
+use chunkcast_sim::{Hazards, Transport, run, run_with};
 
 /// The longest that a write of the first writer takes, in seconds.
 fn longest_wait(workload: &str, seed: u64, transport: Transport) -> f64 {
@@ -46,5 +46,25 @@ fn a_keeper_that_holds_its_group_to_a_crawl_is_replaced() {
     {
         let wait = longest_wait(FOUR_PORTS_CRAWL, seed, transport);
         assert!(wait < 2.0, "a write took {wait} s with seed {seed} by {transport:?}");
+    }
+}
+
+/// The servers are sound, and the writer's own link needs 2.2 s for a chunk. Nobody is told any rate.
+const OWN_LINK_CRAWLS: &str = r#"
+duration_s = 14
+drain_s = 30
+cluster.servers = 8
+fabric = { writer_link_mbit = 100, server_link_mbit = 1000, buffer_kib = 256, jitter_us = 2000, mtu = 1500 }
+writers = { count = 1, chunks_per_s = 0.3, sizes = [[2000000, 1]] }
+fault = [{ at_s = 0, kind = "slow_link", target = "writer:0", factor = 0.08 }]"#;
+
+#[test]
+fn a_writer_whose_own_link_crawls_replaces_no_keeper() {
+    let hazards = Hazards { untold_servers: true, untold_writers: true, ..Hazards::default() };
+    for seed in 1..=6 {
+        let workload = Workload::parse(OWN_LINK_CRAWLS, &[format!("seed={seed}")]).unwrap();
+        let (report, history) = run_with(&workload, Transport::Multicast, hazards).unwrap();
+        let longest = history.ops.iter().map(|op| op.return_ns - op.due_ns).max().unwrap();
+        assert!(longest < 3 * SECOND, "with seed {seed}: {report}");
     }
 }
