@@ -20,5 +20,7 @@ A leader whose host alone is starved over two probes, 200 ms apart, may now hand
 
 **Left.** Seeds 1 to 8 still drop 0 to 46 frames. Waiting for a third late probe made that up to 188. With two slow servers that do not lead it is 0 to 94. One cause is that a writer's timers follow its slowest answers, so a lost repair can cost it a second.
 
-**Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in crates/sim/tests/slow_voters.rs fails without either half of the fix.
-`a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) shows the second half, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.
+On real processes behind plain queues of 2 Mb/s, with no priority for heartbeats, the lead moved with or without this fix, and under 5 of 3,000 writes were late.
+
+**Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in crates/sim/tests/slow_voters.rs fails without the fix.
+`a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) covers leaving a slow voter, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.

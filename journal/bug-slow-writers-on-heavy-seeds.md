@@ -16,6 +16,6 @@ The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 
 
 **Tried.** For 12003929, a busy server admitted one transfer of a writer that it had refused a second before, if others had got in since. That seed then passed, but its workload failed on 7 of seeds 1 to 32, against 2 without. It was dropped.
 
-With the two fixes, seed 13001420 fails, and it passed before. Its workload fails about as often with them as without (6 and 7 of 16 seeds), and shows the same low estimates.
+With the first two fixes, seed 13001420 failed, and it had passed before. Its workload failed about as often with them as without (6 and 7 of 16 seeds), and showed the same low estimates. The seed passes since ec3dd85; the others of its workload were not run again.
 
 **Test.** `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
