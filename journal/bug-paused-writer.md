@@ -17,8 +17,8 @@ The kernel does not tell for another user's file, or over NFS. To refuse those w
 At first those were counted from the file's own time. A file server sets that, so if its clock was behind, the wait was shorter by as much, or there was none.
 They are now counted on the uploader's monotonic clock, from its first look at the file. The last look goes past the cache of a file server's client.
 
-A lease that is granted counts only on ext4, XFS, Btrfs, F2FS, ZFS, tmpfs and overlayfs. At first it counted anywhere, but FUSE grants one without asking the machines that share the file, as cluster file systems may.
-A user's own file there got no wait at all, and half of it was stored.
+A lease that is granted counts only on ext4, XFS, Btrfs, F2FS, ZFS and tmpfs. At first it counted anywhere, but FUSE grants one without asking the machines that share the file, as cluster file systems may.
+A user's own file there got no wait at all, and half of it was stored. Overlayfs grants one while a writer has only a mapping, with the same result. So each `put` of a file in a container's own folders now takes 2 s.
 
 So old files wait too, and must share the wait. `put` of a folder takes its listing as the first look at every file. Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
@@ -31,11 +31,11 @@ Python pays that once for each folder, and again for files that are new or that 
 
 A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
-On overlayfs, as in a container's own folders, a writer that has mapped its file and closed the descriptor is not seen either, since the mapping holds only the file in the layer beneath. Such a file gets no wait.
-Leaving overlayfs off the list would cover a pause of up to 2 s, and cost every `put` there that long. That was not done. A container's volumes are not affected.
+On overlayfs, as in a container's own folders, a writer that has mapped its file and closed the descriptor is not seen either, since the mapping holds only the file in the layer beneath.
+Such a file is watched for 2 s, like any whose writers cannot be seen. A search of `/proc/*/maps` would find a writer of the same user and container that pauses for longer. That was not tried. A container's volumes are not affected.
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind` and `lease-misses-another-machines-writer`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
 `test_a_file_whose_writer_closes_it_between_writes_is_refused` and `scripts/repro/lease-misses-a-mapping-on-overlayfs` show what is left, and are expected to fail.

@@ -13,10 +13,10 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 const F_SETSIG: libc::c_int = 10;
 /// NFS and both kinds of SMB refuse a lease with the same error when their server has granted none.
 const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
-/// ext4, XFS, Btrfs, F2FS, ZFS, tmpfs and overlayfs. Others, such as Lustre and FUSE, may grant a lease
-/// while another machine writes the file.
-const LOCAL_FILE_SYSTEMS: [u32; 7] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+/// ext4, XFS, Btrfs, F2FS, ZFS and tmpfs. Others, such as Lustre and FUSE, may grant a lease while
+/// another machine writes the file, and overlayfs while a writer has only a mapping.
+const LOCAL_FILE_SYSTEMS: [u32; 6] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0x0102_1994];
 
 /// Whether some program keeps this plain file open for writing. If that cannot be told, it waits
 /// until `first_look` is long enough ago and says no. Either way, look afterwards for changes since
@@ -54,8 +54,7 @@ fn refresh_metadata(file: RawFd) {
 }
 
 /// The kernel grants a read lease only if nobody has the file open or mapped for writing. It tells
-/// only the file's owner and root, and knows only of this machine. On overlayfs it misses a mapping
-/// whose descriptor is closed.
+/// only the file's owner and root, and knows only of this machine.
 fn has_writer(file: RawFd) -> Option<bool> {
     // SAFETY: takes no pointers.
     if unsafe { libc::fcntl(file, libc::F_GETFL) } & libc::O_ACCMODE != libc::O_RDONLY {
