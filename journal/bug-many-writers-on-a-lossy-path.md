@@ -8,7 +8,7 @@ needed seconds to show the mistake. A packet that was only overtaken also counte
 
 **Fix.** Overflow spares the offers, so the loss that they suffer too is the path's own, busy or not. A packet that comes after all is taken off the count of losses.
 
-**Cost.** A switch that gives offers no priority, against [deploy.md](../docs/deploy.md), may drop them with the data. Its overflow is then tolerated until a queue stands. On [real processes](bug-ports-share-an-uplink-unequally.md), such a switch still saw less loss than before. No message changed.
+**Cost.** A switch that gives offers no priority, against [deploy.md](../docs/deploy.md), may drop them with the data. Its overflow is then tolerated until a queue stands. On real processes, such a switch [collapses with this fix or without](bug-collapse-without-priority.md). No message changed.
 
 **Still open.** A port sees few offers, so in its first seconds it may still fall to 60% of what it carries with no loss. And with seeds 1 to 24, that workload still fails on about four, as it does
 with no loss at all. In the one that was traced, a port that is in both groups is full for over 5 s, and the large chunks share it equally: see [the heavy seeds](bug-slow-writers-on-heavy-seeds.md).

@@ -33,6 +33,9 @@ Real processes were measured in network namespaces: 8 servers, and 8 writers wit
 | 8 packets | 5.6, 3.6 s, 9% | 5.1, 2.9 s, 12% |
 | 8 packets, after 1.5 s of 20% loss | 5.9, 2.8 s, 7% | 5.5, 2.3 s, 12% |
 | 16 packets, after the same | 6.1, 2.9 s, 4% | 6.1, 2.2 s, 9% |
+| 8 packets, 24 writers, two runs of 25 s | 5.1, 8.0 to 9.6 s, 3 to 5% | 4.4 to 4.5, 7.8 to 8.6 s, 15 to 19% |
+
+So with 8 packets the fix costs about a tenth of the goodput, which stays well over `fanout`'s ceiling of 2.5 MB/s. A third run of the last row, with the fix alone, gave 3.7 MB/s, 12.8 s and 25%.
 
 | Tried | Result |
 |---|---|
