@@ -223,7 +223,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](bug-recover-adopts-a-rival.md)
 - [One completely full disk could keep a successor log shut](bug-full-disk-after-a-retirement-holds-up-recover.md)
 - [Partly open: `recover` waited while fewer than four servers had room for a voter](bug-full-disks-leave-too-few-voters.md)
-- [Partly open: a recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](bug-fourth-vote-is-not-given-back.md)
+- [A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](bug-fourth-vote-is-not-given-back.md)
+- [Two voters were a majority while the fourth was given a new seat](bug-reseating-leaves-two-a-majority.md)
 - [Open: a disk with no journal page left frees no segment that runs share](bug-full-disk-keeps-shared-segments.md)
 - [A report from a full disk could forget a committed copy, or undo a retirement](bug-report-from-a-full-disk-forgets-too-much.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)

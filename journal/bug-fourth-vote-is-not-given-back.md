@@ -1,4 +1,4 @@
-# Partly open: a recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`
+# A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`
 
 ## How it showed
 
@@ -17,11 +17,7 @@ The leader and `recover` both judge room by the chunks' disks.
 An open successor promotes such a learner too. The server keeps that vote until it has been away or full again, or another voter leads, since each try leaves three voters for a while.
 Once the log is open, `recover` waits for no server that it has seen lose a learner's seat.
 
-## What stays open
-
-A server can have only one seat. So the log has three voters during each try: as long as the table takes to copy, or about 10 s if it fails. If the server dies meanwhile, that lasts until it or another is back.
-A commit of that time can be on two disks only, and is lost if both come back old. No fix was tried. A second full server could hold an idle vote meanwhile, but a power cut would then leave too few voters to recover.
-One change that swaps the two seats would do, and needs a new command.
+The log has three voters during each try. Two of them were a majority then too, which was [mended later](bug-reseating-leaves-two-a-majority.md).
 
 If `recover` founds the log on a server whose `voter_data` is full, it fails after 60 s, and chooses another when it is repeated.
 
@@ -32,4 +28,3 @@ A recovered log of three servers that gains a full fourth needs all three. A ser
 ## Test
 
 `a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote`, and `scripts/repro/full-voter-disks-hold-up-recover`, which runs in CI.
-`a_successor_keeps_four_votes_while_the_idle_one_is_replaced` is expected to fail.

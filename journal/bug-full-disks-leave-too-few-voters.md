@@ -26,7 +26,7 @@ Room that is set aside beforehand would have to hold a table of any size on ever
 ## Cost
 
 Until a fourth server has room, writes need all three voters. If two of them reboot at once, they also wait until the server with the idle vote has restarted, and so says that its folder is empty.
-While that server is given its new seat the log has three voters, for as long as the table takes to copy. A recovered log of four seats gives no new seat to a server that is short of room.
+While that server is given its new seat the log has three voters, for as long as the table takes to copy, and [still needs all three](bug-reseating-leaves-two-a-majority.md). A recovered log of four seats gives no new seat to a server that is short of room.
 `recover` waits about 10 s for the learner to fail. No format changed.
 
 ## Test

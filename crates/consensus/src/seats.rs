@@ -10,6 +10,13 @@ use crate::{Refused, SeatChange};
 /// With fewer, the loss of one voter stops the log.
 const MIN_VOTERS: usize = 3;
 
+/// Set in the version, for good, by the first change that leaves three of four voters. Three stay a
+/// majority, so that the log still survives two old disks. No count of changes comes near it.
+const HAS_HAD_FOUR: u64 = 1 << 48;
+
+/// Stands for the missing fourth voter in raft-rs, which knows only plain majorities. It never answers.
+const VACANT_SEAT: SeatId = SeatId(u64::MAX);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats {
     /// Raised by each change. 0 on a joiner that knows of no seats yet.
@@ -45,7 +52,12 @@ impl Seats {
     }
 
     pub(crate) fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
+        (self.voters.len() + usize::from(self.vacant().is_some())) / 2 + 1
+    }
+
+    /// The fourth vote, while nobody has it.
+    pub(crate) fn vacant(&self) -> Option<SeatId> {
+        (self.version & HAS_HAD_FOUR != 0 && self.voters.len() == MIN_VOTERS).then_some(VACANT_SEAT)
     }
 
     pub(crate) fn is_majority(&self, counts: impl Fn(SeatId) -> bool) -> bool {
@@ -55,6 +67,7 @@ impl Seats {
     /// Whether these could have come from the log. raft-rs panics on others.
     pub(crate) fn is_sane(&self) -> bool {
         !self.voters.is_empty()
+            && self.server(VACANT_SEAT).is_none()
             && self.all().all(|(seat, _)| (1..=self.issued).contains(&seat.0))
             && self.learners.keys().all(|seat| !self.votes(*seat))
     }
@@ -76,12 +89,18 @@ impl Seats {
                 let server = next.learners.remove(&seat);
                 next.voters.insert(seat, server.ok_or(Refused::Invalid("no such learner"))?);
             }
-            SeatChange::Remove(seat) if self.votes(seat) && self.voters.len() < MIN_VOTERS => {
+            SeatChange::Remove(seat)
+                if self.votes(seat)
+                    && (self.voters.len() < MIN_VOTERS || self.vacant().is_some()) =>
+            {
                 return Err(Refused::Invalid("too few voters would be left; add one first"));
             }
             SeatChange::Remove(seat) => {
                 let server = next.voters.remove(&seat).or_else(|| next.learners.remove(&seat));
                 server.ok_or(Refused::Invalid("no such seat"))?;
+                if self.votes(seat) && next.voters.len() == MIN_VOTERS {
+                    next.version |= HAS_HAD_FOUR;
+                }
             }
         }
         Ok(next)

@@ -39,7 +39,14 @@ pub(super) fn start(me: SeatId, state: HardState, log: Log, from: &Position) -> 
     let HardState { term, vote, commit } = state;
     let hard_state = eraftpb::HardState { term, vote, commit, ..Default::default() };
     let conf_state = eraftpb::ConfState {
-        voters: from.seats.voters.keys().map(|seat| seat.0).collect(),
+        voters: from
+            .seats
+            .voters
+            .keys()
+            .copied()
+            .chain(from.seats.vacant())
+            .map(|it| it.0)
+            .collect(),
         learners: from.seats.learners.keys().map(|seat| seat.0).collect(),
         ..Default::default()
     };
@@ -103,6 +110,11 @@ impl Replica {
         let voters = seats.voters.keys().filter(|seat| !old.votes(**seat));
         let learners = seats.learners.keys().filter(|seat| old.server(**seat).is_none());
         let mut changes: Vec<_> = voters.map(|seat| (*seat, ConfChangeType::AddNode)).collect();
+        // Additions come first, so that two are at no moment a majority.
+        let vacated = seats.vacant().filter(|_| old.vacant().is_none());
+        changes.extend(vacated.map(|seat| (seat, ConfChangeType::AddNode)));
+        let filled = old.vacant().filter(|_| seats.vacant().is_none());
+        changes.extend(filled.map(|seat| (seat, ConfChangeType::RemoveNode)));
         changes.extend(learners.map(|seat| (*seat, ConfChangeType::AddLearnerNode)));
         for (seat, server) in old.all().filter(|(seat, _)| seats.server(*seat).is_none()) {
             changes.push((seat, ConfChangeType::RemoveNode));

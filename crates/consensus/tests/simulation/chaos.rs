@@ -158,7 +158,9 @@ impl Chaos {
         let seat = seats.all().find(|(_, other)| *other == machine).map(|(seat, _)| seat);
         let change = match (seat, seats.learners.keys().next()) {
             (_, Some(learner)) if self.world.rng.random_bool(0.7) => SeatChange::Promote(*learner),
-            (Some(seat), _) if seats.voters.len() > 2 + self.old_disks => SeatChange::Remove(seat),
+            (Some(seat), _) if seats.voters.len() > (2 + self.old_disks).min(3) => {
+                SeatChange::Remove(seat)
+            }
             _ => SeatChange::AddLearner(SeatId(seats.issued + 1), machine),
         };
         self.world.call(leader, |replica, _| replica.change_seats(change, "seats".into()));

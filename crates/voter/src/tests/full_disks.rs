@@ -135,17 +135,66 @@ fn a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote() {
     }
 }
 
-// Known issue: a server has one seat at most, so its idle vote goes before it is given a new one.
+/// At each step of giving server 3 a new seat, a voter is cut off and a write is tried. Then the two
+/// others, of which one leads, lose power and come back with older disks.
+fn two_old_disks_lose_no_commit_while_a_seat_is_replaced(begin: impl Fn() -> Cluster) {
+    for (step, backed_up_early) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
+        let mut cluster = begin();
+        let leader = cluster.leader();
+        let (follower, away) = ((leader + 1) % 3, (leader + 2) % 3);
+        let back_up = |c: &Cluster| [leader, follower].map(|it| (it, c.disks[&it].snapshot()));
+        let early = back_up(&cluster);
+        let space = Space { capacity_bytes: 1 << 40, free_bytes: 1 << 40, ..Space::default() };
+        cluster.guest(3).say_aside(location(leader).voter_addr(), Message::Space(space));
+        cluster.no_room.clear();
+        for (seats, voters) in [(3, 3), (4, 3), (4, 4)].into_iter().take(step + 1) {
+            cluster.until("the next step", |c| count_seats(c, leader) == (seats, voters));
+        }
+        let backups = if backed_up_early { early } else { back_up(&cluster) };
+        cluster.cut.insert(away);
+        let holders = [leader, follower, 3];
+        holders.iter().for_each(|&it| cluster.guest(it).claim(chunk(0), ClaimKind::Holds));
+        // Long enough for a server to leave the voter that is cut off.
+        cluster.run(5 * SECOND);
+        let is_confirmed = !cluster.guests[&leader].outcomes.is_empty();
+        assert_eq!(is_confirmed, step == 2, "two voters are a majority at step {step}");
+        for (voter, backup) in backups {
+            cluster.stop_voter(voter);
+            cluster.disks[&voter].restore(&backup);
+            cluster.open_voter(voter);
+        }
+        cluster.run(3 * SECOND);
+        let reply = cluster.ask(leader, Request::Locate(chunk(0).id));
+        assert!(matches!(reply, Reply::Refused(_)), "step {step}: {reply:?}");
+        cluster.cut.clear();
+        run_and_tell_spaces(&mut cluster, 16);
+        cluster.write(1..2, &[0, 1, 2]);
+        assert_eq!(cluster.list(away).len(), 2, "step {step}");
+        cluster.cut.insert(leader);
+        cluster.write(2..3, &[follower, away, 3]);
+    }
+}
+
+/// All of them, and those that vote.
+fn count_seats(cluster: &Cluster, voter: u16) -> (usize, usize) {
+    let seats = &cluster.voters[&voter].core.ledger().map().seats;
+    (seats.len(), seats.iter().filter(|it| it.joining.is_none()).count())
+}
+
 #[test]
-#[should_panic(expected = "two voters are a majority")]
-fn a_successor_keeps_four_votes_while_the_idle_one_is_replaced() {
-    let mut cluster = recovering(4, 3);
-    let leader = cluster.leader();
-    let space = Space { capacity_bytes: 1 << 40, free_bytes: 1 << 40, ..Space::default() };
-    cluster.guest(3).say_aside(location(leader).voter_addr(), Message::Space(space));
-    cluster.run(2 * SECOND);
-    let seats = cluster.voters[&leader].core.ledger().map().seats.iter();
-    assert_eq!(seats.filter(|it| it.joining.is_none()).count(), 4, "two voters are a majority");
+fn two_old_disks_lose_no_commit_while_the_idle_vote_is_replaced() {
+    two_old_disks_lose_no_commit_while_a_seat_is_replaced(|| recovering(4, 3));
+}
+
+#[test]
+fn two_old_disks_lose_no_commit_while_one_of_four_voters_is_replaced() {
+    two_old_disks_lose_no_commit_while_a_seat_is_replaced(|| {
+        let mut cluster = Cluster::start_with(4, 1, SECOND * 3600);
+        cluster.run(SECOND);
+        cluster.kill(3);
+        cluster.add(3);
+        cluster
+    });
 }
 
 // Known issue: a commit on two disks would not survive two old ones, so no safe fix is possible.
