@@ -14,6 +14,9 @@ A server has one seat at most, so its old seat is removed before it is given a n
 The change that leaves three voters of four sets a bit in the seats' version, for good. With it, three voters need all three for an election, a commit or a read, and none of them can be removed.
 raft-rs knows only plain majorities, so it is told of a fourth voter that never answers.
 
+Two places still counted two of the three as a majority, and now ask the seats. With one of the three down, puts and `status` said `busy` for as long as it was away, and not `no-majority`.
+With one short of space, writes went on, though the log cannot do without that voter.
+
 Taking no writes meanwhile would not do. Two voters could still promote the learner, and after two old disks the third would not know to ask it.
 Adding the new seat before the old one goes would need two seats on a server, and messages are routed by server.
 
@@ -28,3 +31,4 @@ No layout changed. Earlier releases take the bit for a high version, and go on w
 
 In the voter's `tests/full_disks.rs`, `two_old_disks_lose_no_commit_while_the_idle_vote_is_replaced` and `two_old_disks_lose_no_commit_while_one_of_four_voters_is_replaced`.
 They cut off a voter at each step, and then give the leader and another voter old disks. The random faults of `the_same_holds_with_two_old_disks_at_once` now remove the fourth voter too. On real processes, `scripts/repro/reseating-leaves-two-a-majority`.
+`two_of_three_voters_that_need_all_three_say_no_majority_and_not_busy` and `writes_stop_while_one_of_three_voters_that_need_all_three_is_short_of_space` show the two other places.

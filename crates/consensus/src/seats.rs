@@ -51,7 +51,8 @@ impl Seats {
         seat.0 <= self.issued && self.server(seat).is_none()
     }
 
-    pub(crate) fn majority(&self) -> usize {
+    /// Not always just over half: three voters that have been four need all three.
+    pub fn majority(&self) -> usize {
         (self.voters.len() + usize::from(self.vacant().is_some())) / 2 + 1
     }
 

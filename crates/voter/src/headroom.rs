@@ -133,7 +133,14 @@ impl Headroom {
     }
 
     /// For the leader. A minority that is short stops nothing, just as a minority that is dead.
-    pub fn judge(&mut self, now: Time, me: ServerId, seats: &[Seat], peers: &[PeerStatus]) {
+    pub fn judge(
+        &mut self,
+        now: Time,
+        me: ServerId,
+        seats: &[Seat],
+        majority: usize,
+        peers: &[PeerStatus],
+    ) {
         let short = self.short_voters(now, me);
         let answers = |seat: &Seat| {
             peers
@@ -142,11 +149,9 @@ impl Headroom {
                 .is_none_or(|it| it.silent_for < VOTER_SPACE_REPORT_LIFE)
         };
         let voters = seats.iter().filter(|seat| seat.joining.is_none());
-        let (without_room, with_room): (Vec<&Seat>, Vec<&Seat>) = voters
-            .clone()
-            .filter(|seat| answers(seat))
-            .partition(|seat| short.contains(&seat.server));
-        let is_full = !without_room.is_empty() && with_room.len() * 2 <= voters.count();
+        let (without_room, with_room): (Vec<&Seat>, Vec<&Seat>) =
+            voters.filter(|seat| answers(seat)).partition(|seat| short.contains(&seat.server));
+        let is_full = !without_room.is_empty() && with_room.len() < majority;
         if is_full && !self.log_is_full {
             tracing::error!(
                 ?short,

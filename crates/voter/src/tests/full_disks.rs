@@ -197,6 +197,38 @@ fn two_old_disks_lose_no_commit_while_one_of_four_voters_is_replaced() {
     });
 }
 
+/// The fourth has lost its voter, and has no room for the next.
+fn three_voters_of_four() -> Cluster {
+    let mut cluster = Cluster::start_with(4, 1, SECOND * 3600);
+    cluster.run(SECOND);
+    cluster.kill(3);
+    cluster.no_room.insert(3);
+    cluster.add(3);
+    cluster.until("the removal", |c| (0..3).all(|it| count_seats(c, it).1 == 3));
+    cluster
+}
+
+#[test]
+fn two_of_three_voters_that_need_all_three_say_no_majority_and_not_busy() {
+    let mut cluster = three_voters_of_four();
+    cluster.stop_voter(2);
+    cluster.run(3 * SECOND);
+    for voter in 0..2 {
+        let reply = cluster.ask(voter, Request::Locate(chunk(0).id));
+        assert_eq!(reply, Reply::Refused(Refusal::NoMajority));
+    }
+}
+
+#[test]
+fn writes_stop_while_one_of_three_voters_that_need_all_three_is_short_of_space() {
+    let mut cluster = three_voters_of_four();
+    for (capacity, is_full) in [(100 << 20, true), (200 << 20, false)] {
+        cluster.disks[&2].set_capacity(capacity);
+        cluster.run(2 * SECOND);
+        assert_eq!(cluster.status().log_is_full, is_full);
+    }
+}
+
 // Known issue: a commit on two disks would not survive two old ones, so no safe fix is possible.
 #[test]
 #[should_panic(expected = "the log is still shut")]
