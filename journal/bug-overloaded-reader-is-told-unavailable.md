@@ -13,7 +13,8 @@ With no majority, only signs of life from after the missing proof was due count,
 
 **Cost.** A read that never gets its turn is `busy` even if its holders are all dead. Nobody has asked them, and a retry with less load gives the true error.
 
-**Left.** A reader behind 2 Mb/s that was cut off from every server in the middle of a reply was told `busy` 6.5 s later, as it was before this fix. This was not traced. Most likely its own queue had delayed a pong, and a read that has once seen such strain stays `busy`.
+**The other way round.** A reader behind 2 Mb/s that was cut off in the middle of a reply was told `busy` 6.5 s later, as it was before this fix. Its own queue had delayed a pong, and a read that had once seen such strain stayed `busy`, however long its timeout.
+Strain now counts for 6 s, as a holder's sign of life does. `strain_that_is_long_past_does_not_make_a_read_busy` (crates/client) fails without that. Within those 6 s a cut still looks like slow holders.
 
 **Tests.** These fail without the fix: `reads_that_wait_behind_the_readers_other_reads_are_busy` (crates/sim/tests/busy_readers.rs),
 `a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy` (crates/client), and the three seeds in `an_overloaded_reader_is_told_busy`.

@@ -222,6 +222,10 @@ impl Attachment {
         self.majority.is_strained_since(since)
     }
 
+    pub fn was_strained_within(&self, now: Time, span: Duration) -> bool {
+        self.majority.strained_at().is_some_and(|at| now - at < span)
+    }
+
     /// A server has answered a datagram. If it is a voter's, their queues are the same, and this may
     /// show them growing before any pong has come through.
     pub fn note_answer(&mut self, now: Time, server: ServerId, took: Duration) {

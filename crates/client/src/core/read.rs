@@ -208,7 +208,6 @@ impl Read {
         if means.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, means);
         }
-        let is_strained = means.attachment.is_strained_since(self.started_at);
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(Record { chunk, .. }, bytes) => {
                 Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })))
@@ -226,7 +225,7 @@ impl Read {
                     Some(refusal) => refusal == Refusal::Busy,
                 };
                 let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, means);
-                self.give_up(if busy || is_strained {
+                self.give_up(if busy || self.is_strained(turn, means) {
                     Error::Busy
                 } else if self.located.is_none() {
                     unavailable(means.attachment)
@@ -294,12 +293,17 @@ impl Read {
                 Ending::NotBefore(Time::NEVER)
             }
             _ if searched_all && turn.majority_lost => {
-                let is_strained = means.attachment.is_strained_since(self.started_at);
-                let busy = is_strained || self.has_busy_holder(turn, means);
+                let busy = self.is_strained(turn, means) || self.has_busy_holder(turn, means);
                 self.give_up(if busy { Error::Busy } else { Error::Unavailable })
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
+    }
+
+    /// Strain excuses silence for no longer than a holder's own sign of life does.
+    fn is_strained(&self, turn: &Turn, means: &Means<'_>) -> bool {
+        means.attachment.is_strained_since(self.started_at)
+            && means.attachment.was_strained_within(turn.now, timeouts::HOLDER_SLOW)
     }
 
     /// Whether only load keeps the bytes from us, be that a holder's or our own. That needs no majority.
@@ -404,6 +408,16 @@ mod tests {
         verifier: RetirementVerifier,
         millis: u64,
         status: LeaderStatus,
+        answer: impl FnMut(Request, u16) -> Option<Reply>,
+    ) -> Option<Result<Answer, Error>> {
+        get_polled_at(0..millis, Duration::from_secs(5), verifier, status, answer)
+    }
+
+    fn get_polled_at(
+        millis: impl Iterator<Item = u64>,
+        timeout: Duration,
+        verifier: RetirementVerifier,
+        status: LeaderStatus,
         mut answer: impl FnMut(Request, u16) -> Option<Reply>,
     ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
@@ -420,13 +434,13 @@ mod tests {
         let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO)
             .with_verifier(verifier);
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
-        let (call, timeout) = (Call::Get(ChunkId::new("run/1").unwrap()), Duration::from_secs(5));
+        let call = Call::Get(ChunkId::new("run/1").unwrap());
         core.on_input(
             Time::ZERO,
             Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
             out,
         );
-        for now in (0..millis).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
+        for now in millis.map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             core.poll(now, out);
             for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
                 let event = match op {
@@ -518,6 +532,24 @@ mod tests {
             _ => None,
         });
         assert!(matches!(result, Some(Err(Error::Busy))), "{result:?}");
+    }
+
+    /// The reader stalls for a second, which is strain as a late pong is. No holder has the chunk.
+    #[test]
+    fn strain_that_is_long_past_does_not_make_a_read_busy() {
+        for (timeout_s, expected) in [(7, Error::Busy), (9, Error::Unavailable)] {
+            let result = get_polled_at(
+                (0..1000).chain(2000..9100),
+                Duration::from_secs(timeout_s),
+                SimulatedAdmin.verifier(CLUSTER),
+                LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+                |request, _| match request {
+                    Request::Locate(_) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+                    _ => Some(Reply::Refused(Refusal::Unavailable)),
+                },
+            );
+            assert_eq!(result.and_then(Result::err), Some(expected), "after {timeout_s} s");
+        }
     }
 
     #[test]

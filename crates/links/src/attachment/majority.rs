@@ -118,6 +118,10 @@ impl MajorityWatch {
         }
     }
 
+    pub fn strained_at(&self) -> Option<Time> {
+        self.strained_at
+    }
+
     pub fn is_strained_since(&self, since: Time) -> bool {
         // A server that was judged silent just before still counts as silent.
         self.strained_at.is_some_and(|at| at + timeouts::LOOKUP_SILENT.max >= since)
