@@ -134,3 +134,26 @@ fn a_writer_does_not_take_its_own_stalls_for_a_queue_at_the_voters() {
         assert_eq!((report.violations, report.frames_lost), (0, 0), "with {settings:?}: {report}");
     }
 }
+
+// Each voter stalls for 150 ms in every 200 or so. Followers that run together have a quick path.
+// Known issue: they blame the leader. See journal/bug-starved-voters-hand-over.md.
+#[test]
+#[should_panic(expected = "equally starved voters held an election")]
+fn a_leader_keeps_the_lead_if_all_voters_are_as_starved() {
+    for seed in 1..=16 {
+        let mut text = format!(
+            "seed = {seed}\nduration_s = 12\ndrain_s = 20\ncluster.servers = 8\n\
+             writers = {{ count = 1, chunks_per_s = 20, sizes = [[3000, 1]] }}\n"
+        );
+        for voter in 0..5 {
+            for at_ms in (1000 + 37 * voter * seed % 200..11_000).step_by(190 + 3 * voter) {
+                let at_s = at_ms as f64 / 1e3;
+                let fault = format!("at_s = {at_s}\nfor_s = 0.15\ntarget = 'server:{voter}'");
+                text += &format!("[[fault]]\nkind = 'pause'\n{fault}\n");
+            }
+        }
+        let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
+        assert_eq!(report.violations, 0, "with seed {seed}: {report}");
+        assert_eq!(report.elections, Some(0), "equally starved voters held an election");
+    }
+}
