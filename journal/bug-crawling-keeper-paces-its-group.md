@@ -12,7 +12,7 @@ That is done only if there are such servers, and if sending the chunk to them is
 **The first fix slowed a writer whose own link crawled.** On real processes behind 8 Mb/s, with no rates configured, a chunk of 2 MB often took 5 to 7 s instead of 2.3, and was sent three times.
 Some ports took the writer's rate for their own while others knew no limit, so the former seemed to crawl. And a writer with no bound took further copies to cost nothing.
 It now counts them at the rate that it has measured for its link. `a_writer_whose_own_link_crawls_replaces_no_keeper` fails without that.
-On real processes, with a chunk every 5 s and a queue of 100 ms, 9 of 20 writes then still took over 3 s, and the worst 18 s. In 881a991 it was 3 of 20, and 4.3 s. With a queue of 1 s, both took up to 20 s.
+On real processes, with a chunk every 5 s and a queue of 100 ms, 8 of 20 writes then still took over 3 s, and the worst 18 s. In 881a991 it was 3 of 20, and 4.3 s. With a queue of 1 s, both took up to 20 s.
 
 **Cost.** One more copy on the writer's link for each stand-in from outside.
 

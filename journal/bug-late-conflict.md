@@ -16,6 +16,7 @@ These calls about one chunk now share one timeout. Each part of a large file sti
 ## Cost
 
 A write whose time runs out between the conflict and the lookup is told `busy`, and learns of the conflict when it is retried.
+If the stored chunk has a manifest's size, it must be read, and the write can be told `unavailable` instead, as any read is whose time runs out before a holder has accepted its stream.
 
 ## Test
 
