@@ -11,20 +11,27 @@ Raft takes two entries with one term and index for the same, since a leader neve
 
 ## Fix
 
-- A leader sends no entry on a new stream until a majority has answered a heartbeat that left after the stream was opened. A resumed leader finds its streams broken, and a voter that knows tells it before it answers.
-- A voter that is told by another that it went back drops its uncommitted entries. Its disk counts as old anyway.
-- It may lose power before it is told. So a voter that doubts its disk, and last voted for itself, drops them when another reports a commit of a later term. A majority without it then has all that counts.
+- **A proposal gets its index at once, but stays out of the log until a majority has answered a heartbeat that left after it** (`Proposals` in `consensus/src/replica/leading.rs`). A voter that knows does not answer a resumed leader.
+  So a false entry reaches no disk and no follower, and it does not matter who loses power next. One that was proposed before the snapshot is the same in both histories.
+  Proposals go when the lead does, as if the leader had died before its write. A leader that hands over logs them first.
+- **Voters that recover together compare the leader's log with theirs** (`consensus/src/survey.rs`). A power cut of all takes their counts, so a leader that then comes back from a snapshot was never told, and they followed it.
+  But a leader has every entry of its own term. If it reports less than one of them has, they promise a higher term before they answer any heartbeat. It is then one old disk, which cannot be elected.
 
-## Still open
+The first fix held entries back on new streams only, and had the leader drop its uncommitted ones when it was told, or saw a commit of a later term. It failed if all five lost power before that, and it has been taken out. No voter drops what it has written.
 
-If it loses power before it is told, and the others commit nothing in a later term before it has recovered, it keeps the false entries. In practice all five must lose power within a second of the resumption.
-Its ledger then differs, and if it is elected, so can the answers. The logs would have to be compared by a chained digest, which was not tried. The hypervisor's counter prevents all of this.
+A chained digest was not built. It would show that two logs differ, but not which is true, and the false one may be the longer.
+
+## What stays open
+
+If a majority answers because [none of it can know](bug-resumed-voter.md#what-stays-open), the leader goes on, and commits are lost as for any resumed voter. Ledgers can then differ too.
 
 ## Cost
 
-Entries wait for a heartbeat or two on a stream that is new. A voter that led or recovered in its last term, and is back from a long power cut, may need a snapshot where the log would have done. Neither was measured. No format changed.
+Each commit takes one more round trip between voters, and no more fsyncs. While it has proposals, the leader sends rounds of heartbeats back to back, as it does for reads. The effect on real machines was not measured.
+If three or more voters recover while entries are written, a report that is merely late can cost an election. No format changed.
 
 ## Test
 
-In the voter's `tests/resumed.rs`, `what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger` and `what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger`.
-`what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger` is expected to fail.
+In the voter's `tests/resumed.rs`, `what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger`, `what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger`,
+`what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger` and `a_leader_that_is_resumed_after_a_power_cut_of_all_is_not_followed`.
+In the log's scenarios, `a_leader_that_no_majority_answers_gives_an_entry_to_no_disk` and `a_leader_that_hands_over_first_logs_what_it_has_taken`.

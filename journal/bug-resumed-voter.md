@@ -43,7 +43,9 @@ A, B and C have the same memory and disks in both, and find the same streams bro
 Asking the servers would not, since D, E and A may be the holders. [Three that know do close the log](bug-03-the-log-went-back.md) afterwards.
 
 The same holds if what a voter had heard died with it: it lost power before it could tell a third voter or write it down, which takes up to 600 ms and an fsync, or that disk was put back too. Then no machine in reach differs from the first history.
-Memory is bounded, so a snapshot from before some 200 reboots of its voter passes for a new start.
+An fsync before each echo would shorten that time, but not end it, and an idle voter would sync 40 times a second.
+
+Memory is bounded, so a snapshot from before some 200 reboots of its voter passes for a new start. No fix was tried. Boots would need an order, and a voter on an old disk cannot number its own.
 
 ## Test
 
@@ -56,3 +58,4 @@ On real processes, `a_voter_that_starts_on_an_old_folder_and_its_note_is_told_so
 `a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk`, in which a file stands in for the device. No real virtual machine was tried.
 
 `a_voter_that_is_resumed_from_a_snapshot_of_its_memory_loses_no_commit` in `crates/consensus/tests/simulation/scenarios.rs` is the second history, and is expected to fail. The test before it is the first.
+`a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it` is expected to fail too, and passes with a kill in place of the power cut. So is `a_snapshot_from_before_hundreds_of_boots_is_noticed` in `counts.rs`, which tests the list alone.

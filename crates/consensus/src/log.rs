@@ -29,6 +29,10 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    pub fn bytes(&self) -> u64 {
+        self.command.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+
     pub fn to_raft(&self, index: u64) -> eraftpb::Entry {
         let data = self.command.clone();
         let mut entry = eraftpb::Entry { term: self.term, index, data, ..Default::default() };
@@ -94,7 +98,7 @@ impl Log {
         self.entries.truncate(self.count_through(index));
         let mut total = self.bytes_through(index);
         for entry in entries {
-            total += entry.command.len() as u64 + ENTRY_OVERHEAD_BYTES;
+            total += entry.bytes();
             self.entries.push_back((entry, total));
         }
     }

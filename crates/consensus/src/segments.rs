@@ -89,7 +89,7 @@ impl LogWriter {
         }))
     }
 
-    /// Makes the next start doubt the disk. No write that is whole may follow.
+    /// Makes the next start doubt the disk. No write may follow.
     pub fn void_note(&self) -> Worked {
         let segments = self.0.lock().expect("no write panics");
         Worked(segments.write_note(false).map_err(|error| error.to_string()))

@@ -358,6 +358,16 @@ mod tests {
         assert!(!after.is_behind(Time(5), PEER, count(2, 1)));
     }
 
+    // Known issue: the list of boots is bounded, and one that has dropped out of it passes for new.
+    #[test]
+    #[should_panic(expected = "the first boot passes for a new one")]
+    fn a_snapshot_from_before_hundreds_of_boots_is_noticed() {
+        let (seats, mut counts) = ([1, 2, 3, 4].map(ServerId), Counts::new(ME));
+        hear_boots(&mut counts, &seats, 0..300);
+        let is_noticed = counts.is_behind(Time(900), PEER, count(!0, 1));
+        assert!(is_noticed, "the first boot passes for a new one");
+    }
+
     #[test]
     fn the_file_keeps_hundreds_of_boots_of_each_seat_through_a_torn_write_and_on_a_full_disk() {
         let (seats, mut counts) = ([1, 2, 3, 4].map(ServerId), Counts::new(ME));

@@ -22,8 +22,6 @@ const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Office {
     pub term: u64,
-    /// When a majority was last known to stand behind this leader.
-    pub confirmed_at: Time,
     pub liveness: Liveness,
     pub healer: Healer,
     pub seating: Seating,
@@ -40,7 +38,6 @@ impl Office {
         let (repair_after, listed) = (config.repair_after, config.configured.members.iter());
         Office {
             term: replica.term(),
-            confirmed_at: now,
             liveness: Liveness::new(now),
             healer: Healer::new(replica.term()),
             seating: Seating::new(replica.seat(), repair_after),

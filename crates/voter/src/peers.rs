@@ -153,18 +153,6 @@ impl Peers {
         self.able_to_vote_at.get(&server).copied()
     }
 
-    /// Dials if need be, and returns whether the stream for entries is newer than `since`.
-    pub fn is_newer(
-        &mut self,
-        now: Time,
-        to: ServerId,
-        since: Time,
-        map: &ClusterMap,
-        net: &mut NetOut,
-    ) -> bool {
-        self.dial(now, to, Lane::Bulk, map, net).is_some_and(|stream| stream.opened_at > since)
-    }
-
     /// Drops the message if there is no stream and it is too soon to dial again.
     pub fn send(
         &mut self,

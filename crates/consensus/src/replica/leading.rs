@@ -1,6 +1,6 @@
 //! What only the leader does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use chunkcast_wire::{SeatId, ServerId, Time};
@@ -29,10 +29,46 @@ pub(super) struct Leading {
     beat_at: Time,
     /// When its proof of a majority was last fresh, or else when it was elected.
     in_touch_at: Time,
-    /// Entries were proposed since the last poll.
-    unsent: bool,
+    pub proposals: Proposals,
+    /// Who is to lead next, until the proposals are in the log and raft-rs can be told.
+    heir: Option<SeatId>,
     abandon_hand_over_at: Time,
     joint: Option<Joint>,
+}
+
+/// Entries that have their indexes, and wait for a majority to answer a later round of heartbeats.
+///
+/// A leader that is resumed from a snapshot of its memory gives new entries the terms and indexes of
+/// others that it has forgotten, and Raft would take them for the same. A voter that knows does not
+/// answer it, so they reach no disk and no follower. They count towards `max_backlog_bytes`.
+#[derive(Default)]
+pub(super) struct Proposals {
+    /// Each with the first round that began after it.
+    waiting: VecDeque<(u64, Entry)>,
+    pub bytes: u64,
+}
+
+impl Proposals {
+    fn push(&mut self, round: u64, entry: Entry) {
+        self.bytes += entry.bytes();
+        self.waiting.push_back((round, entry));
+    }
+
+    fn next_confirmed(&mut self, confirmed: u64) -> Option<Entry> {
+        let (_, entry) = self.waiting.pop_front_if(|(round, _)| *round <= confirmed)?;
+        self.bytes -= entry.bytes();
+        Some(entry)
+    }
+
+    /// Whether to begin a round now. One is out at a time, and the next serves all that gathered.
+    fn want_round(&self, current: u64, confirmed: u64) -> bool {
+        confirmed >= current && self.waiting.back().is_some_and(|(round, _)| *round > current)
+    }
+
+    fn change_voters(&self, from: &Seats) -> bool {
+        let seats = self.waiting.back().and_then(|(_, entry)| entry.seats.as_ref());
+        seats.is_some_and(|seats| seats.voters != from.voters)
+    }
 }
 
 /// A change of voters that is not committed yet. The log does not grow meanwhile.
@@ -101,7 +137,7 @@ impl Leading {
 }
 
 impl Replica {
-    /// Appends a command, and returns its index. It leaves with the next poll.
+    /// Takes a command, and returns its index. It is logged once a majority has answered a heartbeat.
     pub fn propose(&mut self, command: Bytes) -> Result<u64, Refused> {
         if command.is_empty() {
             return Err(Refused::Invalid("a command cannot be empty"));
@@ -142,8 +178,6 @@ impl Replica {
             }
             _ => {
                 self.raft.pending_conf_index = self.append(command, Some(seats))?;
-                let joint = self.incoming_seats().map(Joint::new);
-                self.leading.as_mut().expect("it has just appended").joint = joint;
                 Ok(self.raft.pending_conf_index)
             }
         }
@@ -151,20 +185,54 @@ impl Replica {
 
     fn append(&mut self, command: Bytes, seats: Option<Seats>) -> Result<u64, Refused> {
         let busy = self.uncommitted_bytes() > self.config.max_backlog_bytes || self.is_backlogged();
-        let leading = self.leading.as_mut().filter(|_| self.raft.lead_transferee.is_none());
+        let (last, is_handing_over) = (self.last_proposed(), self.is_handing_over());
+        let leading = self.leading.as_mut().filter(|_| !is_handing_over);
         let leading = leading.ok_or(Refused::NotLeader)?;
         if command.len() > MAX_COMMAND_BYTES {
             return Err(Refused::Invalid("a command is at most 1 MiB; split it"));
         }
-        let busy = busy || leading.joint.is_some();
-        // raft-rs fills in the term and the index.
-        let seats = seats.map(Box::new);
-        if busy || !self.raft.append_entry(&mut [Entry { term: 0, command, seats }.to_raft(0)]) {
+        if busy || leading.joint.is_some() || leading.proposals.change_voters(&self.seats) {
             return Err(Refused::Busy);
         }
-        leading.unsent = true;
+        let entry = Entry { term: leading.term, command, seats: seats.map(Box::new) };
+        leading.proposals.push(leading.rounds.current() + 1, entry);
+        Ok(last + 1)
+    }
+
+    /// The last index, counting the proposals that are not in the log yet.
+    pub fn last_proposed(&self) -> u64 {
+        let waiting = self.leading.as_ref().map_or(0, |leading| leading.proposals.waiting.len());
+        self.last_index() + waiting as u64
+    }
+
+    fn log_proposals(&mut self, confirmed: u64) {
+        let Some(leading) = &mut self.leading else { return };
+        let ready = std::iter::from_fn(|| leading.proposals.next_confirmed(confirmed));
+        // raft-rs fills in the index.
+        let mut entries = Vec::from_iter(ready.map(|entry| entry.to_raft(0)));
+        let Some(last) = entries.last() else { return };
+        let may_change_voters = last.entry_type == eraftpb::EntryType::EntryConfChange;
+        let is_logged = self.raft.append_entry(&mut entries);
+        assert!(is_logged, "raft-rs is given no bound of its own");
+        self.raft.bcast_append();
         self.settle();
-        Ok(self.last_index())
+        if may_change_voters {
+            let joint = self.incoming_seats().map(Joint::new);
+            self.leading.as_mut().expect("it has just appended").joint = joint;
+        }
+    }
+
+    fn is_handing_over(&self) -> bool {
+        self.raft.lead_transferee.is_some()
+            || self.leading.as_ref().is_some_and(|leading| leading.heir.is_some())
+    }
+
+    /// The heir must have all that this leader has taken.
+    fn call_heir(&mut self) {
+        let leading = self.leading.as_mut().filter(|it| it.proposals.waiting.is_empty());
+        if let Some(heir) = leading.and_then(|leading| leading.heir.take()) {
+            self.step(raft_message(MessageType::MsgTransferLeader, heir, 0), Echo::default());
+        }
     }
 
     /// Starts to pass the lead to the voter that is furthest along. Returns whether there is one.
@@ -190,11 +258,11 @@ impl Replica {
         let voters = self.seats.voters.keys().copied();
         let fit = voters.filter(|seat| self.is_caught_up(*seat) && !unfit.contains(seat));
         let heir = fit.max_by_key(|seat| self.matched(*seat));
-        let deadline = self.now() + self.timing.grace;
+        let (deadline, has_begun) = (self.now() + self.timing.grace, self.is_handing_over());
         let (Some(heir), Some(leading)) = (heir, &mut self.leading) else { return false };
-        if self.raft.lead_transferee.is_none() {
-            leading.abandon_hand_over_at = deadline;
-            self.step(raft_message(MessageType::MsgTransferLeader, heir, 0), Echo::default());
+        if !has_begun {
+            (leading.heir, leading.abandon_hand_over_at) = (Some(heir), deadline);
+            self.call_heir();
         }
         true
     }
@@ -239,7 +307,8 @@ impl Replica {
             followers: BTreeMap::new(),
             beat_at: now,
             in_touch_at: now,
-            unsent: false,
+            proposals: Proposals::default(),
+            heir: None,
             abandon_hand_over_at: Time::NEVER,
             joint: self.incoming_seats().map(Joint::new),
         });
@@ -282,11 +351,8 @@ impl Replica {
             return now;
         }
         if now >= leading.abandon_hand_over_at {
-            leading.abandon_hand_over_at = Time::NEVER;
+            (leading.heir, leading.abandon_hand_over_at) = (None, Time::NEVER);
             self.raft.abort_leader_transfer();
-        }
-        if std::mem::take(&mut leading.unsent) {
-            self.raft.bcast_append();
         }
         let confirmed = |leading: &Leading| {
             leading.reached_by_majority(&self.seats, leading.rounds.current(), |f| f.round)
@@ -294,7 +360,9 @@ impl Replica {
         // Followers vouch for this leader only once it has proof, so they are told at once.
         let proven = leading.proof.on_confirmed(confirmed(leading));
         let beats = now >= leading.beat_at;
-        if proven || beats || leading.rounds.is_wanted(confirmed(leading)) {
+        let is_wanted = leading.rounds.is_wanted(confirmed(leading))
+            || leading.proposals.want_round(leading.rounds.current(), confirmed(leading));
+        if proven || beats || is_wanted {
             leading.rounds.begin();
             leading.proof.on_round(self.clock.real(), leading.rounds.current());
             leading.beat_at = now + self.timing.heartbeat;
@@ -303,6 +371,8 @@ impl Replica {
         let (confirmed, wake) =
             (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
         self.settle();
+        self.log_proposals(confirmed);
+        self.call_heir();
         if beats {
             self.ask_to_keep_log();
         }

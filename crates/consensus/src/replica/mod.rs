@@ -50,8 +50,6 @@ pub struct Replica {
     epochs: u64,
     standing: Standing,
     rests_on_trust: bool,
-    /// Whether its last vote before this start was for itself.
-    may_have_led: bool,
     note_is_withheld: bool,
     election: Election,
     leading: Option<Leading>,
@@ -146,7 +144,6 @@ impl Replica {
             contacts: BTreeMap::new(),
             epochs: 0,
             standing,
-            may_have_led: on_disk.vote == me.0,
             note_is_withheld: false,
             rests_on_trust: config.trust_disk && !is_intact,
             election: Election::default(),
@@ -363,7 +360,8 @@ impl Replica {
     }
 
     pub fn uncommitted_bytes(&self) -> u64 {
-        self.log().bytes_after(self.commit_index())
+        let proposed = self.leading.as_ref().map_or(0, |leading| leading.proposals.bytes);
+        self.log().bytes_after(self.commit_index()) + proposed
     }
 
     /// What is committed, and has yet to be taken with `next_committed`.

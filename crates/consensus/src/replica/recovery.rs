@@ -3,11 +3,10 @@
 use chunkcast_wire::{ServerId, Time};
 use rand::Rng;
 
+use super::Replica;
 use super::inbox::Sender;
-use super::{Replica, engine};
-use crate::log::{Log, LogId};
+use crate::log::LogId;
 use crate::message::{Body, Report};
-use crate::segments::{Record, Work};
 use crate::survey::{Finding, Survey, TERMS_SKIPPED};
 
 pub(super) enum Standing {
@@ -121,46 +120,10 @@ impl Replica {
             self.on_commit_learnt(report.term);
             self.settle();
         }
-        // A majority without this voter has that commit, and so all of this log that counts.
-        if self.may_have_led
-            && matches!(self.standing, Standing::Asking(_))
-            && report.commit.term > self.log().last().term
-        {
-            self.drop_uncommitted();
-        }
         let now = self.now();
         if let Some(survey) = self.standing.survey() {
             survey.on_report(now, from.seat, nonce, report);
         }
-    }
-
-    /// A leader that is resumed from a snapshot gives new entries the terms and indexes of others that
-    /// it has forgotten. Raft would take them for the same, and never replace them.
-    fn drop_uncommitted(&mut self) {
-        let (state, commit) = (self.hard_state(), self.commit_index());
-        if self.last_index() > commit {
-            let empty = Log::starting_after(LogId::default());
-            let mut log = std::mem::replace(&mut self.raft.mut_store().log, empty);
-            log.splice(commit, []);
-            self.raft = engine::start(self.me, state, log, &self.taken);
-            self.seats = self.taken.seats.clone();
-            self.writes.log_changed_after(commit);
-            self.settle();
-        }
-    }
-
-    /// The last write of a voter that has been told that it was resumed from a snapshot. It drops the
-    /// uncommitted entries, which may be false, and voids the note.
-    pub fn disown_log(&self) -> Work {
-        let after = self.log().id(self.commit_index()).unwrap_or(self.log().base());
-        // Those that are committed may not have been written yet.
-        let from = self.log().id(self.raft.raft_log.persisted.min(after.index));
-        let from = from.unwrap_or(self.log().base());
-        let entries =
-            self.log().entries_after(from.index).take((after.index - from.index) as usize);
-        let record =
-            Record { state: self.hard_state(), after: from, entries: entries.cloned().collect() };
-        Work { record, trim: 0, whole: false }
     }
 
     pub(super) fn poll_recovery(&mut self) -> Time {

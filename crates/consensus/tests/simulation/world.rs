@@ -51,6 +51,8 @@ pub struct World {
     pub reads: BTreeMap<u64, (u64, usize)>,
     events: BTreeMap<(Time, u64), (usize, Event)>,
     numbered: u64,
+    /// See [`World::log`].
+    heartbeats_are_instant: bool,
 }
 
 pub fn ms(millis: u64) -> Duration {
@@ -83,6 +85,7 @@ impl World {
             reads: BTreeMap::new(),
             events: BTreeMap::new(),
             numbered: 0,
+            heartbeats_are_instant: false,
         };
         let seats: Vec<_> =
             (0..voters).map(|node| (SeatId(node as u64 + 1), server(node))).collect();
@@ -168,6 +171,21 @@ impl World {
     pub fn propose(&mut self, node: usize) -> Option<u64> {
         let command = self.number().to_le_bytes().repeat(self.rng.random_range(1..40));
         self.call(node, |replica, _| replica.propose(command.into()))?.ok()
+    }
+
+    /// Proposes, and has the round of heartbeats that a proposal waits for pass in no time, as if just
+    /// before any cut or stall. The entry itself then meets those.
+    pub fn log(&mut self, propose: impl FnOnce(&mut World) -> Option<u64>) -> Option<u64> {
+        self.heartbeats_are_instant = true;
+        let index = propose(self);
+        // An earlier round may still be out.
+        let deadline = self.now + ms(2);
+        while (0..MACHINES).all(|node| self.replica(node).map(Replica::last_index) < index) {
+            assert!(self.now < deadline, "no majority has answered");
+            self.run(Duration::from_micros(20));
+        }
+        self.heartbeats_are_instant = false;
+        index
     }
 
     pub fn read(&mut self, node: usize) {
@@ -282,6 +300,9 @@ impl World {
             Output::Send { to, message } => {
                 self.counts.messages += 1;
                 let (to, bytes) = (usize::from(to.0), codec::encode(&message));
+                if self.heartbeats_are_instant && !message.is_append() {
+                    return self.deliver(to, Event::Message { from: node, bytes });
+                }
                 if self.rng.random_bool(self.noise) {
                     let at = self.now + ms(self.rng.random_range(0..4000));
                     self.schedule(at, to, Event::Message { from: node, bytes: bytes.clone() });

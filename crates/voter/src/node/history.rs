@@ -96,7 +96,7 @@ impl VoterCore {
             return false;
         }
         let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
-        let epoch = random_name(self.config.seed, term, self.replica.last_index());
+        let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
         Command::Begin { epoch, doubts: doubts.open.iter().copied().collect() }
             .append_to(&mut batch);
         let proposed = self.replica.propose(batch_entry(&batch)).is_ok();

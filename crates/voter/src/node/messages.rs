@@ -44,7 +44,7 @@ impl VoterCore {
                     }
                 }
                 Some(Council::WentBack) if self.is_voter(server) => {
-                    self.went_back_says = Some(Some(server));
+                    self.went_back_says = Some(server.to_string());
                 }
                 _ => {}
             },
@@ -303,7 +303,7 @@ impl VoterCore {
             }
             Council::Hearsay(boots) => {
                 if self.peers.counts.went_back(self.config.me, &boots) {
-                    self.went_back_says = Some(Some(from));
+                    self.went_back_says = Some(from.to_string());
                 }
                 self.counts.merge(now, boots);
                 self.counts_are_saved = false;

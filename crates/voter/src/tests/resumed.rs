@@ -153,6 +153,44 @@ fn a_voter_that_hears_only_one_other_keeps_its_counts_on_disk() {
     assert!(cluster.resumed.is_empty(), "it was not told that it went back");
 }
 
+/// Only the next voter hears `old` after its snapshot, and briefly. It then ends as `restart` has it.
+fn hear_briefly(cluster: &mut Cluster, old: u16, restart: fn(&mut Cluster, u16)) {
+    let witness = (old + 1) % 5;
+    cluster.cut = [old, witness].into();
+    cluster.run(SECOND * 2 / 5);
+    cluster.drop_what_is_cut_off();
+    cluster.cut = [old].into();
+    restart(cluster, witness);
+    cluster.run(SECOND * 2);
+    cluster.cut.clear();
+}
+
+fn assert_is_told(cluster: &mut Cluster, _: u16) {
+    cluster.run(SECOND * 3);
+    assert!(cluster.resumed.is_empty(), "it was not told that it went back");
+}
+
+#[test]
+fn a_voter_that_is_killed_just_after_it_has_heard_another_remembers_it() {
+    let meanwhile = |cluster: &mut Cluster, old| {
+        hear_briefly(cluster, old, |cluster, voter| cluster.restart_voter(voter, false));
+    };
+    lose_a_vote(0, meanwhile, assert_is_told);
+}
+
+// Known issue: what it had heard was in its note alone, so no voter in reach knows of it any more.
+#[test]
+#[should_panic(expected = "it was not told that it went back")]
+fn a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it() {
+    let meanwhile = |cluster: &mut Cluster, old| {
+        hear_briefly(cluster, old, |cluster, voter| {
+            cluster.stop_voter(voter);
+            cluster.open_voter(voter);
+        });
+    };
+    lose_a_vote(0, meanwhile, assert_is_told);
+}
+
 fn run_on(cluster: &mut Cluster, _: u16) {
     cluster.run(SECOND / 2);
 }
@@ -192,9 +230,13 @@ fn forge_an_entry(seed: u64, next: fn(&mut Cluster, u16, u16)) {
     next(&mut cluster, old, c);
     cluster.paused.clear();
     cluster.run(SECOND * 15);
+    assert_ledgers_agree(&cluster, seed);
+    assert_all_list(&mut cluster, 5);
+}
+
+fn assert_ledgers_agree(cluster: &Cluster, seed: u64) {
     let ledgers = Vec::from_iter(cluster.voters.values().map(|it| it.core.ledger()));
     assert!(ledgers.iter().all(|it| *it == ledgers[0]), "seed {seed}: the voters have diverged");
-    assert_all_list(&mut cluster, 5);
 }
 
 #[test]
@@ -218,15 +260,31 @@ fn what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger() {
     (0..4).for_each(|seed| forge_an_entry(seed, cut_power));
 }
 
-// Known issue: logs are compared by terms and indexes, and no later term shows which one counts.
 #[test]
-#[should_panic(expected = "the voters have diverged")]
 fn what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger() {
     let cut_all_power = |cluster: &mut Cluster, _, _| {
         (0..5).for_each(|voter| cluster.stop_voter(voter));
         (0..5).for_each(|voter| cluster.open_voter(voter));
     };
     (0..4).for_each(|seed| forge_an_entry(seed, cut_all_power));
+}
+
+/// The others have lost their counts, so it is never told. Their disks may not show the last commit.
+#[test]
+fn a_leader_that_is_resumed_after_a_power_cut_of_all_is_not_followed() {
+    for (seed, chunks) in (0..4).flat_map(|seed| [(seed, 1), (seed, 5)]) {
+        let ((mut cluster, [old, others @ ..]), (mut twin, _)) = (settled(seed), settled(seed));
+        (0..chunks).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+        cluster.run(SECOND / 2);
+        others.into_iter().for_each(|voter| cluster.stop_voter(voter));
+        cluster.resume_voter(old, &mut twin, true);
+        others.into_iter().for_each(|voter| cluster.open_voter(voter));
+        let command = Message::Unexplained { copies: 1 };
+        cluster.guest(6).say_aside(cluster::location(old).voter_addr(), command);
+        cluster.run(SECOND * 15);
+        assert_ledgers_agree(&cluster, seed);
+        assert_all_list(&mut cluster, chunks);
+    }
 }
 
 /// The rig fails if a voter stops.
