@@ -52,7 +52,7 @@ pub struct World {
     events: BTreeMap<(Time, u64), (usize, Event)>,
     numbered: u64,
     /// See [`World::log`].
-    heartbeats_are_instant: bool,
+    instant_heartbeats: Vec<usize>,
 }
 
 pub fn ms(millis: u64) -> Duration {
@@ -85,7 +85,7 @@ impl World {
             reads: BTreeMap::new(),
             events: BTreeMap::new(),
             numbered: 0,
-            heartbeats_are_instant: false,
+            instant_heartbeats: Vec::new(),
         };
         let seats: Vec<_> =
             (0..voters).map(|node| (SeatId(node as u64 + 1), server(node))).collect();
@@ -176,15 +176,26 @@ impl World {
     /// Proposes, and has the round of heartbeats that a proposal waits for pass in no time, as if just
     /// before any cut or stall. The entry itself then meets those.
     pub fn log(&mut self, propose: impl FnOnce(&mut World) -> Option<u64>) -> Option<u64> {
-        self.heartbeats_are_instant = true;
+        let (start, index) = (self.now, self.log_among((0..MACHINES).collect(), propose));
+        assert!(self.now - start <= ms(2), "it has waited for a round that was lost");
+        index
+    }
+
+    /// The same, but only heartbeats to these machines pass, and with them the news of commits.
+    pub fn log_among(
+        &mut self,
+        nodes: Vec<usize>,
+        propose: impl FnOnce(&mut World) -> Option<u64>,
+    ) -> Option<u64> {
+        self.instant_heartbeats = nodes;
         let index = propose(self);
         // An earlier round may still be out.
-        let deadline = self.now + ms(2);
+        let deadline = self.now + self.config.heartbeat + ms(2);
         while (0..MACHINES).all(|node| self.replica(node).map(Replica::last_index) < index) {
             assert!(self.now < deadline, "no majority has answered");
             self.run(Duration::from_micros(20));
         }
-        self.heartbeats_are_instant = false;
+        self.instant_heartbeats.clear();
         index
     }
 
@@ -300,7 +311,7 @@ impl World {
             Output::Send { to, message } => {
                 self.counts.messages += 1;
                 let (to, bytes) = (usize::from(to.0), codec::encode(&message));
-                if self.heartbeats_are_instant && !message.is_append() {
+                if self.instant_heartbeats.contains(&to) && !message.is_append() {
                     return self.deliver(to, Event::Message { from: node, bytes });
                 }
                 if self.rng.random_bool(self.noise) {
