@@ -24,6 +24,10 @@ A chained digest was not built. It would show that two logs differ, but not whic
 ## What stays open
 
 If a majority answers because [none of it can know](bug-resumed-voter.md#what-stays-open), the leader goes on, and commits are lost as for any resumed voter. Ledgers can then differ too.
+A follower that was resumed with it is one that cannot know, so those two and one that was cut off are such a majority, if they answer before a voter that knows.
+
+Learners are not asked. If only a learner got an entry, all lose power, and the leader comes back from a snapshot of the time before, the leader makes another entry of that name.
+The learner keeps the first and applies it, so its ledger differs from the voters', and it may be promoted. No fix was tried. Voters that recover together could end the leader's term whatever its log, at the cost of an election.
 
 ## Cost
 
@@ -34,4 +38,6 @@ If three or more voters recover while entries are written, a report that is mere
 
 In the voter's `tests/resumed.rs`, `what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger`, `what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger`,
 `what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger` and `a_leader_that_is_resumed_after_a_power_cut_of_all_is_not_followed`.
-In the log's scenarios, `a_leader_that_no_majority_answers_gives_an_entry_to_no_disk` and `a_leader_that_hands_over_first_logs_what_it_has_taken`.
+In the log's scenarios, `a_leader_that_no_majority_answers_gives_an_entry_to_no_disk`, `a_leader_that_hands_over_first_logs_what_it_has_taken`,
+`proposals_that_wait_are_bounded_and_go_with_their_term` and `a_change_of_voters_that_waits_shuts_out_other_proposals`. Each fails if its part of the fix is taken out.
+`a_learner_drops_an_entry_that_a_resumed_leader_has_forgotten` is expected to fail.
