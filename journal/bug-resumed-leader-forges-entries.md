@@ -27,7 +27,8 @@ If a majority answers because [none of it can know](bug-resumed-voter.md#what-st
 A follower that was resumed with it is one that cannot know, so those two and one that was cut off are such a majority, if they answer before a voter that knows.
 
 Learners are not asked. If only a learner got an entry, all lose power, and the leader comes back from a snapshot of the time before, the leader makes another entry of that name.
-The learner keeps the first and applies it, so its ledger differs from the voters', and it may be promoted. No fix was tried. Voters that recover together could end the leader's term whatever its log, at the cost of an election.
+The learner keeps the first and applies it, so its ledger differs from the voters', and it may be promoted. The same happened before this fix.
+Voters that recover together could end the leader's term whatever its log, at the cost of an election. That passes the test below. It is not in, since two tests of floors and votes set their scenes by following such a leader, and need other scenes first.
 
 ## Cost
 

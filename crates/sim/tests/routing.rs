@@ -118,9 +118,11 @@ fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() 
 #[test]
 #[should_panic(expected = "with no write settled")]
 fn no_writer_starves_behind_full_uplinks() {
-    for seed in (20..=48).chain(1..20) {
-        let settings = ["fabric.buffer_kib=256", "duration_s=12", &format!("seed={seed}")];
-        let report = report(FULL_UPLINK, &settings, Transport::Multicast);
+    // The workload's bytes in flight, from twice as many writers. Two seeds in three show it.
+    let writers = ["writers.count=128", "writers.in_flight=2"];
+    for seed in 1..=48 {
+        let settings = ["fabric.buffer_kib=256", "duration_s=6", &format!("seed={seed}")];
+        let report = report(FULL_UPLINK, &[&writers[..], &settings].concat(), Transport::Multicast);
         assert_eq!(report.first_violations, [], "seed {seed}");
     }
 }
@@ -144,8 +146,14 @@ fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
 #[test]
 #[should_panic(expected = "no-write-starves")]
 fn no_write_starves_behind_tiny_buffers() {
+    // Few writers with many writes each. About one seed in six shows it.
+    let cluster =
+        ["cluster.servers=12", "writers.count=3", "writers.in_flight=12", "duration_s=12"];
     for seed in 1..=48 {
-        let report = behind_tiny_buffers(seed);
+        let seed_setting = format!("seed={seed}");
+        let fabric =
+            ["fabric.uplink_mbit=100", "fabric.buffer_kib=192", "warmup_s=0", &seed_setting];
+        let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
         let starved =
             report.first_violations.iter().find(|it| it.rule.to_string() == "no-write-starves");
         assert!(starved.is_none(), "seed {seed}: {}", starved.unwrap());
