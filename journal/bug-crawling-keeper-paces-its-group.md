@@ -13,6 +13,8 @@ That is done only if there are such servers, and if sending the chunk to them is
 Some ports took the writer's rate for their own while others knew no limit, so the former seemed to crawl. And a writer with no bound took further copies to cost nothing.
 It now counts them at the rate that it has measured for its link. `a_writer_whose_own_link_crawls_replaces_no_keeper` fails without that.
 On real processes, with a chunk every 5 s and a queue of 100 ms, 8 of 20 writes then still took over 3 s, and the worst 18 s. In 881a991 it was 3 of 20, and 4.3 s. With a queue of 1 s, both took up to 20 s.
+A write that leaves a half for a whole group made the same mistake, and a change of timing showed it on that test's second seed: 7.5 s. It now uses the same rate.
+Before that second change, 3 of the workload's first 30 seeds had a write of over 3 s. They were not all run again.
 
 **Cost.** One more copy on the writer's link for each stand-in from outside.
 
