@@ -19,3 +19,4 @@ The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 
 With the first two fixes, seed 13001420 failed, and it had passed before. Its workload failed about as often with them as without (6 and 7 of 16 seeds), and showed the same low estimates. The seed passes since ec3dd85; the others of its workload were not run again.
 
 **Test.** `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
+Since commits take one more round trip, the two open seeds pass, by chance. So the test goes on to run their workloads with other seeds.

@@ -74,6 +74,14 @@ fn no_writer_waits_four_seconds_for_anothers_slow_link_or_a_keeper_that_crawls()
 #[should_panic(expected = "majority-writes")]
 fn no_writer_of_the_slowest_heavy_seeds_waits_four_seconds() {
     assert_each_seed_passes(&[12_003_929, 12_006_166]);
+    // Any change of timing draws those two anew, so their workloads run with other seeds too.
+    for (seed, drawn) in (1..=64).flat_map(|seed| [(seed, 12_006_166), (seed, 12_003_929)]) {
+        let workload = Workload { seed, ..draw(drawn) };
+        let (report, _) = run_with(&workload, transport_of(drawn), draw_hazards(drawn)).unwrap();
+        if let Some(violation) = report.first_violations.first() {
+            panic!("seed {seed}: {violation}");
+        }
+    }
 }
 
 #[test]
