@@ -418,6 +418,17 @@ mod tests {
         timeout: Duration,
         verifier: RetirementVerifier,
         status: LeaderStatus,
+        answer: impl FnMut(Request, u16) -> Option<Reply>,
+    ) -> Option<Result<Answer, Error>> {
+        get_with_handshakes_of(Duration::ZERO, millis, timeout, verifier, status, answer)
+    }
+
+    fn get_with_handshakes_of(
+        handshake: Duration,
+        millis: impl Iterator<Item = u64>,
+        timeout: Duration,
+        verifier: RetirementVerifier,
+        status: LeaderStatus,
         mut answer: impl FnMut(Request, u16) -> Option<Reply>,
     ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
@@ -440,9 +451,15 @@ mod tests {
             Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
             out,
         );
+        let mut opened_at = BTreeMap::new();
         for now in millis.map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             core.poll(now, out);
             for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
+                // What is sent meanwhile waits behind the handshake.
+                if now - *opened_at.entry(stream).or_insert(now) < handshake {
+                    out.net.stream_ops.push((stream, op));
+                    continue;
+                }
                 let event = match op {
                     StreamOp::Open(addr) => {
                         let server = ServerId((addr.port() - 7000) / 2);
@@ -532,6 +549,30 @@ mod tests {
             _ => None,
         });
         assert!(matches!(result, Some(Err(Error::Busy))), "{result:?}");
+    }
+
+    // The voter's handshake ends after 200 ms, and the holder's after 400.
+    // Known issue: until then the holder looks like a silent one. See journal/bug-late-conflict.md.
+    #[test]
+    #[should_panic(expected = "a sound holder was called unavailable")]
+    fn a_read_whose_time_runs_out_during_the_holders_handshake_is_busy() {
+        let read = |timeout_ms| {
+            get_with_handshakes_of(
+                Duration::from_millis(200),
+                0..1000,
+                Duration::from_millis(timeout_ms),
+                SimulatedAdmin.verifier(CLUSTER),
+                LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+                |request, _| match request {
+                    Request::Locate(_) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+                    _ => Some(Reply::Bytes("frame".into())),
+                },
+            )
+        };
+        assert!(matches!(read(500), Some(Ok(Answer::Fetched(_)))));
+        let error = read(300).and_then(Result::err);
+        assert_ne!(error, Some(Error::Unavailable), "a sound holder was called unavailable");
+        assert_eq!(error, Some(Error::Busy));
     }
 
     /// The reader stalls for a second, which is strain as a late pong is. No holder has the chunk.
