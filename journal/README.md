@@ -261,7 +261,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [No bug: `status` says `healthy` while a large file lacks a part](bug-healthy-with-a-lost-part.md)
 - [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
-- [A `put` that met a conflict ended after its timeout](bug-late-conflict.md)
+- [A `put` that met a conflict ended after its timeout (partly open)](bug-late-conflict.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
 - [A voter whose own disk was mounted late never started](bug-late-mount-of-the-voters-disk.md)
@@ -274,6 +274,6 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [An overloaded reader was told `unavailable`](bug-overloaded-reader-is-told-unavailable.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
-- [A keeper whose port crawled was never replaced](bug-crawling-keeper-paces-its-group.md)
+- [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)
 - [A leader behind a slow link kept the lead](bug-slow-leader-keeps-the-lead.md)
 - [Equally starved voters hand the lead over (open)](bug-starved-voters-hand-over.md)

@@ -26,3 +26,11 @@ Before that second change, 3 of the workload's first 30 seeds had a write of ove
 
 With other timing, seed 12002898 failed again: the stand-in was chosen on an old report, its port crawled, and it was not late for 8 s. A stand-in whose port has under a fifth of the capacity of a keeper that is whole
 is now late after 500 ms, if it has over 1.5 s to go. That can cost one more copy. The same test shows it.
+
+## Still open: a writer behind a slow link
+
+`scripts/repro/writer-behind-a-slow-link` writes a chunk of 2 MB every 5 s for 20 s, over 8 Mb/s with a queue of 100 ms and no rates configured. It is expected to fail, depending on timing, with a write of over 5 s.
+On a loaded host, with both changes above, 1 of 10 runs did: a write took 7.8 s, and the run sent 1.7 bytes for each byte in place of 1.1. So did 1 of 3 runs before the second change, and 2 of 8 runs of 881a991, with 7.6 and 8.0 s.
+So waits of 8 s are older than the first fix. The 18 s were not seen again, but these runs are too few to rule them out. The cause was not traced.
+
+Before the second change, the simulator showed no write of over 2.7 s at this rate, on 40 seeds with each of four settings of buffer and jitter.

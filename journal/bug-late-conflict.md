@@ -21,3 +21,10 @@ If the stored chunk has a manifest's size, it must be read, and the write can be
 ## Test
 
 `test_a_put_that_meets_a_conflict_and_a_locate_end_by_their_timeouts` in `python/tests/test_client.py`.
+
+## Still open
+
+A holder counts as running only once its handshake has ended (`is_only_slow` in `links/src/fetcher.rs`). Until then one at the end of a long path looks like a silent one, so a read whose time runs out is told `unavailable` where `busy` is true.
+Since the fix, so can a `put` that conflicts with a chunk of 261 bytes. No fix was tried.
+
+`a_read_whose_time_runs_out_during_the_holders_handshake_is_busy` in `crates/client/src/core/read.rs` is expected to fail. It shows the read, and not the `put`.
