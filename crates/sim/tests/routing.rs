@@ -96,6 +96,7 @@ fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() 
     let parts = std::thread::scope(|scope| {
         [1, 2, 3, 4].map(|seed| scope.spawn(move || part(seed))).map(|run| run.join().unwrap())
     });
+    assert!(parts[0] >= 0.9, "{parts:.2?} of fanout's goodput");
     assert!(parts.iter().sum::<f64>() / 4.0 >= 0.9, "{parts:.2?} of fanout's goodput");
 }
 
