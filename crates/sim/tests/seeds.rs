@@ -615,3 +615,10 @@ fn readers_of_one_chunk_at_a_quarter_of_the_ingest_rate_cost_no_frame() {
         "{report}"
     );
 }
+
+// Known issue: writes stay `busy` while a rack's disks are full, although four other servers were full only briefly.
+#[test]
+#[should_panic(expected = "writes-settle")]
+fn writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment() {
+    assert_each_seed_passes(&[6_007_069]);
+}
