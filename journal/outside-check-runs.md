@@ -197,3 +197,18 @@ It needs no starved host. With `delay_us = 100000` on the relay, a put of other 
 
 The 78 scripts that the known bugs came with, unchanged, run once on f6d8826, six at a time on 8 cores: 77 said `ok:`, and none said `BUG:`.
 `recover-fails-with-many-server-names` said `setup:`, as before; [its port](bug-27-recover-with-many-names.md) said `ok:`.
+
+| Run | Commit | Seed | Scenarios | The machine's load |
+|---|---|---|---|---|
+| 15 | b0b232e | 403 | the 23 that the check had at fcecef5, with the judge of that time, and five of the newer ones | 19 to 59 |
+
+It ran once, on a release build. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. 621,831 chunks were read back.
+
+| Promise | Run 15 | Where, and why |
+|---|---|---|
+| B10 | **23** of 1,038 | `partitions` (22) and `one-way-cuts` (1): chunks that were [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md) |
+| B11 | **267** of 89,473 | `starved`: `no-majority`, [as when voters give no sign for 1.4 s](bug-slow-majority-or-none.md) |
+| D15 | held | 1,507,334 calls. The [late `conflict`](bug-late-conflict.md) did not return |
+| The others that were checked | no breach | |
+
+The 78 scripts, run once on b0b232e: 77 said `ok:`, none said `BUG:`, and `recover-fails-with-many-server-names` said `setup:`, as before.
