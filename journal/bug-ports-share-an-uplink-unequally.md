@@ -52,3 +52,4 @@ The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.
 **Test.** `tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast` and `no_write_starves_behind_tiny_buffers_once_the_ports_have_settled` in crates/sim/tests/routing.rs.
 CI expects `no_writer_starves_behind_full_uplinks` and `no_write_starves_behind_tiny_buffers` to fail.
 Their first workloads showed it on so few seeds that one more round trip in the log hid it on 71 and 126. The present ones show it on 8 and 2 of the first 12 seeds, and the second has writes of 9 s.
+Each test goes on to its first workload, on all 48 seeds, once the present one passes. Until then, two ordinary tests run those on 2 and 8 seeds: one seed of the first takes 16 s.

@@ -126,6 +126,19 @@ fn no_writer_starves_behind_full_uplinks() {
         let report = report(FULL_UPLINK, &[&writers[..], &settings].concat(), Transport::Multicast);
         assert_eq!(report.first_violations, [], "seed {seed}");
     }
+    (20..=48).chain(1..20).for_each(assert_that_none_of_64_writers_starves);
+}
+
+fn assert_that_none_of_64_writers_starves(seed: u64) {
+    let settings = ["fabric.buffer_kib=256", "duration_s=12", &format!("seed={seed}")];
+    let report = report(FULL_UPLINK, &settings, Transport::Multicast);
+    assert_eq!(report.first_violations, [], "seed {seed}");
+}
+
+/// The test above ends at its first failure, before it comes to these.
+#[test]
+fn none_of_64_writers_starves_behind_full_uplinks_on_the_first_seeds() {
+    (1..=2).for_each(assert_that_none_of_64_writers_starves);
 }
 
 fn behind_tiny_buffers(seed: u64) -> Report {
@@ -155,9 +168,24 @@ fn no_write_starves_behind_tiny_buffers() {
         let fabric =
             ["fabric.uplink_mbit=100", "fabric.buffer_kib=192", "warmup_s=0", &seed_setting];
         let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
-        let starved =
-            report.first_violations.iter().find(|it| it.rule.to_string() == "no-write-starves");
-        assert!(starved.is_none(), "seed {seed}: {}", starved.unwrap());
+        assert_that_no_write_starved(&report, seed);
+    }
+    for seed in 1..=48 {
+        assert_that_no_write_starved(&behind_tiny_buffers(seed), seed);
+    }
+}
+
+fn assert_that_no_write_starved(report: &Report, seed: u64) {
+    let starved =
+        report.first_violations.iter().find(|it| it.rule.to_string() == "no-write-starves");
+    assert!(starved.is_none(), "seed {seed}: {}", starved.unwrap());
+}
+
+/// The test above ends at its first failure, before it comes to these.
+#[test]
+fn no_write_of_twelve_writers_starves_behind_tiny_buffers_on_the_first_seeds() {
+    for seed in 1..=8 {
+        assert_that_no_write_starved(&behind_tiny_buffers(seed), seed);
     }
 }
 
