@@ -262,7 +262,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A `put` that met a conflict ended after its timeout (partly open)](bug-late-conflict.md)
-- [Writes waited as long as one rack was full](bug-writes-wait-beside-a-full-rack.md)
+- [The checker expected writes on servers that had filled beside a full rack](bug-writes-wait-beside-a-full-rack.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
 - [A voter whose own disk was mounted late never started](bug-late-mount-of-the-voters-disk.md)

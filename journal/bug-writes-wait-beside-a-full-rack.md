@@ -1,10 +1,13 @@
-# Writes waited as long as one rack was full (open)
+# The checker expected writes on servers that had filled beside a full rack
 
-**How it shows.** In the simulator's seed 6007069, three of seven servers have full disks from 2.9 to 37 s, and others are full for moments until about 13 s. The writer then has nothing settled for 23 s, and is told `busy`.
-Nothing is lost or wrong. It was the only failure in the 10,000 seeds from 6,000,000 on b0b232e, and 881a991 fails on that seed too.
+**How it showed.** In the simulator's seed 6007069, three of seven servers have full disks from 2.9 to 37 s, and others are full for moments until about 13 s. The writer then has nothing settled for 23 s, and is told `busy`.
+The checker called that a breach of *writes-settle*. It was the only failure in the 10,000 seeds from 6,000,000 on b0b232e.
 
-**Cause.** Not traced. Two voters are still on full disks when the fault ends, and servers 2 and 5 say that they have room only at 47 s. The disks hold 3 MB, so those two may truly be full, and the checker may be wrong to expect writes.
+**Cause.** The checker was wrong. While server 4 was full too, a backlog of 2 s could go only to servers 1, 2 and 5. Each was then acknowledged to hold 2.3 MB of chunks that were never retired, and has 2.5 MB for chunks.
+Servers 2 and 5 stayed full, which left two servers for three copies. But the checker allowed for full disks only once the copies took half of all seven, the three useless ones included.
 
-**Fix.** None was tried.
+**Fix.** The checker also counts each server's acknowledged copies. It takes a server for full if these come to half of its disk and the simulator saw it lack room, and excuses a silence if that leaves under three healthy servers.
+Three healthy servers with room still leave no excuse. Histories of real processes have no record of room, and are judged as before. The system is unchanged.
 
-**Test.** `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` in `crates/sim/tests/seeds.rs`, which CI expects to fail.
+**Tests.** `servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left` in crates/check/tests/known_bad.rs has the nearest histories that must still be refused.
+`writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers` in crates/sim/tests/seeds.rs demands every write while there is room. `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` runs the seed.

@@ -1,9 +1,11 @@
 //! When a cluster of limited disks may have been too full to take writes.
 
+use std::collections::BTreeMap;
+
 use crate::excuse::Cause;
 use crate::faults::REPLICAS;
 use crate::story::{Span, Story};
-use crate::{History, Nanos, Room, SECOND};
+use crate::{History, Nanos, Outcome, Room, SECOND};
 
 /// A retired run's space can be written again after this long.
 const REUSE_WITHIN: Nanos = 10 * SECOND;
@@ -14,54 +16,94 @@ const BLOCK_BYTES: u64 = 4096;
 
 /// Gathers when each chunk may have begun and ceased to take space.
 pub(crate) struct Space {
-    usable_bytes: Option<i64>,
+    /// Of one server.
+    usable_bytes: Option<f64>,
+    servers: u16,
     changes: Vec<(Nanos, i64)>,
+    /// The same for the copies that each server was acknowledged to hold.
+    held: BTreeMap<u16, Vec<(Nanos, i64)>>,
 }
 
-/// The times in which the cluster may have been full, in order.
-pub(crate) struct Fullness(Vec<Span>);
+/// The times in which the cluster, and each server, may have been full, in order.
+pub(crate) struct Fullness {
+    cluster: Vec<Span>,
+    servers: BTreeMap<u16, Vec<Span>>,
+}
 
 impl Space {
     pub fn new(history: &History) -> Space {
-        let usable =
-            |each: u64| (each as f64 * f64::from(history.header.servers) * USABLE_SHARE) as i64;
-        Space { usable_bytes: history.header.disk_bytes.map(usable), changes: Vec::new() }
+        Space {
+            usable_bytes: history.header.disk_bytes.map(|each| each as f64 * USABLE_SHARE),
+            servers: history.header.servers,
+            changes: Vec::new(),
+            held: BTreeMap::new(),
+        }
     }
 
     pub fn add(&mut self, story: &Story) {
         let largest = story.ops.iter().filter_map(|op| Some(op.sent()?.size)).max();
         let (Some(_), Some(size)) = (self.usable_bytes, largest) else { return };
-        let bytes = (u64::from(size) + 1).next_multiple_of(BLOCK_BYTES) as i64 * REPLICAS as i64;
-        self.changes.push((story.first_sent, bytes));
-        if story.retirement.happened() {
-            let freed = story.retirement.done.saturating_add(REUSE_WITHIN);
-            self.changes.push((freed.max(story.first_sent), -bytes));
+        let bytes = (u64::from(size) + 1).next_multiple_of(BLOCK_BYTES) as i64;
+        let take = |changes: &mut Vec<(Nanos, i64)>, from: Nanos, bytes: i64| {
+            changes.push((from, bytes));
+            if story.retirement.happened() {
+                let freed = story.retirement.done.saturating_add(REUSE_WITHIN);
+                changes.push((freed.max(from), -bytes));
+            }
+        };
+        take(&mut self.changes, story.first_sent, bytes * REPLICAS as i64);
+        let acks = story.ops.iter().filter(|op| matches!(op.outcome, Outcome::Acked(_)));
+        if let Some(ack) = acks.min_by_key(|op| op.return_ns) {
+            for &holder in ack.placement().iter().flat_map(|it| &it.holders) {
+                take(self.held.entry(holder).or_default(), ack.return_ns, bytes);
+            }
         }
     }
 
-    pub fn into_fullness(mut self) -> Fullness {
-        self.changes.sort_unstable();
-        let (mut used, mut spans) = (0, Vec::<Span>::new());
-        for (at, change) in self.changes {
-            used += change;
-            let full = self.usable_bytes.is_some_and(|usable| used >= usable);
-            match spans.last_mut().filter(|span| span.to == Nanos::MAX) {
-                Some(open) if !full => open.to = at,
-                None if full => spans.push(Span { from: at, to: Nanos::MAX }),
-                _ => {}
-            }
+    pub fn into_fullness(self) -> Fullness {
+        let each = self.usable_bytes.unwrap_or(0.0);
+        let of_server = |(server, changes)| (server, times_above(each, changes));
+        Fullness {
+            cluster: times_above(each * f64::from(self.servers), self.changes),
+            servers: self.held.into_iter().map(of_server).collect(),
         }
-        Fullness(spans)
     }
+}
+
+fn times_above(usable_bytes: f64, mut changes: Vec<(Nanos, i64)>) -> Vec<Span> {
+    changes.sort_unstable();
+    let (mut used, mut spans) = (0, Vec::<Span>::new());
+    for (at, change) in changes {
+        used += change;
+        let full = used >= usable_bytes as i64;
+        match spans.last_mut().filter(|span| span.to == Nanos::MAX) {
+            Some(open) if !full => open.to = at,
+            None if full => spans.push(Span { from: at, to: Nanos::MAX }),
+            _ => {}
+        }
+    }
+    spans
 }
 
 impl Fullness {
     /// The estimate counts for nothing if three of the `healthy` servers are known to have had room.
     pub fn during(&self, span: Span, healthy: &[u16], room: &[Room]) -> Option<Cause> {
-        let full = self.0.iter().find(|full| full.overlaps(span))?;
         let throughout = |it: &&Room| Span { from: it.from_ns, to: it.to_ns }.contains(span);
-        let with_room = room.iter().filter(throughout).filter(|it| healthy.contains(&it.server));
-        (with_room.count() < REPLICAS)
-            .then_some(Cause::FullDisks { from: full.from, until: full.to })
+        let has_room = |server| room.iter().filter(throughout).any(|it| it.server == server);
+        let overlap = |times: &[Span]| times.iter().copied().find(|full| full.overlaps(span));
+        let without_room = healthy.iter().filter(|&&server| !has_room(server));
+        if healthy.len() - without_room.clone().count() >= REPLICAS {
+            return None;
+        }
+        // While many servers are away, the others fill long before the cluster as a whole. That
+        // takes two witnesses for each: the record of its room, and the copies that it was given.
+        let filled = || {
+            let watched = without_room.filter(|&&server| room.iter().any(|it| it.server == server));
+            let full = Vec::from_iter(watched.filter_map(|it| overlap(self.servers.get(it)?)));
+            let too_few = healthy.len() - full.len() < REPLICAS;
+            full.into_iter().max_by_key(|it| it.from).filter(|_| too_few)
+        };
+        let full = overlap(&self.cluster).or_else(filled)?;
+        Some(Cause::FullDisks { from: full.from, until: full.to })
     }
 }

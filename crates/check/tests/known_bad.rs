@@ -438,6 +438,29 @@ fn fullness_is_no_excuse_while_three_healthy_servers_had_room() {
     assert_eq!(judge(&[5, 6, 7], 20, &[during((1, 20), FaultKind::Kill, &[7])]), []);
 }
 
+/// Only servers 0 to 3 can store, and the cluster as a whole is nearly empty.
+#[test]
+fn servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left() {
+    let judge = |holders, disk_bytes, room_until_s: &[u64], retired: &[Op]| {
+        let waiting = Op { id: "new/1".into(), ..put(B, (1_000, 20_000), Open) };
+        let ops = [&[put(A, (0, 10), Acked(at(1, holders))), waiting], retired].concat();
+        let full = during((1, 20), FaultKind::DiskFull, &Vec::from_iter(4..12));
+        let mut history = history(&ops, &[full]);
+        history.header.disk_bytes = Some(disk_bytes);
+        let room = |(server, to_s): (u16, &u64)| Room { server, from_ns: 0, to_ns: to_s * SECOND };
+        history.room = (0..).zip(room_until_s).map(room).collect();
+        rules(&history)
+    };
+    let (two_full, broken) = ([1, 1, 20, 20], [Rule::WritesSettle]);
+    assert_eq!(judge([0, 1, 2], 8192, &two_full, &[]), []);
+    assert_eq!(judge([0, 1, 2], 8200, &two_full, &[]), broken, "they hold too little");
+    assert_eq!(judge([0, 2, 3], 8192, &two_full, &[]), broken, "one of them holds nothing");
+    assert_eq!(judge([0, 1, 2], 8192, &[1, 20, 20, 20], &[]), broken, "three have room");
+    assert_eq!(judge([0, 1, 2], 8192, &[], &[]), broken, "nobody saw them lack room");
+    let retired = [retire((2_000, 2_010), Retired)];
+    assert_eq!(judge([0, 1, 2], 8192, &two_full, &retired), broken, "their space is due back");
+}
+
 #[test]
 fn one_write_may_not_starve_while_later_ones_go_through() {
     let judge = |size, until_ms, faults: &[Fault]| {

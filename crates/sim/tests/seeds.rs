@@ -616,9 +616,37 @@ fn readers_of_one_chunk_at_a_quarter_of_the_ingest_rate_cost_no_frame() {
     );
 }
 
-// Known issue: writes stay `busy` while a rack's disks are full, although four other servers were full only briefly.
+/// They do until acknowledged copies have filled two of the other four servers.
 #[test]
-#[should_panic(expected = "writes-settle")]
 fn writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment() {
     assert_each_seed_passes(&[6_007_069]);
+}
+
+/// A rack and two more servers are full for good, and each of the others for a moment.
+const FULL_RACK: &str = r#"
+duration_s = 16
+drain_s = 8
+cluster = { servers = 9, racks = 3, repair_after_s = 1 }
+writers = { count = 1, chunks_per_s = 12.5, sizes = [[20000, 1]] }
+fault = [
+    { at_s = 0.5, kind = "disk_full", target = "rack:0,server:7,server:8" },
+    { at_s = 2, for_s = 1, kind = "disk_full", target = "server:4" },
+    { at_s = 2.5, for_s = 1, kind = "disk_full", target = "server:1,server:2,server:5" },
+]"#;
+
+#[test]
+fn writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers() {
+    let acknowledged = |disk_gb: f64, seed: u64| {
+        let settings = [format!("cluster.disk_gb={disk_gb}"), format!("seed={seed}")];
+        let workload = Workload::parse(FULL_RACK, &settings).unwrap();
+        let (report, history) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!(report.first_violations, [], "with {settings:?}");
+        let of_the_load = history.ops.iter().filter(|op| !op.id.starts_with("after/"));
+        of_the_load.filter(|op| matches!(op.outcome, Outcome::Acked(_))).count()
+    };
+    for seed in 1..=3 {
+        assert_eq!(acknowledged(0.01, seed), 200);
+        // Four disks hold about 165 chunks. All nine would be half full only with 220.
+        assert!((150..200).contains(&acknowledged(0.003, seed)));
+    }
 }
