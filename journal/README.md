@@ -277,4 +277,4 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
 - [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)
 - [A leader behind a slow link kept the lead](bug-slow-leader-keeps-the-lead.md)
-- [Equally starved voters hand the lead over (open)](bug-starved-voters-hand-over.md)
+- [Equally starved voters handed the lead over](bug-starved-voters-hand-over.md)

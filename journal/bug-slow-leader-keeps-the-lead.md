@@ -16,7 +16,7 @@ They dropped 242 to 1,594 of 2,400 frames from their full buffers, although at l
 - A node whose last two pongs each took 100 ms pings one other voter every 400 ms, and moves to any that answers eight times as quickly (`links/src/attachment.rs`).
 
 **Cost.** One more message between voters. While all voters are slow, each node sends up to 2.5 more pings a second, and followers time a little padding every 2 to 10 s.
-A leader whose host alone is starved over two probes, 200 ms apart, may now hand over too, and so may one whose [followers are as starved](bug-starved-voters-hand-over.md). One that is 110 ms from all the others hands over once, to voters that are close together.
+A leader whose host alone is starved over two probes, 200 ms apart, may now hand over too, unless its [followers are as starved](bug-starved-voters-hand-over.md). One that is 110 ms from all the others hands over once, to voters that are close together.
 
 **Left.** Seeds 1 to 8 still drop 0 to 46 frames. Waiting for a third late probe made that up to 188. With two slow servers that do not lead it is 0 to 94. One cause is that a writer's timers follow its slowest answers, so a lost repair can cost it a second.
 

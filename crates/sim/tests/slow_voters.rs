@@ -135,10 +135,8 @@ fn a_writer_does_not_take_its_own_stalls_for_a_queue_at_the_voters() {
     }
 }
 
-// Each voter stalls for 150 ms in every 200 or so. Followers that run together have a quick path.
-// Known issue: they blame the leader. See journal/bug-starved-voters-hand-over.md.
+/// Each voter stalls for 150 ms in every 200 or so. Followers that run together have a quick path.
 #[test]
-#[should_panic(expected = "equally starved voters held an election")]
 fn a_leader_keeps_the_lead_if_all_voters_are_as_starved() {
     for seed in 1..=16 {
         let mut text = format!(
