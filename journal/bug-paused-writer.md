@@ -20,6 +20,9 @@ They are now counted on the uploader's monotonic clock, from its first look at t
 A lease that is granted counts only on ext4, XFS, Btrfs, F2FS, ZFS and tmpfs. At first it counted anywhere, but FUSE grants one without asking the machines that share the file, as cluster file systems may.
 A user's own file there got no wait at all, and half of it was stored. Overlayfs grants one while a writer has only a mapping, with the same result. So each `put` of a file in a container's own folders now takes 2 s.
 
+A writer there that paused for longer still had half of its file stored. So on overlayfs, `put` also searches `/proc/*/maps` for a shared mapping of the file that may write, and treats it as a descriptor that is open for writing.
+A map's device and inode need not be those of `stat`, as with layers on two file systems, so `put` maps the file itself and looks how that is listed. Each file needs a search that began after its lease; threads that wait for one share it.
+
 So old files wait too, and must share the wait. `put` of a folder takes its listing as the first look at every file. Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
 ## Cost
@@ -27,15 +30,17 @@ So old files wait too, and must share the wait. `put` of a folder takes its list
 A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. If writers cannot be seen, each `put` takes at least 2 s, however old its files are, so a loop of them is slow: put the folder.
 Python pays that once for each folder, and again for files that are new or that it had no time to look at. That goes for every file system that is not named above. NFS, SMB and Lustre were not tried.
 
+On overlayfs each file also costs a reading of every visible process's map. With 570 processes in view, a folder of 3,000 tiny files took 18 s in the test build, where the release before took 7 s (one run each, on a busy machine).
+A process that is stuck while it holds the lock of its map holds the search up. If layers on two file systems have the same inode number, one file's writer can get the other refused.
+
 ## Still open
 
 A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
-On overlayfs, as in a container's own folders, a writer that has mapped its file and closed the descriptor is not seen either, since the mapping holds only the file in the layer beneath.
-Such a file is watched for 2 s, like any whose writers cannot be seen. A search of `/proc/*/maps` would find a writer of the same user and container that pauses for longer. That was not tried. A container's volumes are not affected.
+On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's. Such a file is watched for 2 s, like any whose writers cannot be seen.
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
-`test_a_file_whose_writer_closes_it_between_writes_is_refused` and `scripts/repro/lease-misses-a-mapping-on-overlayfs` show what is left, and are expected to fail.
+`test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use crate::checked;
+use crate::mappings::is_mapped_for_writing;
 
 /// How long a writer may take to close its file. Where that cannot be seen, it is how long the file
 /// must have been seen unchanged.
@@ -17,6 +18,7 @@ const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 /// another machine writes the file, and overlayfs while a writer has only a mapping.
 const LOCAL_FILE_SYSTEMS: [u32; 6] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0x0102_1994];
+const OVERLAYFS: u32 = 0x794c_7630;
 
 /// Whether some program keeps this plain file open for writing. If that cannot be told, it waits
 /// until `first_look` is long enough ago and says no. Either way, look afterwards for changes since
@@ -26,7 +28,8 @@ const LOCAL_FILE_SYSTEMS: [u32; 6] =
 pub fn is_still_written(file: &impl AsRawFd, first_look: Instant) -> bool {
     let (file, began) = (file.as_raw_fd(), Instant::now());
     loop {
-        match has_writer(file) {
+        // In this order, because a writer maps its file before it closes the descriptor.
+        match has_writer(file).or_else(|| has_mapping_beneath(file).then_some(true)) {
             Some(true) if began.elapsed() < PATIENCE => thread::sleep(POLL_EVERY),
             Some(answer) => return answer,
             None => {
@@ -74,6 +77,12 @@ fn has_writer(file: RawFd) -> Option<bool> {
         Err(_) if REMOTE_FILE_SYSTEMS.contains(&system) => None,
         Err(error) => (error.kind() == io::ErrorKind::WouldBlock).then_some(true),
     }
+}
+
+/// A mapping on overlayfs holds only the file in the layer beneath, so the lease misses it. To find
+/// none proves nothing, since other users' and other containers' programs are hidden.
+fn has_mapping_beneath(file: RawFd) -> bool {
+    file_system(file) == Some(OVERLAYFS) && is_mapped_for_writing(file)
 }
 
 fn file_system(file: RawFd) -> Option<u32> {
