@@ -16,15 +16,20 @@ These calls about one chunk now share one timeout. Each part of a large file sti
 ## Cost
 
 A write whose time runs out between the conflict and the lookup is told `busy`, and learns of the conflict when it is retried.
-If the stored chunk has a manifest's size, it must be read, and the write can be told `unavailable` instead, as any read is whose time runs out before a holder has accepted its stream.
 
 ## Test
 
 `test_a_put_that_meets_a_conflict_and_a_locate_end_by_their_timeouts` in `python/tests/test_client.py`.
 
-## Still open
+## A read whose time ran out during the holder's handshake
 
-A holder counts as running only once its handshake has ended (`is_only_slow` in `links/src/fetcher.rs`). Until then one at the end of a long path looks like a silent one, so a read whose time runs out is told `unavailable` where `busy` is true.
-Since the fix, so can a `put` that conflicts with a chunk of 261 bytes. No fix was tried.
+A holder counted as running only once its handshake had ended. Until then one at the end of a long path looked like a silent one, so a read whose time ran out was told `unavailable` in a sound cluster.
+So was a `put` that conflicts with a chunk of 261 bytes, a manifest's size, since it must read that chunk.
 
-`a_read_whose_time_runs_out_during_the_holders_handshake_is_busy` in `crates/client/src/core/read.rs` is expected to fail. It shows the read, and not the `put`.
+Silence now counts only once the holder could have answered: after four of the round trips that the voter's pongs take, and 40 ms. A read that ends sooner, or before it has asked any holder, is `busy`.
+Only a read's first fetch is excused, and only with a majority in reach. So a holder that refuses the stream or the chunk gives `unavailable` at once, and a silent one after that time.
+
+**Cost.** A read that leaves silent holders less than that time is `busy` even if they are cut off, since nothing tells yet. A holder that is much farther away than the voter still looks cut off until its handshake ends.
+
+**Tests.** In `crates/client/src/core/read.rs`, `a_read_whose_time_runs_out_during_the_holders_handshake_is_busy` and `no_timeout_makes_a_sound_holder_on_a_long_path_unavailable` fail without the fix.
+`holders_that_are_cut_off_or_have_no_copy_are_unavailable_once_they_could_have_answered` guards the other side.

@@ -222,6 +222,12 @@ impl Attachment {
         self.majority.is_strained_since(since)
     }
 
+    /// How long a sound server may take to answer on a new stream, if it is about as far as the voter.
+    pub fn time_to_first_answer(&self) -> Duration {
+        let round_trip = self.in_use().map_or(Duration::ZERO, |it| it.round_trip);
+        round_trip * (link::ROUND_TRIPS_TO_FIRST_ANSWER + 1) + timeouts::HOLDER_SILENT
+    }
+
     pub fn was_strained_within(&self, now: Time, span: Duration) -> bool {
         self.majority.strained_at().is_some_and(|at| now - at < span)
     }

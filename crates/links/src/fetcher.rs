@@ -190,6 +190,14 @@ impl Fetcher {
                 && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
 
+    /// Whether the fetch waits for a holder that has not refused it, and has owed an answer for less
+    /// than `span`.
+    pub fn has_just_asked(&self, now: Time, token: u64, span: Duration) -> bool {
+        let Some(fetch) = self.fetches.get(&token) else { return false };
+        let asked = fetch.open.iter().filter(|(_, server)| !fetch.disowned.contains(server));
+        asked.filter_map(|(_, server)| self.lines.get(server)).any(|it| now - it.active_at < span)
+    }
+
     pub fn next_fetched(&mut self) -> Option<Fetched> {
         self.finished.pop_front()
     }

@@ -47,6 +47,7 @@ pub struct Read {
     refusal: Option<Refusal>,
     /// When the last fetch ended, if that was because a holder was busy.
     holder_busy_at: Option<Time>,
+    has_failed_fetch: bool,
     state: State,
 }
 
@@ -104,6 +105,7 @@ impl Read {
             tables_asked: Vec::new(),
             refusal: None,
             holder_busy_at: None,
+            has_failed_fetch: false,
             state: State::Locating,
         }
     }
@@ -194,6 +196,7 @@ impl Read {
             return;
         }
         self.state = State::Locating;
+        self.has_failed_fetch = true;
         self.holder_busy_at = busy.then_some(now);
         self.refusal = Some(if busy { Refusal::Busy } else { Refusal::Unavailable });
         self.question.repeat();
@@ -224,6 +227,7 @@ impl Read {
                     None | Some(Refusal::NoMajority) => log_is_slow,
                     Some(refusal) => refusal == Refusal::Busy,
                 };
+                let busy = busy || self.is_too_soon_for_holders(&state, turn, means);
                 let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, means);
                 self.give_up(if busy || self.is_strained(turn, means) {
                     Error::Busy
@@ -298,6 +302,15 @@ impl Read {
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
+    }
+
+    /// Whether some holder has not yet had the time to answer, so that its silence shows nothing.
+    /// Only the first fetch counts, or a dead holder would be excused whenever it is asked again.
+    fn is_too_soon_for_holders(&self, state: &State, turn: &Turn, means: &Means<'_>) -> bool {
+        let span = means.attachment.time_to_first_answer();
+        !self.has_failed_fetch
+            && (matches!(state, State::Confirmed(_))
+                || means.fetcher.has_just_asked(turn.now, turn.token, span))
     }
 
     /// Strain excuses silence for no longer than a holder's own sign of life does.
@@ -420,11 +433,11 @@ mod tests {
         status: LeaderStatus,
         answer: impl FnMut(Request, u16) -> Option<Reply>,
     ) -> Option<Result<Answer, Error>> {
-        get_with_handshakes_of(Duration::ZERO, millis, timeout, verifier, status, answer)
+        get_with_handshakes_of(|_| Duration::ZERO, millis, timeout, verifier, status, answer)
     }
 
     fn get_with_handshakes_of(
-        handshake: Duration,
+        handshake: impl Fn(u16) -> Duration,
         millis: impl Iterator<Item = u64>,
         timeout: Duration,
         verifier: RetirementVerifier,
@@ -451,12 +464,15 @@ mod tests {
             Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
             out,
         );
-        let mut opened_at = BTreeMap::new();
+        let mut opened = BTreeMap::new();
         for now in millis.map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             core.poll(now, out);
             for (stream, op) in std::mem::take(&mut out.net.stream_ops) {
                 // What is sent meanwhile waits behind the handshake.
-                if now - *opened_at.entry(stream).or_insert(now) < handshake {
+                if let StreamOp::Open(addr) = op {
+                    opened.entry(stream).or_insert((now, (addr.port() - 7000) / 2));
+                }
+                if opened.get(&stream).is_some_and(|&(at, server)| now - at < handshake(server)) {
                     out.net.stream_ops.push((stream, op));
                     continue;
                 }
@@ -552,13 +568,11 @@ mod tests {
     }
 
     // The voter's handshake ends after 200 ms, and the holder's after 400.
-    // Known issue: until then the holder looks like a silent one. See journal/bug-late-conflict.md.
     #[test]
-    #[should_panic(expected = "a sound holder was called unavailable")]
     fn a_read_whose_time_runs_out_during_the_holders_handshake_is_busy() {
         let read = |timeout_ms| {
             get_with_handshakes_of(
-                Duration::from_millis(200),
+                |_| Duration::from_millis(200),
                 0..1000,
                 Duration::from_millis(timeout_ms),
                 SimulatedAdmin.verifier(CLUSTER),
@@ -573,6 +587,72 @@ mod tests {
         let error = read(300).and_then(Result::err);
         assert_ne!(error, Some(Error::Unavailable), "a sound holder was called unavailable");
         assert_eq!(error, Some(Error::Busy));
+    }
+
+    /// The error of a read whose voter's handshake takes 200 ms, and whose holders' take these times.
+    fn error_on_a_long_path(timeout_ms: u64, holders_ms: [u64; 3], reply: Reply) -> Option<Error> {
+        let handshake_ms = |server| match server {
+            1..=3 => holders_ms[usize::from(server) - 1],
+            _ => 200,
+        };
+        let result = get_with_handshakes_of(
+            |server| Duration::from_millis(handshake_ms(server)),
+            0..timeout_ms + 30,
+            Duration::from_millis(timeout_ms),
+            SimulatedAdmin.verifier(CLUSTER),
+            LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+            |request, server| match (request, server) {
+                (Request::Locate(_), _) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+                (Request::Lookup(_), _) => Some(Reply::Unconfirmed(vec![])),
+                _ => Some(reply.clone()),
+            },
+        );
+        result.expect("it ends by its timeout").err()
+    }
+
+    #[test]
+    fn no_timeout_makes_a_sound_holder_on_a_long_path_unavailable() {
+        for holders_ms in [[200; 3], [200, u64::MAX, u64::MAX], [u64::MAX, u64::MAX, 200]] {
+            for timeout_ms in 202..520 {
+                let error =
+                    error_on_a_long_path(timeout_ms, holders_ms, Reply::Bytes("frame".into()));
+                assert!(matches!(error, None | Some(Error::Busy)), "{timeout_ms} ms: {error:?}");
+            }
+        }
+    }
+
+    /// They are asked again and again, and no such moment may turn the error into `busy`.
+    #[test]
+    fn holders_that_are_cut_off_or_have_no_copy_are_unavailable_once_they_could_have_answered() {
+        for holders_ms in [[u64::MAX; 3], [200; 3]] {
+            for timeout_ms in (600..4000).step_by(37) {
+                let refusal = Reply::Refused(Refusal::Unavailable);
+                let error = error_on_a_long_path(timeout_ms, holders_ms, refusal);
+                assert_eq!(error, Some(Error::Unavailable), "{holders_ms:?}, {timeout_ms} ms");
+            }
+        }
+    }
+
+    // The path is so slow that a handshake takes 700 ms. It is cut 3.5 s before the read's time is up.
+    // Known issue: a queue that grows looks the same. See journal/bug-overloaded-reader-is-told-unavailable.md.
+    #[test]
+    #[should_panic(expected = "a reader that was cut off was told busy")]
+    fn a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut() {
+        let is_cut = std::cell::Cell::new(false);
+        let result = get_with_handshakes_of(
+            |_| if is_cut.get() { Duration::MAX } else { Duration::from_millis(700) },
+            (0..5100).inspect(|&millis| is_cut.set(millis >= 1500)),
+            Duration::from_secs(5),
+            SimulatedAdmin.verifier(CLUSTER),
+            LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+            |request, _| match request {
+                Request::Locate(_) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+                _ => None,
+            },
+        );
+        let error = result.and_then(Result::err);
+        assert_ne!(error, Some(Error::Busy), "a reader that was cut off was told busy");
+        assert_eq!(error, Some(Error::Unavailable));
     }
 
     /// The reader stalls for a second, which is strain as a late pong is. No holder has the chunk.

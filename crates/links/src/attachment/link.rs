@@ -18,6 +18,9 @@ const NEWER_PROOF: (Duration, u32) = (Duration::from_millis(10), 8);
 /// reach it, by when no pong would be of use as a proof.
 const MAX_UNANSWERED_PINGS: usize = 20;
 
+/// On a new stream: one each for TCP, TLS and the request.
+pub const ROUND_TRIPS_TO_FIRST_ANSWER: u32 = 3;
+
 /// A voter of the map, whether or not a stream to it is open.
 pub struct VoterLink {
     pub voter: ServerId,
@@ -53,6 +56,8 @@ pub struct Connection {
     pings: VecDeque<Time>,
     /// What the last two pongs took.
     delays: [Duration; 2],
+    /// What a pong has taken lately, not counting the handshake. It rises at once and falls slowly.
+    pub round_trip: Duration,
     detector: FailureDetector,
     /// When the ping left that last drew a proof, and the latest date that the proof can have had.
     last_proof: Option<(Time, Time)>,
@@ -72,6 +77,7 @@ impl Connection {
             wants_ping: false,
             pings: VecDeque::new(),
             delays: Default::default(),
+            round_trip: Duration::ZERO,
             detector: FailureDetector::new(bounds),
             last_proof: None,
             vouched_at: None,
@@ -90,6 +96,10 @@ impl Connection {
     pub fn on_pong(&mut self, now: Time) -> Option<Time> {
         let sent_at = self.pings.pop_front()?;
         self.delays = [now - sent_at, self.delays[0]];
+        self.round_trip = match self.status {
+            None => (now - sent_at) / ROUND_TRIPS_TO_FIRST_ANSWER,
+            Some(_) => (now - sent_at).max(self.round_trip * 7 / 8),
+        };
         self.detector.on_answer(now);
         if self.owes_pong() {
             self.detector.expect(now);
