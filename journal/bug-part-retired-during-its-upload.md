@@ -33,13 +33,15 @@ One small chunk and two lookups for each 8 MiB of such a file, and a second reti
 
 Once a part is retired, the same bytes cannot be stored under that file's ID, since the part's ID is refused for ever.
 
-## Still open
+## A full cluster could not free a dead upload's parts
 
-An upload that dies or finds the cluster full between its pins and its manifest looks like one that has paused. Its parts can be freed only after the file is sent again, or other bytes are put under its ID.
-A full cluster takes neither write. Nothing is lost, and no answer is wrong.
+An upload that dies or finds the cluster full between its pins and its manifest looks like one that has paused. Its parts could be freed only after the file was sent again, or other bytes were put under its ID, and a full cluster takes neither write.
 
-A fix is left to try: let an admin retire the file's ID although nothing is stored under it, which makes its pins spent. The voters refuse that now, so that a slip of the keyboard uses up no name.
-`a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned` is expected to fail.
+Now `retire FILE --chunk` retires the file's ID although nothing is stored under it, and names the parts, whose pins are then spent. It does so only if the cluster is full and a part of that very file has a pin.
+So a slip of the keyboard still uses up no name, and an upload that has room to end is left alone. The log orders the retirement and any manifest, so no file is stored without its parts.
+
+The cost is that the ID is refused for ever, and an upload that had only paused ends with `retired`. The order names the file, so it deletes one that was stored just before, as it always has.
+Voters take one more request, `RetireEvenIfAbsent`. The log's format is the same. `a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned` fails without the fix.
 
 ## Test
 

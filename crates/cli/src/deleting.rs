@@ -15,13 +15,15 @@ use serde_json::json;
 use crate::connection::{Connection, Patience, run_tasks, seconds};
 use crate::exit::bad_input;
 use crate::output;
+use crate::status::space::ClusterSpace;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 The order is signed with the admin's key, and each server checks that signature before it deletes.
-If there is nothing to delete, it exits 3 and the name stays free.")]
+If there is nothing to delete, it exits 3 and the name stays free. In a full cluster, --chunk also
+takes the ID of a file whose upload has broken off with its parts pinned, and names those parts.")]
 pub struct Retire {
     /// Such as run42, which is every ID that starts with run42/
     run: String,
@@ -45,16 +47,19 @@ impl Retire {
         if !self.yes {
             confirm(&target.to_string(), || describe(&client, &target))?;
         }
-        let parts = parts_that_stay(&client, &target)?;
+        let mut parts = parts_that_stay(&client, &target)?;
         unpin(&client, &target)?;
         let outcome = match target.clone() {
             Retirable::Run(run) => block_on(client.retire(run)),
             Retirable::Chunk(id) => block_on(client.retire_chunk(id)),
         };
-        if outcome == Err(Error::NotFound) {
-            return Err(self.explain_absence(&client, &target));
+        match outcome {
+            Err(Error::NotFound) => match give_up_upload(&client, &target)? {
+                Some(left) => parts = left,
+                None => return Err(self.explain_absence(&client, &target)),
+            },
+            outcome => outcome?,
         }
-        outcome?;
         if json {
             return output::json(&json!({ "retired": target.to_string(), "parts_kept": parts }));
         }
@@ -131,9 +136,25 @@ fn unpin(client: &Client, target: &Retirable) -> Result<()> {
         }
         Some(Pin::Awaited(file)) => Err(bad_input(format_args!(
             "nothing was retired: an upload of {file} has pinned {id}, and may yet end. If it has \
-             broken off, send the file again, or put other bytes under its ID to free this part"
+             broken off, send the file again, or put other bytes under its ID to free this part. \
+             A full cluster takes neither, so there `retire {file} --chunk` gives the file up for ever"
         ))),
     }
+}
+
+/// A pin is spent once its file's ID holds other bytes, but a full cluster takes none. There the ID
+/// is retired instead, although nothing is stored under it. Gives the parts that are thus set free.
+fn give_up_upload(client: &Client, target: &Retirable) -> Result<Option<BTreeSet<ChunkId>>> {
+    let Retirable::Chunk(file) = target else { return Ok(None) };
+    let status = block_on(client.status())?;
+    if !ClusterSpace::of(&status).is_full() && !status.log_is_full {
+        return Ok(None);
+    }
+    let parts = run_tasks(Files::new(client.clone()).pinned_leftovers(file))?;
+    if parts.is_some() {
+        block_on(client.retire_id(file.clone()))?;
+    }
+    Ok(parts)
 }
 
 fn describe(client: &Client, target: &Retirable) -> Result<String> {

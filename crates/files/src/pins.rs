@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use chunkcast_client::{ChunkId, Client, Error};
-use chunkcast_wire::{PIN_SUFFIX, Retirable};
+use chunkcast_wire::{INTERNAL_PREFIX, PIN_SUFFIX, Retirable};
 use tokio::task::JoinSet;
 
-use crate::format::Naming;
+use crate::format::{Naming, folder_of};
 use crate::{Files, check_name};
 
 const MAX_CALLS_IN_FLIGHT: usize = 32;
@@ -70,6 +70,28 @@ impl Files {
         };
         let is_needed = self.internal_ids(&stored).await?.contains(&part);
         Ok(Some(if is_needed { Pin::Needed(file) } else { Pin::Spent(pin) }))
+    }
+
+    /// All the parts that uploads of this file with no run have left, if they have pinned any of them.
+    pub async fn pinned_leftovers(
+        &self,
+        file: &ChunkId,
+    ) -> Result<Option<BTreeSet<ChunkId>>, Error> {
+        let prefix = format!("{}{INTERNAL_PREFIX}", folder_of(file));
+        let (mut parts, mut has_pin, mut after) = (BTreeSet::new(), false, None);
+        loop {
+            let page = self.client.list(&prefix, after.take()).await?;
+            for chunk in page.records.into_iter().map(|record| record.chunk) {
+                // A pin sorts after its part.
+                let pinned = chunk.id.as_str().strip_suffix(PIN_SUFFIX).map(ChunkId::new);
+                has_pin |= matches!(pinned, Some(Ok(part)) if parts.contains(&part));
+                parts.extend(Naming::Own.id(file, chunk.digest).ok().filter(|it| *it == chunk.id));
+                after = Some(chunk.id);
+            }
+            if !page.more {
+                return Ok(has_pin.then_some(parts));
+            }
+        }
     }
 
     async fn for_each<F: Future<Output = Result<(), Error>> + Send + 'static>(

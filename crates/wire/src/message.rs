@@ -248,6 +248,8 @@ pub enum Request {
     /// To a server: whether each of its copies has a receipt that a reader can check, if the reader's
     /// cluster file has these `voters`.
     HasReceipts(Vec<ServerId>),
+    /// To a voter, from an admin: like `Retire`, but also if nothing is stored under the name.
+    RetireEvenIfAbsent(Retirement),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -152,9 +152,7 @@ fn a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it()
     });
 }
 
-// Known issue: only a write under the file's ID shows that its upload will never end.
 #[test]
-#[should_panic(expected = "the part cannot be freed")]
 fn a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned() {
     let lab = Lab::up("--servers 3 --disk-gb 0.3");
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
@@ -166,17 +164,29 @@ fn a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned() {
         let put = || block_on(client.put(id.clone(), bytes.as_bytes().to_vec()));
         eventually("it is left", || put().is_ok());
     }
+    // While there is room, the upload may only have paused.
+    lab.run("retire movie --chunk --yes --timeout 60").fails(3, "is still free");
     let put = |n| lab.feed(&format!("put run/{n} - --timeout 60"), &frame(n, 4_000_000));
     (0..100).map(put).find(|ran| ran.code != 0).unwrap().fails(6, "disks are full");
     lab.await_status("it is full", |it| it["space"]["full"] == true);
 
     lab.feed("put movie - --timeout 60", b"other bytes");
-    lab.run("retire movie --chunk --yes --timeout 60");
+    lab.run("retire moive --chunk --yes --timeout 60").fails(3, "is still free");
+    let given_up = lab.run("retire movie --chunk --yes --json --timeout 60");
     let retired = lab.run(&format!("retire {part} --chunk --yes --timeout 60"));
     if retired.code != 0 {
         retired.fails(2, "an upload of movie has pinned");
         panic!("the part cannot be freed");
     }
+    assert_eq!(given_up.ok().json()["parts_kept"], serde_json::json!([part.as_str()]));
+
+    // Had the upload only paused, its manifest would now be refused.
+    lab.run("retire run --yes --timeout 60").ok();
+    eventually("the manifest is refused", || {
+        let put = block_on(client.put("movie".parse().unwrap(), b"manifest".to_vec()));
+        put.expect_err("a file without its part was stored").error
+            == chunkcast_client::Error::Retired
+    });
 }
 
 /// Any writer's key can store a chunk under a pin's ID. These name files that cannot have the part.

@@ -210,6 +210,7 @@ impl VoterCore {
             }
             Request::Drain { .. }
             | Request::Retire(_)
+            | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
             | Request::Recovery(_)
                 if role != Role::Admin =>
@@ -221,7 +222,11 @@ impl VoterCore {
                 return self.watchers.watch(asker, from);
             }
             _ if !self.queries.has_room(asker) => Refusal::Busy,
-            Request::Retire(ref it) if !self.config.verifier.verify(it) => Refusal::Denied,
+            Request::Retire(ref it) | Request::RetireEvenIfAbsent(ref it)
+                if !self.config.verifier.verify(it) =>
+            {
+                Refusal::Denied
+            }
             Request::Retirements { .. } => Refusal::Denied,
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
@@ -233,7 +238,8 @@ impl VoterCore {
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)
-            | Request::Retire(_) => {
+            | Request::Retire(_)
+            | Request::RetireEvenIfAbsent(_) => {
                 return self.queries.await_majority(asker, request);
             }
             // A voter that may be on an old disk answers nothing until it has caught up.

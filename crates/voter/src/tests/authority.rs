@@ -100,6 +100,20 @@ fn retiring_what_does_not_exist_leaves_its_name_free() {
 }
 
 #[test]
+fn only_an_admin_with_a_true_signature_can_retire_a_name_that_holds_nothing() {
+    let mut cluster = Cluster::start(6, 2);
+    let order = Request::RetireEvenIfAbsent(signed("movie"));
+    let forged = Retirement { target: signed("movie").target, ..signed("another") };
+    let denied = Reply::Refused(Refusal::Denied);
+    assert_eq!(cluster.ask(0, Request::RetireEvenIfAbsent(forged)), denied);
+    cluster.client_role = Role::Writer;
+    assert_eq!(cluster.ask(0, order.clone()), denied);
+    cluster.client_role = Role::Admin;
+    assert_eq!(cluster.ask(0, order), Reply::Done);
+    assert_eq!(cluster.ask(1, Request::Locate("movie".parse().unwrap())), Reply::Retired);
+}
+
+#[test]
 fn a_server_that_never_had_a_seat_is_not_heard_in_council() {
     const THIEF: u16 = 5;
     let mut cluster = Cluster::start(6, 3);
