@@ -261,7 +261,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [No bug: `status` says `healthy` while a large file lacks a part](bug-healthy-with-a-lost-part.md)
 - [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
-- [A `put` that met a conflict ended after its timeout (partly open)](bug-late-conflict.md)
+- [A `put` that met a conflict ended after its timeout](bug-late-conflict.md)
 - [The checker expected writes on servers that had filled beside a full rack](bug-writes-wait-beside-a-full-rack.md)
 - [A receiver that was short of processor time spooled images seconds late](bug-starved-receiver-spools-late.md)
 - [A voter that met a shortage of descriptors at its start never ran](bug-voter-without-descriptors.md)
@@ -272,7 +272,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A disk that failed and then hung held up its server's reads for ever](bug-failed-disk-that-then-hangs.md)
 - [A full disk that had once crashed in a write could not register with a successor log](bug-full-disk-after-a-crash-holds-up-recover.md)
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)
-- [An overloaded reader was told `unavailable`](bug-overloaded-reader-is-told-unavailable.md)
+- [An overloaded reader was told `unavailable` (partly open)](bug-overloaded-reader-is-told-unavailable.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
 - [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)

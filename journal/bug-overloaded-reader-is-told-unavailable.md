@@ -19,3 +19,13 @@ Strain now counts for 6 s, as a holder's sign of life does. `strain_that_is_long
 **Tests.** These fail without the fix: `reads_that_wait_behind_the_readers_other_reads_are_busy` (crates/sim/tests/busy_readers.rs),
 `a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy` (crates/client), and the three seeds in `an_overloaded_reader_is_told_busy`.
 `an_overloaded_reader_that_is_cut_off_is_told_unavailable` guards the other side.
+
+## Still open
+
+Behind a slow link, a full queue and a cut both show as silence, and only its length tells them apart. So either error can be untrue:
+
+- A reader whose link has been slow is told `busy` for up to 6 s after a cut. `a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut` (crates/client) is expected to fail.
+- A reader that asks for 16 times what its 2 Mb/s carry is told `unavailable` for about a quarter of its reads, with no cut.
+  `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (crates/sim/tests/busy_readers.rs) is expected to fail.
+
+A shorter allowance for silence would trade the first for more of the second. No read gets wrong bytes or `not-found`, and both errors say to try again.

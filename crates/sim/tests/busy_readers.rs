@@ -45,3 +45,25 @@ fn an_overloaded_reader_that_is_cut_off_is_told_unavailable() {
         assert!(reads_ending(&history, 6, Outcome::Unavailable) > 0);
     }
 }
+
+// Known issue: behind the reader's own queue, sound holders look silent.
+// See journal/bug-overloaded-reader-is-told-unavailable.md.
+#[test]
+#[should_panic(expected = "reads were told unavailable with every node in reach")]
+fn a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy() {
+    let workload = r#"
+duration_s = 20
+drain_s = 30
+cluster = { servers = 8, repair_after_s = 600 }
+fabric = { writer_link_mbit = 100, server_link_mbit = 1000 }
+writers = { count = 1, chunks_per_s = 2, sizes = [[1000000, 1]] }
+readers = { count = 1, reads_per_s = 4, pick = "zipf", absent_share = 0 }
+fault = [{ at_s = 1, kind = "slow_link", factor = 0.02, target = "reader:0" }]
+"#;
+    for seed in 1..=4 {
+        let workload = Workload::parse(&format!("seed = {seed}{workload}"), &[]).unwrap();
+        let (_, history) = run(&workload, Transport::Multicast).unwrap();
+        let untrue = reads_ending(&history, 0, Outcome::Unavailable);
+        assert_eq!(untrue, 0, "reads were told unavailable with every node in reach");
+    }
+}
