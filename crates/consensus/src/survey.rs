@@ -161,11 +161,9 @@ impl Survey {
         let reports = || electorates.iter().flat_map(|seats| self.reports_of(seats));
         let term = reports().map(|report| report.term).fold(floor.term, u64::max);
         let rests_on_trust = !electorates.iter().all(|seats| self.covers(seats, |_, it| it.whole));
-        // A leader that lacks an entry of its own term was resumed from a snapshot, and would make
-        // another of that name. Voters that have recovered tell it so. If there are too few, its term
-        // must end. Its report may only be the older one, and then that costs an election.
-        let went_back = |leader: &Report| rests_on_trust && leader.last < floor.max(own.last);
-        if reports().any(|report| report.leading && report.term == term && !went_back(report)) {
+        // A leader that was resumed from a snapshot would give new entries the names of forgotten ones.
+        // Voters that have recovered tell it so. If there are too few, its term must end.
+        if !rests_on_trust && reports().any(|report| report.leading && report.term == term) {
             return Some(Finding { term, floor, rests_on_trust });
         }
         if let Some(promise) = self.promise() {

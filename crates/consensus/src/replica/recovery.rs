@@ -224,8 +224,8 @@ mod tests {
         let Some(Output::Send { message, .. }) = replica.next_output() else { panic!("it asks") };
         let Body::Survey { nonce, .. } = message.body else { panic!("it asks") };
         for from in [2, 3] {
-            let report = Box::new(Report { term: 7, leading: from == 2, ..replica.report() });
-            tell(&mut replica, from, 7, Body::Report { nonce, report });
+            let report = Report { term: 7, leading: from == 2, whole: true, ..replica.report() };
+            tell(&mut replica, from, 7, Body::Report { nonce, report: Box::new(report) });
         }
         let last = replica.log().last();
         for (term, granted) in [(7, false), (8, true)] {
