@@ -231,7 +231,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)
 - [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)
 - [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
-- [Partly open: voters that returned to three resumed ones denied chunks](bug-return-to-three-resumed-voters.md)
+- [Voters that returned to three resumed ones denied chunks](bug-return-to-three-resumed-voters.md)
 - [A resumed leader gave new entries the names of forgotten commits](bug-resumed-leader-forges-entries.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)

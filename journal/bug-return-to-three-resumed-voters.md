@@ -1,4 +1,4 @@
-# Partly open: voters that returned to three resumed ones denied chunks
+# Voters that returned to three resumed ones denied chunks
 
 ## How it showed
 
@@ -9,25 +9,38 @@ In the voter's tests, three voters were resumed from snapshots while two were of
 
 ## Cause
 
-Nothing tells the three that they went back, so they skip no terms, and one term gets two leaders. The two take that leader's entries for those that they have, and skip them.
+Nothing tells the three that they went back, so they skip no terms, and give new entries the terms and indexes of forgotten ones. The two took those entries for the ones that they had, and skipped them.
 
 A voter [hears no closed log](bug-two-leaders-after-wrong-trust.md) once it has applied as far as the closing and is still open. But the messages that brought it there had also confirmed its reads.
 
 ## Fix
 
-For the first case. If a voter hears a closed log while a read is being confirmed, it answers only if its own ledger is closed too. Otherwise it says `unavailable`.
+At first, for the first case alone: if a voter hears a closed log while a read is being confirmed, it answers only if its own ledger is closed too. Otherwise it says `unavailable`.
+
+Now the log itself tells two histories apart (`consensus/src/log.rs`).
+
+- **Each entry has a digest of itself and all before it**, a CRC-32C. The leader that makes the entry works it out, and others only copy it, so two copies of one entry cannot differ. Checkpoints and snapshots keep the digest of their last entry.
+- **Each message names its sender's last commit with its digest**, and an append also the entry that it follows. A voter that has another digest under any of the names in a message takes nothing from it, and the two hear each other no more.
+  The side with the majority goes on, and replaces the others' seats. A voter that is too far behind to compare gets a snapshot.
+- A leader confirms no read for a voter that has committed an entry which it lacks.
+
+Random terms would not have done. A resumed leader needs no election, and a resumed voter would draw the numbers that it drew before.
 
 ## Cost
 
-A sound voter may refuse a read that was under way when the log closed. No format changed.
+About 5 bytes for each entry, on disk and between voters, and up to some 20 for each message. An entry counts for 152 bytes beside its command, where it was 128. The time for the checksums was not measured.
+Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new.
+A sound voter may refuse a read that was under way when the log closed.
 
 ## What stays open
 
-The second case. And by reading, a voter that has skipped the closing applies the entries that it has been sent by then to an open ledger, so it may tell its servers of a commit that the log refused.
-
-A fix is left to try. Entries could carry a digest of all before them, or each election could skip a random number of terms, so that two histories share no term. Either changes the log throughout.
+The commits that the three forgot [are lost](bug-resumed-voter.md#what-stays-open), though the two have them. A digest shows that two logs differ, but not which is true.
+Entries from before the upgrade have no digest, and contradict none. Two histories have the same digest once in 2^32.
 
 ## Test
 
-In the voter's `tests/resumed.rs`, `voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_closing`, seen to fail without the fix,
-and `voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks`, which is expected to fail. Real processes cannot be resumed from a snapshot in a test.
+In the voter's `tests/resumed.rs`, `voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_closing`, `voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks`
+and `voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are_replaced`.
+In the log's scenarios, `voters_of_another_history_with_the_same_terms_do_not_follow`, `a_checkpoint_that_is_ahead_of_the_log_still_shows_another_history` and `entries_of_another_history_that_are_not_known_to_be_committed_are_not_applied`.
+In its `inbox.rs`, `a_leader_confirms_no_read_for_a_seat_that_has_committed_more_than_it_has`.
+Each was seen to fail without its fix. Real processes cannot be resumed from a snapshot in a test.

@@ -22,9 +22,9 @@ and the voter denied chunks that the new leader had since committed. So the caus
 - A follower's answers name its last commit. A leader that lacks that entry tells it so, and the two hear each other no more. The side with the majority goes on, and replaces the others' seats.
 - A read is ready only when the voter has applied an entry of the term of the leader that vouched for it.
 
-The first fix is still needed if three voters are [resumed from snapshots](bug-resumed-voter.md) while two are off, since those three skip no terms. It was too weak there: a resumed leader names its epoch as it did before,
+The first fix was still needed if three voters are [resumed from snapshots](bug-resumed-voter.md) while two are off, since those three skip no terms. It was too weak there: a resumed leader names its epoch as it did before,
 so the two saw no difference, stayed open and denied a chunk. A closed log now says so, with the position at which the sender first saw that, and a voter that is still open there drops the message.
-What that left is in [a file of its own](bug-return-to-three-resumed-voters.md).
+What that left is mended by [a digest in each entry](bug-return-to-three-resumed-voters.md).
 
 ## Cost
 
@@ -34,6 +34,6 @@ The messages of a log in doubt are some 30 bytes longer, and a follower's answer
 
 In the voter's `tests/history.rs`, each seen to fail without its fix: `voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log`, `voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return` and
 `voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are_replaced`. On real processes, four of five runs showed the first bug, and none of six with the first fix. The other two were seen only in the voter's tests.
-With the later fixes in place, all of `tests/history.rs` passes without the first, the dropping of messages from another history. It is `voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones` in `tests/resumed.rs` that needs it.
+With the later fixes in place, all of `tests/history.rs` passes without the first, the dropping of messages from another history. It is `voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones` in `tests/resumed.rs` that needed it.
 
 Reviewed independently: no leader took a sound follower for one with other commits in 6,000 runs of the log's simulation, but [one did in a case built by hand](bug-sound-follower-taken-for-diverged.md). Terms were [not yet skipped after a restore](bug-two-leaders-after-a-restore.md).

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_wire::{ClusterId, SeatId, ServerId};
+use chunkcast_wire::{ClusterId, SeatId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::log::{LogId, Mark, NO_DIGEST};
 use crate::{BootNote, PeerMessage, Seats, Work};
 
 /// The largest command. An append carries at most twice this.
@@ -59,6 +60,26 @@ pub struct Position {
     pub index: u64,
     pub term: u64,
     pub seats: Seats,
+    /// Of the log up to here. Only [`Position::encode`] keeps it, since a log's origin has none.
+    #[serde(skip)]
+    pub(crate) digest: u32,
+}
+
+impl Position {
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self, self.digest))
+    }
+
+    /// Also reads one from before there were digests.
+    pub fn decode(bytes: &[u8]) -> Option<Position> {
+        let old = || codec::decode(bytes).map(|position| (position, NO_DIGEST));
+        let (position, digest) = codec::decode(bytes).or_else(|_| old()).ok()?;
+        Some(Position { digest, ..position })
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark { id: LogId { term: self.term, index: self.index }, digest: self.digest }
+    }
 }
 
 /// The next entry to apply.
@@ -137,4 +158,18 @@ pub enum OpenError {
     Version(u8),
     #[error("the voter's log is damaged ({0}); remove its folder and the cluster will replace it")]
     Damaged(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_keeps_its_digest_and_an_old_one_has_none() {
+        let seats = Seats::founding(&[(SeatId(1), ServerId(1))]);
+        let position = Position { index: 9, term: 2, seats, digest: 5 };
+        assert_eq!(Position::decode(&position.encode()).as_ref(), Some(&position));
+        let old = codec::encode(&(9u64, 2u64, &position.seats));
+        assert_eq!(Position::decode(&old), Some(Position { digest: NO_DIGEST, ..position }));
+    }
 }

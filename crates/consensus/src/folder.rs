@@ -4,6 +4,7 @@ use chunkcast_disk::{Access, Disk};
 use chunkcast_wire::{ClusterId, SeatId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::log::NO_DIGEST;
 use crate::{OpenError, Position, Seats, segments};
 
 pub const SEAT_FILE: &str = "seat";
@@ -30,7 +31,8 @@ pub fn found(
 ) -> Result<(), OpenError> {
     let seats = Seats::founding(voters);
     assert!(seats.is_sane() && seats.votes(me), "founders have IDs from 1, and this is one");
-    SeatFile { cluster, seat: me, origin: Position { index: 1, term: 1, seats } }.create(disk)
+    let origin = Position { index: 1, term: 1, seats, digest: NO_DIGEST };
+    SeatFile { cluster, seat: me, origin }.create(disk)
 }
 
 /// Formats the folder of a seat that was added as a learner. It starts with a snapshot.

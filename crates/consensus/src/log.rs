@@ -10,7 +10,7 @@ use crate::paged_queue::PagedQueue;
 
 /// What an entry costs in memory beside its command: its place in the queue, the command's count of
 /// references, and the allocator's rounding. The bounds on the log are thus bounds on memory too.
-const ENTRY_OVERHEAD_BYTES: u64 = 128;
+const ENTRY_OVERHEAD_BYTES: u64 = 152;
 
 /// Names an entry. The order is Raft's "at least as up to date".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,13 +19,27 @@ pub struct LogId {
     pub index: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// An entry's name and its [digest](Entry::digest).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub id: LogId,
+    pub digest: u32,
+}
+
+/// The digest of an entry from before there were digests. It contradicts none.
+pub(crate) const NO_DIGEST: u32 = 0;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub term: u64,
     pub command: Bytes,
     /// The seats from here on. Whole sets, not changes, so that a report can quote one. Few
     /// entries have any, so they are boxed.
     pub seats: Option<Box<Seats>>,
+    /// Of this entry and all before it. Voters that are resumed from snapshots can give one name to two
+    /// entries, and this tells them apart. Only the leader that makes the entry works it out, so all
+    /// copies of one entry have the same.
+    pub digest: u32,
 }
 
 impl Entry {
@@ -33,20 +47,31 @@ impl Entry {
         self.command.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 
+    /// Sets the digest, given that of the entry before, and returns it.
+    pub fn chain_to(&mut self, before: u32) -> u32 {
+        let head = codec::encode(&(self.term, &self.seats, self.command.len()));
+        self.digest = crc32c::crc32c_append(crc32c::crc32c_append(before, &head), &self.command);
+        self.digest
+    }
+
     pub fn to_raft(&self, index: u64) -> eraftpb::Entry {
         let data = self.command.clone();
-        let mut entry = eraftpb::Entry { term: self.term, index, data, ..Default::default() };
-        if let Some(seats) = &self.seats {
+        let context = codec::encode(&(&self.seats, self.digest)).into();
+        let mut entry =
+            eraftpb::Entry { term: self.term, index, data, context, ..Default::default() };
+        if self.seats.is_some() {
             entry.entry_type = eraftpb::EntryType::EntryConfChange;
-            entry.context = codec::encode(seats).into();
         }
         entry
     }
 
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
-        let seats = (!entry.context.is_empty())
-            .then(|| codec::decode(&entry.context).expect("`to_raft` encoded it"));
-        Entry { term: entry.term, command: entry.data.clone(), seats }
+        let (seats, digest) = match entry.context.is_empty() {
+            // raft-rs made it, to open a term.
+            true => (None, NO_DIGEST),
+            false => codec::decode(&entry.context).expect("`to_raft` encoded it"),
+        };
+        Entry { term: entry.term, command: entry.data.clone(), seats, digest }
     }
 }
 
@@ -54,14 +79,15 @@ impl Entry {
 pub(crate) struct Log {
     /// The entry before the first that is kept.
     base: LogId,
+    base_digest: u32,
     base_bytes: u64,
     /// Each with the running total of bytes up to its end.
     entries: PagedQueue<(Entry, u64)>,
 }
 
 impl Log {
-    pub fn starting_after(base: LogId) -> Log {
-        Log { base, ..Log::default() }
+    pub fn starting_after(base: Mark) -> Log {
+        Log { base: base.id, base_digest: base.digest, ..Log::default() }
     }
 
     pub fn base(&self) -> LogId {
@@ -89,6 +115,25 @@ impl Log {
         self.id(id.index) == Some(id)
     }
 
+    pub fn mark(&self, index: u64) -> Option<Mark> {
+        let digest = self.get(index).map_or(self.base_digest, |entry| entry.digest);
+        Some(Mark { id: self.id(index)?, digest })
+    }
+
+    /// Whether this log has another entry of that name, and so is of another history.
+    pub fn contradicts(&self, other: Mark) -> bool {
+        self.mark(other.id.index).is_some_and(|own| {
+            own.id == other.id
+                && own.digest != other.digest
+                && ![own.digest, other.digest].contains(&NO_DIGEST)
+        })
+    }
+
+    /// Whether this log can go on from that entry.
+    pub fn reaches(&self, mark: Mark) -> bool {
+        self.holds(mark.id) && !self.contradicts(mark)
+    }
+
     pub fn entries_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.iter_from(self.count_through(index)).map(|(entry, _)| entry)
     }
@@ -105,10 +150,10 @@ impl Log {
 
     /// Forgets the entries up to `index`.
     pub fn trim(&mut self, index: u64) {
-        if let Some(base) = self.id(index) {
+        if let Some(base) = self.mark(index) {
             self.base_bytes = self.bytes_through(index);
             self.entries.remove_first(self.count_through(index));
-            self.base = base;
+            (self.base, self.base_digest) = (base.id, base.digest);
         }
     }
 
@@ -193,8 +238,8 @@ mod tests {
 
     #[test]
     fn sizes_follow_splices_and_trims() {
-        let entry = |term| Entry { term, command: vec![0; 872].into(), seats: None };
-        let mut log = Log::starting_after(LogId { term: 1, index: 10 });
+        let entry = |term| Entry { term, command: vec![0; 848].into(), ..Entry::default() };
+        let mut log = Log::starting_after(Mark { id: LogId { term: 1, index: 10 }, digest: 7 });
         log.splice(10, vec![entry(1); 5]);
         log.splice(13, [entry(2)]);
         assert_eq!(log.last(), LogId { term: 2, index: 14 });
@@ -208,7 +253,7 @@ mod tests {
     /// A lagging peer can make the log many times as long as usual, for a while.
     #[test]
     fn memory_stays_within_the_size_that_is_counted_also_after_a_long_log() {
-        let entry = Entry { term: 1, command: Bytes::new(), seats: None };
+        let entry = Entry { term: 1, ..Entry::default() };
         let mut log = Log::default();
         log.splice(0, vec![entry; 270_000]);
         for trimmed in [0, 260_000] {

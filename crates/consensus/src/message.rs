@@ -5,7 +5,7 @@ use chunkcast_wire::SeatId;
 use serde::{Deserialize, Serialize};
 
 use crate::Seats;
-use crate::log::{Entry, LogId};
+use crate::log::{Entry, LogId, Mark};
 
 /// Names one run of one voter. It is random, as a counter on disk would roll back with the disk.
 pub(crate) type Boot = u64;
@@ -19,6 +19,8 @@ pub struct PeerMessage {
     /// The sender's term or, for a pre-vote and its grant, the term that is sought.
     pub(crate) term: u64,
     pub(crate) body: Body,
+    /// The sender's last commit, by which a voter of another history can be told.
+    pub(crate) commit: Mark,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +29,7 @@ pub(crate) enum Body {
     /// replies that echo it.
     Append {
         epoch: u64,
-        after: LogId,
+        after: Mark,
         entries: Vec<Entry>,
         commit: u64,
     },
@@ -107,8 +109,9 @@ pub(crate) enum Body {
     Keep {
         after: u64,
     },
-    /// A leader lacked an entry that its follower had committed, and these two were they. That takes
-    /// more old disks than the rule survives. Neither can follow the other.
+    /// A leader lacked an entry that its follower had committed, and these two were they, or they have
+    /// two entries of one name. That takes more old disks than the rule survives. Neither can follow
+    /// the other.
     Diverged {
         to_boot: Boot,
     },
@@ -142,6 +145,11 @@ pub(crate) struct Report {
 const MAX_NUMBER: u64 = 1 << 62;
 
 impl PeerMessage {
+    #[cfg(test)]
+    pub(crate) fn new(from: SeatId, to: SeatId, boot: Boot, term: u64, body: Body) -> PeerMessage {
+        PeerMessage { from, to, boot, term, body, commit: Mark::default() }
+    }
+
     /// Whether only a leader or a candidate says this.
     pub fn claims_the_lead(&self) -> bool {
         matches!(
@@ -170,13 +178,26 @@ impl PeerMessage {
         matches!(self.body, Body::Append { .. })
     }
 
+    /// The entries of the sender's log that it names. It must be sane.
+    pub(crate) fn marks(&self) -> impl Iterator<Item = Mark> {
+        let (after, entries) = match &self.body {
+            Body::Append { after, entries, .. } => (*after, &entries[..]),
+            _ => (Mark::default(), &[][..]),
+        };
+        let mark = |(entry, index): (&Entry, u64)| Mark {
+            id: LogId { term: entry.term, index },
+            digest: entry.digest,
+        };
+        [self.commit, after].into_iter().chain(entries.iter().zip(after.id.index + 1..).map(mark))
+    }
+
     /// Whether a voter could have sent this. raft-rs panics on some that none could.
     pub(crate) fn is_sane(&self) -> bool {
         let body = match &self.body {
             Body::Append { after, entries, .. } => {
                 let terms = entries.iter().map(|entry| entry.term);
-                (1..MAX_NUMBER).contains(&after.index)
-                    && [1, after.term].into_iter().chain(terms).chain([self.term]).is_sorted()
+                (1..MAX_NUMBER).contains(&after.id.index)
+                    && [1, after.id.term].into_iter().chain(terms).chain([self.term]).is_sorted()
                     && entries.iter().filter_map(|entry| entry.seats.as_deref()).all(Seats::is_sane)
             }
             Body::AppendRefused { hint, .. } => hint.index < MAX_NUMBER,

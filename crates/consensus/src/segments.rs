@@ -9,12 +9,13 @@ use std::io;
 use std::io::ErrorKind::{NotFound, UnexpectedEof};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use chunkcast_disk::{Access, Disk, File};
 use chunkcast_wire::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Entry, Log, LogId};
-use crate::{BLANK_NOTE, BootNote, NoteBytes, OpenError};
+use crate::log::{Entry, Log, LogId, Mark, NO_DIGEST};
+use crate::{BLANK_NOTE, BootNote, NoteBytes, OpenError, Seats};
 
 const MAGIC: [u8; 4] = *b"ccl1";
 /// Magic, number, the body's length and checksum, and the checksum of these.
@@ -31,17 +32,41 @@ pub(crate) struct HardState {
 }
 
 /// Replaces all that follows `after`. If the log does not hold `after`, it starts again there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Record {
     pub state: HardState,
-    pub after: LogId,
+    pub after: Mark,
     pub entries: Vec<Entry>,
 }
 
+/// A record on disk, but for its digests. Those follow, unless it is from before there were any.
+type Stored = (HardState, LogId, Vec<(u64, Bytes, Option<Box<Seats>>)>);
+
 impl Record {
     pub fn last(&self) -> LogId {
-        let term = self.entries.last().map_or(self.after.term, |entry| entry.term);
-        LogId { term, index: self.after.index + self.entries.len() as u64 }
+        let term = self.entries.last().map_or(self.after.id.term, |entry| entry.term);
+        LogId { term, index: self.after.id.index + self.entries.len() as u64 }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let entries = self.entries.iter().map(|it| (it.term, it.command.clone(), it.seats.clone()));
+        let stored: Stored = (self.state, self.after.id, entries.collect());
+        let digests = self.entries.iter().map(|entry| entry.digest);
+        codec::encode(&(stored, Vec::from_iter([self.after.digest].into_iter().chain(digests))))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Record> {
+        let old = || codec::decode(bytes).map(|stored| (stored, Vec::new()));
+        let ((state, id, entries), digests): (Stored, Vec<u32>) =
+            codec::decode(bytes).or_else(|_| old()).ok()?;
+        let mut digests = digests.into_iter().chain(std::iter::repeat(NO_DIGEST));
+        let after = Mark { id, digest: digests.next()? };
+        let entry = |((term, command, seats), digest)| Entry { term, command, seats, digest };
+        Some(Record {
+            state,
+            after,
+            entries: entries.into_iter().zip(digests).map(entry).collect(),
+        })
     }
 }
 
@@ -186,7 +211,7 @@ impl Segments {
                 (file, 0)
             }
         };
-        let body = codec::encode(record);
+        let body = record.encode();
         let header = header(self.next_number, &body, self.salt);
         let end = size + (HEADER_BYTES + body.len()) as u64;
         let reserve = RESERVE_BYTES.min(self.segment_bytes / 4).max(1);
@@ -278,8 +303,8 @@ impl Replay {
         }
         let (mut offset, mut end) = (0, None::<SegmentEnd>);
         while let Some((number, body)) = intact(&bytes[offset..], salt) {
-            let record: Record = codec::decode(body).map_err(|_| "a record cannot be decoded")?;
-            if Some(number) != self.next_number || record.after.index > u64::MAX / 2 {
+            let record = Record::decode(body).ok_or("a record cannot be decoded")?;
+            if Some(number) != self.next_number || record.after.id.index > u64::MAX / 2 {
                 return Err("a record is out of place");
             }
             let highest_index = record.last().index.max(end.map_or(0, |end| end.highest_index));
@@ -289,10 +314,10 @@ impl Replay {
             offset += len;
             self.next_number = number.checked_add(1);
             self.state = record.state;
-            if !self.log.holds(record.after) {
+            if !self.log.reaches(record.after) {
                 self.log = Log::starting_after(record.after);
             }
-            self.log.splice(record.after.index, record.entries);
+            self.log.splice(record.after.id.index, record.entries);
         }
         if (offset..bytes.len()).any(|later| intact(&bytes[later..], salt).is_some()) {
             return Err("a record fails its checksum, and is not the last");
@@ -316,8 +341,8 @@ mod tests {
 
     /// Appends one entry of 10 kB, so that a file takes three.
     fn append(writer: &LogWriter, index: u64, trim: u64) -> bool {
-        let entries = vec![Entry { term: 1, command: vec![9; 10_000].into(), seats: None }];
-        let after = LogId { term: 1, index: index - 1 };
+        let entries = vec![Entry { term: 1, command: vec![9; 10_000].into(), ..Entry::default() }];
+        let after = Mark { id: LogId { term: 1, index: index - 1 }, digest: NO_DIGEST };
         let record = Record { state: HardState::default(), after, entries };
         writer.run(Work { record, trim, whole: true }).0.is_ok()
     }
@@ -354,7 +379,7 @@ mod tests {
         let (writer, ..) = open(&disk).unwrap();
         assert!(append(&writer, 1, 0));
         disk.set_full(true);
-        let after = LogId { term: 1, index: 1 };
+        let after = Mark { id: LogId { term: 1, index: 1 }, digest: NO_DIGEST };
         let vote =
             Record { state: HardState { term: 2, vote: 1, commit: 1 }, after, entries: vec![] };
         assert!(writer.run(Work { record: vote, trim: 0, whole: true }).0.is_ok());
@@ -439,6 +464,16 @@ mod tests {
             put_back(&disk).unwrap();
             assert!(writer.check_in_place().is_err() && !append(&writer, 3, 0));
         }
+    }
+
+    #[test]
+    fn a_record_from_before_there_were_digests_is_read_and_contradicts_nothing() {
+        // Term 2, vote 1 and commit 1. After entry 1 of term 1 comes one of term 2, with a byte.
+        let body = [2, 1, 1, 1, 1, 1, 2, 1, 9, 0];
+        let mut replay = Replay::default();
+        replay.segment(0, &[&header(0, &body, 7)[..], &body].concat(), 7).unwrap();
+        assert_eq!(replay.log.get(2).unwrap().command, [9][..]);
+        assert!(replay.log.reaches(Mark { id: LogId { term: 2, index: 2 }, digest: 5 }));
     }
 
     #[test]

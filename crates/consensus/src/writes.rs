@@ -94,8 +94,8 @@ impl Writes {
         }
         // Below the base only if a snapshot has replaced the log since.
         let index = self.changed_after.take().unwrap_or(log.last().index);
-        let after = log.id(index).unwrap_or(log.base());
-        let entries = log.entries_after(after.index).cloned().collect();
+        let after = log.mark(index).or(log.mark(log.base().index)).expect("it has a base");
+        let entries = log.entries_after(after.id.index).cloned().collect();
         self.written = (state.term, state.vote);
         let held = std::mem::take(&mut self.held);
         self.out = Some(OutstandingWrite { since: now, last: log.last(), held });

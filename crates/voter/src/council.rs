@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::counts::{Boot, Count};
 use crate::progress::Hindrance;
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
 /// entries or snapshots, however slow the link is.

@@ -69,7 +69,7 @@ pub(crate) fn seating_entry(joining: Option<Incarnation>) -> Bytes {
 
 /// Goes into each checkpoint, beside the ledger.
 pub(crate) fn position_row(position: &Position) -> Changes {
-    vec![(POSITION_KEY.to_vec(), Some(codec::encode(position)))]
+    vec![(POSITION_KEY.to_vec(), Some(position.encode()))]
 }
 
 /// Goes into the checkpoint with which a new log starts.
@@ -88,8 +88,8 @@ impl Machine {
         let ledger = records.saved_ledger()?.ok_or_else(incomplete)?;
         ledger.restore_unnumbered(&mut records);
         let position = records.table().get(POSITION_KEY)?;
-        let position: Option<Position> =
-            position.map(|bytes| codec::decode(&bytes).map_err(|_| incomplete())).transpose()?;
+        let position =
+            position.map(|bytes| Position::decode(&bytes).ok_or_else(incomplete)).transpose()?;
         let saved = position.as_ref().map_or(0, |position| position.index);
         let (next_checkpoint, postponed) = (Time::ZERO, None);
         let machine = Machine {
@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn fuzz_position_and_seating_entry() {
         bolero::check!().for_each(|bytes: &[u8]| {
-            let _ = (codec::decode::<Position>(bytes), codec::decode::<Option<Incarnation>>(bytes));
+            let _ = (Position::decode(bytes), codec::decode::<Option<Incarnation>>(bytes));
         });
     }
 }

@@ -323,7 +323,7 @@ mod tests {
         let last = replica.log().last();
         for term in 2..9 {
             let body = Body::AskVote { kind: VoteKind::Real, last, commit: last };
-            let message = PeerMessage { from: SeatId(2), to: me, boot: 1, term, body };
+            let message = PeerMessage::new(SeatId(2), me, 1, term, body);
             replica.on_message(Time::ZERO, ServerId(2), message);
         }
         assert_eq!((replica.term(), replica.raft.vote), (8, 2));
@@ -339,7 +339,7 @@ mod tests {
         let (mut replica, writer) = Replica::open(disk, config, None, Time::ZERO).unwrap();
         let own = replica.log().last();
         let mut is_confirmed_after = |boot, body| {
-            let message = PeerMessage { from: SeatId(2), to: me, boot, term: 2, body };
+            let message = PeerMessage::new(SeatId(2), me, boot, 2, body);
             replica.on_message(Time::ZERO, ServerId(2), message);
             replica.poll(Time::ZERO);
             let mut confirmed = false;
@@ -384,17 +384,12 @@ mod tests {
             }
             sent
         };
-        let from = |seat, term, body| PeerMessage {
-            from: SeatId(seat),
-            to: SeatId(2),
-            boot: 1,
-            term,
-            body,
-        };
+        let from = |seat, term, body| PeerMessage::new(SeatId(seat), SeatId(2), 1, term, body);
 
         let after = follower.0.log().last();
         let entry = Entry::from_raft(&raft::eraftpb::Entry { term: 2, ..Default::default() });
-        let append = Body::Append { epoch: 0, after, entries: vec![entry; 2], commit: after.index };
+        let (mark, entries) = (follower.0.log().mark(after.index).unwrap(), vec![entry; 2]);
+        let append = Body::Append { epoch: 0, after: mark, entries, commit: after.index };
         exchange(&mut follower, Time::ZERO, &[from(3, 2, append)]);
 
         deposed.0.raft.become_follower(2, raft::INVALID_ID);

@@ -5,7 +5,7 @@
 //! timers are ours, so its unseeded election timeout is never consulted.
 
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
-use raft::{Raft, RaftState};
+use raft::{Raft, RaftState, StateRole};
 
 use chunkcast_wire::SeatId;
 
@@ -95,7 +95,11 @@ impl Replica {
         let new = self.raft.raft_log.unstable_entries();
         let (Some(first), Some(last)) = (new.first(), new.last()) else { return };
         let (after, index, term) = (first.index - 1, last.index, last.term);
-        let entries: Vec<Entry> = new.iter().map(Entry::from_raft).collect();
+        let mut entries: Vec<Entry> = new.iter().map(Entry::from_raft).collect();
+        if self.raft.state == StateRole::Leader {
+            let before = self.log().mark(after).unwrap_or_default().digest;
+            entries.iter_mut().fold(before, |before, entry| entry.chain_to(before));
+        }
         self.raft.mut_store().log.splice(after, entries);
         self.raft.raft_log.stable_entries(index, term);
         self.writes.log_changed_after(after);
@@ -167,8 +171,14 @@ impl Replica {
         Some(match sent.msg_type {
             MessageType::MsgAppend => Body::Append {
                 epoch: contact.map_or(0, |contact| contact.epoch),
-                after: named,
-                entries: sent.entries.iter().map(Entry::from_raft).collect(),
+                // raft-rs may have copied them before they had their digests.
+                after: self.log().mark(index)?,
+                entries: self
+                    .log()
+                    .entries_after(index)
+                    .take(sent.entries.len())
+                    .cloned()
+                    .collect(),
                 commit,
             },
             MessageType::MsgAppendResponse if sent.reject => {

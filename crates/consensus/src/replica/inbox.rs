@@ -7,7 +7,7 @@ use super::engine::{Echo, raft_message};
 use super::recovery::Standing;
 use super::{Contact, Kept, Replica};
 use crate::Output;
-use crate::log::LogId;
+use crate::log::{LogId, Mark};
 use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::Question;
 
@@ -38,6 +38,9 @@ impl Replica {
         }
         let sender = Sender { seat: message.from, boot: message.boot, term: message.term };
         self.note_contact(sender, from);
+        if message.marks().any(|mark| self.log().contradicts(mark)) {
+            self.on_diverged(sender.seat);
+        }
         match (message.body, &self.standing) {
             (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
             (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
@@ -53,6 +56,9 @@ impl Replica {
                 self.send(sender.seat, survey.question());
             }
             (_, Standing::Asking(_)) => {}
+            // It would answer from its own history, since it has applied more than this leader has.
+            (Body::AskRead { .. }, _)
+                if self.leading.is_some() && self.lacks(message.commit.id) => {}
             (body, _) => self.dispatch(sender, body),
         }
     }
@@ -90,7 +96,7 @@ impl Replica {
         match body {
             // Only a voter that broke its word could lead this term too.
             Body::Append { .. } | Body::Heartbeat { .. } if current && self.is_leader() => {}
-            Body::Append { epoch, after, entries, commit } => {
+            Body::Append { epoch, after: Mark { id: after, .. }, entries, commit } => {
                 let mut append = raft_message(MessageType::MsgAppend, from.seat, from.term);
                 (append.index, append.log_term, append.commit) = (after.index, after.term, commit);
                 // Without its entries it is an empty append, and the leader finds the gap later.
@@ -134,6 +140,51 @@ impl Replica {
                 self.reads.on_index(batch, LogId { term: from.term, index });
             }
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_disk::sim::SimDisk;
+    use chunkcast_wire::ClusterId;
+
+    use super::*;
+    use crate::{Config, found};
+
+    /// It may have trimmed the leader's last commit, and then has nothing to compare that with.
+    #[test]
+    fn a_leader_confirms_no_read_for_a_seat_that_has_committed_more_than_it_has() {
+        let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
+        found(&*disk, cluster, me, &[(me, ServerId(1))]).unwrap();
+        let config = Config { trust_disk: true, ..Config::new(cluster, 1) };
+        let (mut replica, writer) = Replica::open(disk, config, None, Time::ZERO).unwrap();
+        let mut now = Time::ZERO;
+        let mut confirms_a_read = |replica: &mut Replica| {
+            let mut confirms = false;
+            for _ in 0..100 {
+                now = replica.poll(now);
+                while let Some(output) = replica.next_output() {
+                    match output {
+                        Output::Work(work) => replica.on_worked(now, writer.run(work)),
+                        Output::Send { message, .. } => {
+                            confirms |= matches!(message.body, Body::ReadAt { .. });
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            (confirms, now)
+        };
+        let (_, mut now) = confirms_a_read(&mut replica);
+        for ahead in [1, 0] {
+            let id = LogId { term: replica.term(), index: replica.last_index() + ahead };
+            let ask = PeerMessage::new(SeatId(2), me, 1, id.term, Body::AskRead { batch: 1 });
+            let ask = PeerMessage { commit: Mark { id, digest: 0 }, ..ask };
+            replica.on_message(now, ServerId(2), ask);
+            let confirms;
+            (confirms, now) = confirms_a_read(&mut replica);
+            assert_eq!(confirms, ahead == 0);
         }
     }
 }

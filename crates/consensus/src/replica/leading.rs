@@ -10,7 +10,7 @@ use raft::{Progress, StateRole};
 use super::Replica;
 use super::engine::{Echo, MAX_APPEND_BYTES, MAX_APPENDS_IN_FLIGHT, raft_message};
 use super::inbox::Sender;
-use crate::log::{Entry, LogId};
+use crate::log::{Entry, LogId, NO_DIGEST};
 use crate::message::Body;
 use crate::proof::{Answered, MajorityProof};
 use crate::reads::Rounds;
@@ -194,7 +194,8 @@ impl Replica {
         if busy || leading.joint.is_some() || leading.proposals.change_voters(&self.seats) {
             return Err(Refused::Busy);
         }
-        let entry = Entry { term: leading.term, command, seats: seats.map(Box::new) };
+        let entry =
+            Entry { term: leading.term, command, seats: seats.map(Box::new), digest: NO_DIGEST };
         leading.proposals.push(leading.rounds.current() + 1, entry);
         Ok(last + 1)
     }
@@ -441,7 +442,7 @@ impl Replica {
             Body::HeartbeatReply { commit, .. }
             | Body::Appended { commit, .. }
             | Body::AppendRefused { commit, .. }
-                if commit.index >= self.log().base().index && !self.log().holds(commit) =>
+                if self.lacks(commit) =>
             {
                 return self.on_diverged(from.seat);
             }
@@ -473,6 +474,10 @@ impl Replica {
             _ if reply.index <= last => self.step(reply, Echo::default()),
             _ => {}
         }
+    }
+
+    pub(super) fn lacks(&self, commit: LogId) -> bool {
+        commit.index >= self.log().base().index && !self.log().holds(commit)
     }
 
     fn note_answer(&mut self, seat: SeatId, sent: Time) {

@@ -118,9 +118,8 @@ impl Replica {
         if taken != Position::default() && !taken.seats.is_sane() {
             return Err(OpenError::Damaged("the checkpoint names impossible seats".into()));
         }
-        let start = LogId { term: taken.term, index: taken.index };
-        if !log.holds(start) {
-            log = Log::starting_after(start);
+        if !log.reaches(taken.mark()) {
+            log = Log::starting_after(taken.mark());
         }
         let me = file.seat;
         let commit = on_disk.commit.clamp(taken.index, log.last().index);
@@ -235,7 +234,7 @@ impl Replica {
     pub fn next_committed(&mut self) -> Option<Committed> {
         let index = self.taken.index + 1;
         let entry = self.log().get(index).filter(|_| index <= self.commit_index())?.clone();
-        (self.taken.index, self.taken.term) = (index, entry.term);
+        (self.taken.index, self.taken.term, self.taken.digest) = (index, entry.term, entry.digest);
         let seats = entry.seats.map(|seats| *seats);
         if let Some(seats) = &seats {
             self.taken.seats = seats.clone();
@@ -275,14 +274,15 @@ impl Replica {
             return self.stop(Output::Failed(reason.into()));
         }
         let id = LogId { term: position.term, index: position.index };
-        if self.log().holds(id) {
+        if self.log().reaches(position.mark()) {
             self.raft.raft_log.commit_to(id.index);
         } else {
             let state = HardState { commit: id.index, ..self.hard_state() };
             let state = state.raised_to(id.term, self.me);
             let leader =
                 self.leader_seat().filter(|&it| it != self.me && state.term == self.term());
-            self.raft = engine::start(self.me, state, Log::starting_after(id), &position);
+            let log = Log::starting_after(position.mark());
+            self.raft = engine::start(self.me, state, log, &position);
             // The leader is still the same, and this voter's clients should not hear that it is gone.
             self.raft.leader_id = leader.map_or(raft::INVALID_ID, |seat| seat.0);
             self.seats = position.seats.clone();
@@ -422,7 +422,8 @@ impl Replica {
     }
 
     fn message(&self, to: SeatId, body: Body) -> PeerMessage {
-        PeerMessage { from: self.me, to, boot: self.boot, term: self.raft.term, body }
+        let commit = self.log().mark(self.commit_index()).unwrap_or_default();
+        PeerMessage { from: self.me, to, boot: self.boot, term: self.raft.term, body, commit }
     }
 
     fn send(&mut self, to: SeatId, body: Body) {

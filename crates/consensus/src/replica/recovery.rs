@@ -115,7 +115,8 @@ impl Replica {
         // The longest log may be that of a learner which has yet to hear that it was promoted. It is
         // then the others' floor, so none of them stands, and nothing else would tell it.
         let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
-        if has_news && !self.is_leader() && self.log().holds(report.commit) {
+        let is_shared = self.log().holds(report.commit) && !self.has_diverged(from.seat);
+        if has_news && !self.is_leader() && is_shared {
             self.raft.raft_log.commit_to(report.commit.index);
             self.on_commit_learnt(report.term);
             self.settle();
@@ -216,7 +217,7 @@ mod tests {
         let (mut replica, _) =
             Replica::open(disk, Config::new(cluster, 1), None, Time::ZERO).unwrap();
         let tell = |replica: &mut Replica, from: u16, term, body| {
-            let message = PeerMessage { from: SeatId(from.into()), to: me, boot: 1, term, body };
+            let message = PeerMessage::new(SeatId(from.into()), me, 1, term, body);
             replica.on_message(Time::ZERO, ServerId(from), message);
             replica.poll(Time::ZERO);
         };

@@ -6,9 +6,8 @@ use chunkcast_consensus::{Committed, Config, LogWriter, MemoryNote, Position, Re
 use chunkcast_disk::Access;
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_wire::{Time, codec};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct State {
     pub position: Position,
     /// Of every entry so far.
@@ -52,7 +51,10 @@ impl Node {
     pub fn start(&mut self, number: u64, config: Config, now: Time) {
         let disk = self.disk.shared();
         let saved = disk.table("state", 0).unwrap().get(b"state").unwrap();
-        let saved: Option<State> = saved.map(|bytes| codec::decode(&bytes).unwrap());
+        let saved = saved.map(|bytes| {
+            let (position, digest): (Vec<u8>, u64) = codec::decode(&bytes).unwrap();
+            State { position: Position::decode(&position).unwrap(), digest }
+        });
         let digest = saved.as_ref().map_or(0, |state| state.digest);
         let config = Config { note: Some(self.note.shared()), ..config };
         let (replica, writer) =
@@ -75,7 +77,8 @@ impl Node {
 
     /// Returns whether the disk took it.
     pub fn save(&self, state: &State) -> bool {
-        let changes = vec![(b"state".to_vec(), Some(codec::encode(state)))];
+        let bytes = codec::encode(&(state.position.encode(), state.digest));
+        let changes = vec![(b"state".to_vec(), Some(bytes))];
         self.disk.shared().table("state", 0).and_then(|table| table.commit(changes)).is_ok()
     }
 }

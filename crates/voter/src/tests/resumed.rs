@@ -430,9 +430,45 @@ fn voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_
     (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[6, 7, 8], 39));
 }
 
-// Known issue: logs are compared by terms and indexes, and no server can say that commits were lost.
+/// No server can say that commits were lost.
 #[test]
-#[should_panic(expected = "a chunk is denied")]
 fn voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks() {
     (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50));
+}
+
+/// There is no election in either history. The two lose their seats, and the rig starts them afresh.
+#[test]
+fn voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are_replaced() {
+    for seed in 0..4 {
+        let start = || {
+            let mut cluster = Cluster::start(9, seed);
+            cluster.run(SECOND);
+            cluster
+        };
+        let (mut cluster, mut twin) = (start(), start());
+        let leader = cluster.leader();
+        let [a, b, c, d] = [1, 2, 3, 4].map(|n| (leader + n) % 5);
+        cluster.deaf.extend(0..9);
+        (200..220).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
+        for voter in [c, d] {
+            cluster.stop_voter(voter);
+            twin.stop_voter(voter);
+            twin.disks.insert(voter, cluster.disks.remove(&voter).unwrap());
+        }
+        // The twin is the three that were resumed, and servers that know of nothing since.
+        (0..30).for_each(|number| _ = twin.write(number..number + 1, &[6, 7, 8]));
+        [c, d].into_iter().for_each(|voter| twin.open_voter(voter));
+        twin.resumed.extend([leader, a, b]);
+        for voter in [c, d].repeat(100) {
+            let request = Request::Locate(chunk(0).id);
+            let asked = twin.say(0, voter, Message::Request { number: 1, request });
+            let denial = Message::Reply { number: 1, reply: Reply::Located(None) };
+            assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}: a chunk is denied");
+        }
+        twin.until("both lose their seats", |it| it.unseated.len() == 2);
+        twin.run(SECOND * 5);
+        for voter in Vec::from_iter(twin.voters.keys().copied()) {
+            assert_eq!(twin.list(voter).len(), 30, "seed {seed}");
+        }
+    }
 }
