@@ -28,20 +28,28 @@ So each store now has a *site*: the depth of its mount point, and its path withi
 The lists keep the sites, and so does the log: a server names them when it registers. The log refuses a store that lacks the mount which its folder last had, so that store never gets a session or a chunk.
 That covers an old store beneath the mount point too, as is left when the folder was copied to a new disk. A store that has the newest session was moved on purpose, and is taken.
 
-A server that is refused notes why in `mount-in-doubt` beside the store, and ends. Its next start waits for the mount as above. It cannot ask before it founds a store, since `recover` needs servers with empty folders while no voter runs.
+A server that is refused notes why in `mount-in-doubt` beside the store, and runs its own program anew. That start waits for the mount as above. It cannot ask before it founds a store, since `recover` needs servers with empty folders while no voter runs.
 
 The log has no site if `recover` found no voter's table. A rebooted machine without the unit then passed for one with a lost disk, and its last copies were denied. That is why the list is in `/var/tmp` too.
 Only a file that is private to the server's account counts as a list. Another user who took its name first could still keep it from being written. The list then stays under its draft's random name, and is found there.
 
 Lists were asked only before a store was founded, so with no site in the log an old store beneath the mount point was taken, and the disk's last copies were denied. Now a server waits, as after the log's refusal,
 if the lists off its disks know of a missing mount and the list beside the store does not. A store that was moved off its disk has brought that list along.
+So has an old copy of the disk. The lists therefore have a *stamp* for each store, which is drawn at each start, and a store whose own list lacks the machine's stamp is doubted too.
+
+A container that was made anew has no list, and after the loss of all voters no log had its site. Now the voters send all sites to every server, as soon as one registers, and each saves them with its map.
+`recover` collects these copies and gives them to the successor before that admits anybody. For each server it takes the newest sites on which two copies agree, so that one stolen key cannot make all servers wait, and else the newest of any.
+Where a surviving table differs, the site with the mount counts. The successor then refuses the bare folder, whether it is empty or has an old copy. `recover` names such a server, and founds the log on another.
 
 ## Cost
 
 One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points`, `mount-in-doubt` and `/var/tmp/chunkcast-mounts-*`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
 
-A refused server needs its supervisor to come back, and leaves an empty store beneath the mount point. A container that does not see its host's later mounts must be restarted after the mount.
-A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. So does one whose `chunks` was moved off its disk without `mount-points`. To use the folder as it is, the operator does what the server's log says:
+Streams have version 7 and the saved map format 4, which adds about 25 bytes for each disk of the cluster. Every server saves its map when any other registers, and rewrites its lists at each start. Neither was measured.
+After the loss of all voters, a server with no list whose lost disk got no new one now needs the operator's word too.
+
+A refused server needs its supervisor only if it cannot write `mount-in-doubt`. It leaves an empty store beneath the mount point. A container that does not see its host's later mounts must be restarted after the mount.
+A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. So does one whose `chunks` was moved off its disk without `mount-points`, or with one that missed the last start, as on a full disk. To use the folder as it is, the operator does what the server's log says:
 create `chunks` in it, or delete `mount-in-doubt`.
 
 ## Still open
@@ -52,14 +60,15 @@ A late mount still hides chunks if nothing shows that a mount is missing:
   Afterwards the folder beneath is out of an unprivileged process's reach. So no fix is possible.
 - **The bare folder is itself shown by a bind mount,** from no deeper in a file system whose root is in sight, and the disk was bound in the same way. The table of mounts is then the one that a replacement gives, which must be taken.
 - **The machine has kept no list, and the server has not registered since the upgrade.** Nothing anywhere says that there was a mount, and an emptied folder on the system disk must be taken. So no fix is possible.
-- **The machine has kept no list, and `recover` found no voter's table.** That takes a container that was made anew, a machine that keeps nothing over a reboot, or a cleaner of `/var/tmp` (often after 30 days), and the loss of all five voters.
-  A copy of all sites on every server would close it. That is left to try: the copies would have to be reported before the successor admits any empty store.
-- **There is no site in the log, and beneath the mount point lies an old copy that was made from the disk,** with its list. It looks like a store that was moved.
-  A number in the lists that changes at each start would tell the two apart. That is left to try.
+- **The machine has kept no list, and neither a voter's table nor any server that answers the first `recover` has its site.** Besides a new container and the loss of all five voters, that takes that every server
+  which answers is empty, or has been off since before that disk was first used. If no other server is left, nothing says that there was a mount, and no fix is possible. If others return later, their copies come too late,
+  since the bare folder has registered and reported. The successor would have to take that back, which was not tried.
 
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
 `a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/late-mount-is-waited-for`, `late-mount-beneath-the-unit`, `late-mount-hides-chunks` and `unmounted-disk-and-no-table`, which run in CI.
 So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and `hidden-folders-become-disks`, which follows the runbook for chunks that were hidden.
-Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for`, `an_old_store_that_was_copied_from_the_disk_is_doubted` and the script `unmounted-disk-and-no-list` show what is left, and are expected to fail.
+`unmounted-disk-and-no-list`, `old-copy-of-the-disk-beneath-the-mount` and `an_old_store_that_was_copied_from_the_disk_is_doubted` were seen to fail without the copies of sites and the stamps.
+`a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall` and `the_newest_sites_count_unless_one_copy_alone_contradicts_two` test the rules.
+Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` and the script `unmounted-disk-and-late-witnesses` show what is left, and are expected to fail.

@@ -11,7 +11,7 @@ An empty folder is how the operator says that a disk is lost, and `--lost` is ho
 
 ## Fix
 
-In part. A server [waits for a mount point](bug-04-late-mount.md) that `/etc/fstab` lists, or that it or the inherited table remembers, and the log then waits for that disk. `scripts/repro/unmounted-disk-during-recover` tests that, and runs in CI.
+In part. A server [waits for a mount point](bug-04-late-mount.md) that `/etc/fstab` lists, or that it, another server or the inherited table remembers, and the log then waits for that disk. `scripts/repro/unmounted-disk-during-recover` tests that, and runs in CI.
 
 For the rest there is none. A server with an empty folder and no such record is, byte for byte, one whose disk was replaced, and with such a server the log must open. Asking for `--lost` there as well would ask it in every recovery, of the same operator.
 [deploy.md](../docs/deploy.md) has the mount point belong to root, so that a missing disk fails to open and is waited for.

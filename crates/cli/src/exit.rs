@@ -80,7 +80,7 @@ fn of_call(error: &Error) -> u8 {
 fn of_server(error: &ServerError) -> u8 {
     match error {
         // After a power cut, a machine may boot before it has its address, its device or its disks.
-        ServerError::Net(NetError::Interface(_)) | ServerError::NotMounted(_) => UNAVAILABLE,
+        ServerError::Net(NetError::Interface(_)) | ServerError::NotMounted { .. } => UNAVAILABLE,
         ServerError::Net(NetError::Bind { error, .. }) | ServerError::Metrics(_, error)
             if error.kind() == std::io::ErrorKind::AddrNotAvailable =>
         {

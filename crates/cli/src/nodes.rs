@@ -3,13 +3,16 @@
 mod earlier_life;
 
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
 use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_fabric::RelayFile;
-use chunkcast_server::ServerFile;
+use chunkcast_server::{ServerError, ServerFile};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -98,12 +101,27 @@ pub struct Server {
 impl Server {
     pub fn run(self) -> Result<()> {
         let stop = stop_on_signal()?;
+        let is_to_stop = Arc::new(AtomicBool::new(false));
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register(signal, is_to_stop.clone())?;
+        }
         let file = ServerFile::load(self.config.path())?;
         let direct_io = !self.no_direct_io;
         let open = move |path: &Path| {
             Ok(Arc::new(RealDisk::open(path)?.with_direct_io(direct_io)) as Arc<dyn Disk>)
         };
-        Ok(chunkcast_server::run(&ServerFile { trust_disk: self.trust_disk, ..file }, open, stop)?)
+        let file = ServerFile { trust_disk: self.trust_disk, ..file };
+        let ended = chunkcast_server::run(&file, open, stop);
+        // Only a start can wait for a mount, and there may be no supervisor to make one.
+        if let Err(error @ ServerError::NotMounted { is_noted: true, .. }) = &ended
+            && let Ok(program) = std::env::current_exe()
+            && !is_to_stop.load(Relaxed)
+        {
+            output::note(error);
+            let error = Command::new(program).args(std::env::args_os().skip(1)).exec();
+            output::note(format_args!("Cannot start again to wait for it: {error}"));
+        }
+        Ok(ended?)
     }
 }
 

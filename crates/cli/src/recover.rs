@@ -7,6 +7,7 @@ mod accounts;
 mod archives;
 mod census;
 mod loss;
+mod sites;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -15,8 +16,8 @@ use anyhow::{Context, Result, bail};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::{
-    Addr, ClusterMap, Founding, Holder, MAX_STEP_SERVERS, REPLICAS, RecoveryRequest, RecoveryStage,
-    RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
+    Addr, ClusterMap, Founding, Holder, MAX_PAGE_SITES, MAX_STEP_SERVERS, REPLICAS,
+    RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
 };
 use indicatif::HumanCount;
 use serde_json::json;
@@ -112,6 +113,8 @@ impl Recover {
         let strangers = Vec::from_iter(known.filter(|at| !listed.contains(&at.server)));
         let (servers, disks) = loss::split(&self.lost);
         in_steps(&strangers, RecoveryStep::Introduce).try_for_each(take)?;
+        let pages = census.sites.chunks(MAX_PAGE_SITES);
+        pages.map(|page| RecoveryStep::RecallSites(page.into())).try_for_each(take)?;
         take(RecoveryStep::Adopt { heard })?;
         in_steps(&servers, RecoveryStep::DeclareLost).try_for_each(take)?;
         in_steps(&disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
@@ -177,7 +180,13 @@ impl Recover {
         };
         let (answering, all) = (census.servers.len(), census.map.members.len());
         output::note(format_args!("{answering} of {all} servers answer. The new log {source}."));
-        let empty = Vec::from_iter(census.servers.iter().filter(|(_, it)| it.is_new()));
+        let (bare, others): (Vec<_>, Vec<_>) =
+            census.servers.iter().partition(|(server, _)| census.lacks_a_mount(**server));
+        if !bare.is_empty() {
+            let bare = output::list(bare.into_iter().map(|(server, _)| server));
+            output::note(format_args!("A disk seems not to be mounted on {bare}; see their logs."));
+        }
+        let empty = Vec::from_iter(others.into_iter().filter(|(_, it)| it.is_new()));
         if !empty.is_empty() {
             let empty = output::list(empty.into_iter().map(|(server, _)| server));
             output::note(format_args!("Empty, and taken to have lost their disks: {empty}."));

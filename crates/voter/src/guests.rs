@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_placement::{Atlas, Ledger, Notice};
 use chunkcast_wire::{
-    Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, Message, NetOut, Outcome, Role,
-    ServerId, Session, StreamId, Time, timeouts,
+    Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, MAX_PAGE_SITES, Message, NetOut,
+    Outcome, Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
 };
 
 use crate::council::Allegiance;
@@ -35,6 +35,8 @@ struct Guest {
     shown: Option<Shown>,
     /// The last that it was sent since it became active.
     voucher: Option<Bytes>,
+    /// A server has been sent so many of the changes of sites.
+    site_changes: u64,
 }
 
 struct Shown {
@@ -60,6 +62,11 @@ pub(crate) struct Guests {
     status: LeaderStatus,
     pushed_version: u64,
     next_push: Time,
+    /// The log's, each with the count of changes at which it came.
+    sites: BTreeMap<ServerId, (u64, ServerSites)>,
+    site_changes: u64,
+    /// A server has registered, or time has passed, since the sites were last shared.
+    pub sites_are_due: bool,
     /// Servers that have just shown a disk of another founding, and whether it succeeds this one.
     pub foreign: BTreeMap<ServerId, bool>,
 }
@@ -77,6 +84,9 @@ impl Guests {
             status: LeaderStatus::default(),
             pushed_version: 0,
             next_push: Time::ZERO,
+            sites: BTreeMap::new(),
+            site_changes: 0,
+            sites_are_due: false,
             foreign: BTreeMap::new(),
         }
     }
@@ -103,6 +113,7 @@ impl Guests {
                     is_behind: false,
                     shown: None,
                     voucher: None,
+                    site_changes: 0,
                 },
             );
         } else {
@@ -261,6 +272,7 @@ impl Guests {
                 }
             }
             Notice::Admitted { server, nonce, admission } => {
+                self.sites_are_due = true;
                 if let Some(&stream) = self.servers.get(&server) {
                     self.update_map(stream, ledger.atlas(), net);
                 }
@@ -325,6 +337,31 @@ impl Guests {
         if let Some(update) = atlas.update_since(since) {
             *version = update.version;
             net.send(stream, Message::Map(update));
+        }
+    }
+
+    /// Sends each server the sites that it lacks, so that they outlast the voters' disks.
+    pub fn share_sites(&mut self, ledger: &Ledger, net: &mut NetOut) {
+        for (server, by_disk) in ledger.sites() {
+            let session = ledger.session(server).0;
+            let known = self.sites.get(&server);
+            if known.is_none_or(|(_, it)| it.session != session || it.by_disk != by_disk) {
+                self.site_changes += 1;
+                let sites = ServerSites { server, session, by_disk: by_disk.into() };
+                self.sites.insert(server, (self.site_changes, sites));
+            }
+        }
+        for stream in self.servers.values() {
+            if let Some(guest) = self.streams.get_mut(stream)
+                && guest.founding == ledger.founding()
+                && guest.site_changes < self.site_changes
+            {
+                let sent = std::mem::replace(&mut guest.site_changes, self.site_changes);
+                let news = self.sites.values().filter(|(change, _)| *change > sent);
+                for page in Vec::from_iter(news.map(|(_, it)| it.clone())).chunks(MAX_PAGE_SITES) {
+                    net.send(*stream, Message::Sites(page.into()));
+                }
+            }
         }
     }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
     MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Registration,
-    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, Session, Site, Space,
-    Suspects, Vitals,
+    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, ServerSites, Session,
+    Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -121,6 +121,8 @@ pub enum Message {
     Proof(Chunk, Receipt),
     /// `Register`, from a server that knows where its stores lie. They are given by disk.
     RegisterAt(Registration, Vec<Option<Site>>),
+    /// To a server, to keep: all that the log has when it attaches, and then what changes.
+    Sites(Vec<ServerSites>),
 }
 
 /// How a voter sees the log.

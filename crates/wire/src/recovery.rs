@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterMap, DiskNumber, Founding, Incarnations, Location, MapUpdate, Retirable, Retirement,
-    Seat, SeatId, ServerId,
+    Seat, SeatId, ServerId, ServerSites, Site,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -112,6 +112,9 @@ pub enum RecoveryStep {
     Introduce(Vec<Location>),
     /// These were the voters of the log that is replaced.
     FormerVoters(Vec<ServerId>),
+    /// The stores of these servers last lay here. It must come before `Adopt`, after which an empty
+    /// folder with no site is taken for a lost disk.
+    RecallSites(Vec<ServerSites>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,10 @@ pub enum RecoveryReply {
     Server {
         map: MapUpdate,
         disks: Vec<DiskNumber>,
+        /// Where its own stores lie now.
+        own_sites: Vec<Site>,
+        /// Its copy of the log's.
+        known_sites: Vec<ServerSites>,
     },
     /// The voter's table reflects the log up to `applied`.
     Voter {

@@ -7,6 +7,20 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{ServerId, Session};
+
+/// The most servers whose sites one message or one step of a recovery gives.
+pub const MAX_PAGE_SITES: usize = 64;
+
+/// Where a server's stores lay in one of its sessions. Every server keeps a copy of all of these, for
+/// a recovery that finds no voter's table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerSites {
+    pub server: ServerId,
+    pub session: Session,
+    pub by_disk: Vec<Option<Site>>,
+}
+
 /// Paths are given as hashes, and their depths as counts of names, so that the log can keep it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Site {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
     Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, Member, RecoveryReply, Reply,
-    Trust, VoterState,
+    ServerSites, Site, Trust, VoterState,
 };
 use tokio::task::JoinSet;
 
@@ -30,6 +30,8 @@ pub struct Census {
     pub rumoured: BTreeMap<ServerId, (Location, ServerId)>,
     /// Those that answered.
     pub servers: BTreeMap<ServerId, Server>,
+    /// Where they say that the stores of all servers last lay.
+    pub sites: Vec<ServerSites>,
 }
 
 pub struct Server {
@@ -40,6 +42,8 @@ pub struct Server {
     voter: Option<(Option<Founding>, u64)>,
     /// It says that it is full, or that it cannot use its voter's folder.
     is_unfit: bool,
+    own_sites: Vec<Site>,
+    known_sites: Vec<ServerSites>,
 }
 
 impl Server {
@@ -88,12 +92,16 @@ pub async fn describe_voter(
 }
 
 async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerId, Server)>> {
-    let Some(RecoveryReply::Server { map, disks }) = describe(&client, at.server, at.addr).await?
+    let Some(RecoveryReply::Server { map, disks, own_sites, known_sites }) =
+        describe(&client, at.server, at.addr).await?
     else {
         return Ok(None);
     };
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
-    Ok(Some((at.server, Server { location: at, disks, map, voter, is_unfit: false })))
+    Ok(Some((
+        at.server,
+        Server { location: at, disks, map, voter, is_unfit: false, own_sites, known_sites },
+    )))
 }
 
 impl Census {
@@ -145,7 +153,18 @@ impl Census {
         for (id, server) in &servers {
             map.members.entry(*id).and_modify(|it| it.location.addr = server.location.addr);
         }
-        Ok(Census { founding, map, rumoured, servers })
+        let mut sites = super::sites::merge(servers.values().map(|it| &it.known_sites[..]));
+        sites
+            .retain(|it| map.members.contains_key(&it.server) || rumoured.contains_key(&it.server));
+        Ok(Census { founding, map, rumoured, servers, sites })
+    }
+
+    /// Whether this server, which has answered, seems to run without one of its disks mounted.
+    pub fn lacks_a_mount(&self, server: ServerId) -> bool {
+        let own = || self.servers[&server].own_sites.iter().filter(|it| !it.is_vouched_for);
+        let earlier = self.sites.iter().filter(|it| it.server == server);
+        let mut earlier = earlier.flat_map(|it| it.by_disk.iter().flatten());
+        earlier.any(|earlier| own().any(|site| site.lacks_mount_of(earlier)))
     }
 
     /// The operator has named this server, so it exists or did.
@@ -226,7 +245,14 @@ impl Census {
             !members.any(|member| member.location.server == *id && member.draining)
         };
         let rank = |(id, server): &(&ServerId, &Server)| {
-            (progress(server), !server.is_unfit, server.disks.contains(&0), stays(id))
+            // One that the log refuses would take its only voter away to wait for the mount.
+            (
+                progress(server),
+                !self.lacks_a_mount(**id),
+                !server.is_unfit,
+                server.disks.contains(&0),
+                stays(id),
+            )
         };
         let (&id, server) = self.servers.iter().max_by_key(rank).expect("one has answered");
         (id, progress(server).is_some())

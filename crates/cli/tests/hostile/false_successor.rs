@@ -138,7 +138,15 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, Str
     distort(&mut map);
     let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
     let lies = [
-        (at.addr, RecoveryReply::Server { map: map.clone(), disks: vec![0] }),
+        (
+            at.addr,
+            RecoveryReply::Server {
+                map: map.clone(),
+                disks: vec![0],
+                own_sites: vec![],
+                known_sites: vec![],
+            },
+        ),
         (at.voter_addr(), RecoveryReply::Voter { map, applied: u64::MAX }),
     ];
     let liars = lies.map(|(addr, lie)| {

@@ -215,6 +215,9 @@ impl Ledger {
             (RecoveryStep::FormerVoters(voters), Some(opening)) => {
                 is_over || voters.iter().all(|voter| opening.former_voters.contains(voter))
             }
+            (RecoveryStep::RecallSites(page), _) => {
+                is_over || page.iter().all(|it| self.sites_with(it).is_none())
+            }
             (_, None) => true,
         }
     }
@@ -302,6 +305,12 @@ impl Ledger {
             (RecoveryStep::Introduce(servers), _) if !is_over => self.introduce(servers),
             (RecoveryStep::FormerVoters(voters), Some(opening)) if !is_over => {
                 opening.former_voters.extend(voters);
+            }
+            (RecoveryStep::RecallSites(page), _) if !is_over => {
+                for recalled in page {
+                    let sites = self.sites_with(&recalled);
+                    self.sites.extend(sites.map(|it| (recalled.server, it)));
+                }
             }
             _ => {}
         }

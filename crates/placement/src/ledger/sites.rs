@@ -1,11 +1,30 @@
 //! Remembering where each server's stores lie. A machine that boots without its disks may have nothing
 //! left that says so, and the chunks that it then took would be hidden by the mounts.
 
-use chunkcast_wire::{Admission, MAX_DISKS, Registration, Site};
+use chunkcast_wire::{Admission, MAX_DISKS, Registration, ServerId, ServerSites, Site};
 
 use super::Ledger;
 
 impl Ledger {
+    /// Where each server's stores last lay, by disk.
+    pub fn sites(&self) -> impl Iterator<Item = (ServerId, &[Option<Site>])> {
+        self.sites.iter().map(|(&server, sites)| (server, &sites[..]))
+    }
+
+    /// The sites that a successor has for this server after hearing of these, if that changes them.
+    /// Either its table or the servers may be out of date, so the site with the mount counts.
+    pub(super) fn sites_with(&self, recalled: &ServerSites) -> Option<Vec<Option<Site>>> {
+        let known = self.sites.get(&recalled.server).map_or(&[][..], Vec::as_slice);
+        let mut sites = known.to_vec();
+        sites.resize(known.len().max(recalled.by_disk.len().min(MAX_DISKS)), None);
+        for (site, recalled) in sites.iter_mut().zip(&recalled.by_disk) {
+            if recalled.is_some_and(|recalled| site.is_none_or(|it| it.lacks_mount_of(&recalled))) {
+                *site = *recalled;
+            }
+        }
+        Some(sites).filter(|it| it != known && self.session(recalled.server).0 == 0)
+    }
+
     pub(super) fn register_at(
         &mut self,
         request: Registration,

@@ -11,7 +11,7 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
     ChunkId, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, Record, RecoveryReply,
-    RecoveryRequest, Refusal, Reply, ServerId, StreamId, Time,
+    RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -34,6 +34,8 @@ pub struct Reporting {
     /// Every server that the cluster file or a map has named. A successor may lack some of them, if
     /// nobody who knew of them answered `recover`.
     known: BTreeMap<ServerId, Location>,
+    /// The newest that any voter has given. They are saved with the map.
+    sites: BTreeMap<ServerId, ServerSites>,
     /// For the shell.
     pub effect: Option<ServerEffect>,
 }
@@ -41,6 +43,22 @@ pub struct Reporting {
 impl Reporting {
     pub fn remember<'a>(&mut self, members: impl Iterator<Item = &'a Member>) {
         self.known.extend(members.map(|member| (member.location.server, member.location)));
+    }
+
+    /// Returns whether any was news. Sessions rise across recoveries too.
+    pub fn remember_sites(&mut self, page: Vec<ServerSites>) -> bool {
+        let mut has_news = false;
+        for sites in page {
+            if self.sites.get(&sites.server).is_none_or(|it| it.session < sites.session) {
+                self.sites.insert(sites.server, sites);
+                has_news = true;
+            }
+        }
+        has_news
+    }
+
+    pub fn sites(&self) -> Vec<ServerSites> {
+        self.sites.values().cloned().collect()
     }
 }
 
@@ -60,7 +78,12 @@ impl ServerCore {
                 let founding = self.standings.founding();
                 let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
                 map.members.extend(self.strangers().map(Member::unregistered));
-                Reply::Recovery(RecoveryReply::Server { map, disks: self.standings.disks() })
+                Reply::Recovery(RecoveryReply::Server {
+                    map,
+                    disks: self.standings.disks(),
+                    own_sites: self.config.sites.iter().flatten().copied().collect(),
+                    known_sites: self.reporting.sites(),
+                })
             }
             RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),
             RecoveryRequest::ReadArchive { .. }

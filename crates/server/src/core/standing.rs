@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_store::{Job, Recovered, Standing};
 use chunkcast_wire::{
     ClusterMap, DiskNumber, Founding, Group, GroupId, MapUpdate, Member, Retirement, Run, Seat,
-    ServerId, Time, Warrant, codec,
+    ServerId, ServerSites, Time, Warrant, codec,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -21,18 +21,32 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
 
 /// Starts a saved map. The first format starts with a 0, and lists the retired runs.
 const MAP_FORMAT: u8 = 3;
+/// The same, and then the sites of all servers.
+const MAP_WITH_SITES_FORMAT: u8 = 4;
 /// It lacks the warrants and the fields after them.
 const SECOND_MAP_FORMAT: u8 = 2;
 
-pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
-    let mut bytes = vec![MAP_FORMAT];
-    codec::encode_into(&map.whole(), &mut bytes);
-    bytes
+pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
+    match sites {
+        [] => codec::encode(&(MAP_FORMAT, map.whole())),
+        _ => codec::encode(&(MAP_WITH_SITES_FORMAT, map.whole(), sites)),
+    }
+}
+
+pub fn saved_sites(disk: &Recovered) -> Vec<ServerSites> {
+    map_with_sites(disk).map_or(Vec::new(), |(_, sites)| sites)
+}
+
+fn map_with_sites(disk: &Recovered) -> Option<(MapUpdate, Vec<ServerSites>)> {
+    codec::decode(disk.map.as_ref()?.strip_prefix(&[MAP_WITH_SITES_FORMAT])?).ok()
 }
 
 pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
     type FirstFormat = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>, Vec<Run>);
     let bytes = disk.map.as_ref()?;
+    if bytes.starts_with(&[MAP_WITH_SITES_FORMAT]) {
+        return map_with_sites(disk).map(|(map, _)| map);
+    }
     if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
         return codec::decode(map).ok();
     }

@@ -73,8 +73,12 @@ pub enum ServerError {
     MixedFoundings(PathBuf, PathBuf),
     #[error("cannot use the folder {}: {error}", path.display())]
     Folder { path: PathBuf, error: io::Error },
-    #[error("the log remembers a disk at {}, and none seems to be mounted there; mount it and start the server again, which otherwise waits for it", .0.display())]
-    NotMounted(PathBuf),
+    #[error("the log remembers a disk at {}, and none seems to be mounted there; mount it", folder.display())]
+    NotMounted {
+        folder: PathBuf,
+        /// The next start would wait for the mount, and not end in the same way.
+        is_noted: bool,
+    },
     #[error("cannot serve metrics on {0}: {1}; set `metrics` to a free port of this machine")]
     Metrics(std::net::SocketAddr, io::Error),
     #[error("cannot start a thread: {0}; raise the limit on processes")]
@@ -480,7 +484,10 @@ fn serve(
                     Err(error) if refused.len() < workers.iter().flatten().count() => {
                         tracing::error!("{error}");
                     }
-                    _ => drop(phases.send(Phase::Ending(Err(ServerError::NotMounted(folder))))),
+                    noted => {
+                        let error = ServerError::NotMounted { folder, is_noted: noted.is_ok() };
+                        drop(phases.send(Phase::Ending(Err(error))));
+                    }
                 }
             }
         });

@@ -9,6 +9,9 @@
 //! The list also has each store's [`Site`], which shows a mount that is missing behind a container's
 //! volume. The log keeps the sites too, for a machine that has no list left, and has the last word on
 //! each store.
+//!
+//! Last, the list has a stamp for each store, which is drawn anew at each start. An old copy of a disk
+//! has an old stamp in its list.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -132,7 +135,8 @@ impl Mounts {
     }
 
     /// The site last in use, if `store` is an old copy that lay beneath its mount. The log may have no
-    /// site to say so. A store that was moved off its disk has brought the disk's list along.
+    /// site to say so. A store that was moved off its disk has brought the disk's list along, with the
+    /// stamp of the last start.
     fn site_that_hid(&self, store: &Path) -> Option<Site> {
         let lacks = |lists: &[PathBuf]| {
             let known = Known::from_entries(lists.iter().flat_map(|it| read_list(it)));
@@ -141,11 +145,15 @@ impl Mounts {
         let (point, sites) = lacks(&self.machines_lists)?;
         // An operator who overrules a list makes an empty folder.
         let has_files = fs::read_dir(store).ok()?.next().is_some();
-        if !has_files || lacks(&[store.with_file_name(LIST_FILE)]).is_some() {
+        let (site, list) = (self.site(store)?, store.with_file_name(LIST_FILE));
+        let stamp = |list| read_list(list).into_iter().find(|it| stamped(it) == Some(site.folder));
+        let own = stamp(&list);
+        let missed_a_start =
+            self.machines_lists.iter().filter_map(|it| stamp(it)).any(|it| Some(it) != own);
+        if !has_files || (lacks(std::slice::from_ref(&list)).is_some() && !missed_a_start) {
             return None;
         }
         // Lists from before sites have only the mount point.
-        let site = self.site(store)?;
         let earlier = sites.into_iter().find(|it| site.lacks_mount_of(it));
         earlier.or(Some(Site { mount_depth: depth(&point), ..site }))
     }
@@ -206,10 +214,11 @@ impl Mounts {
 
     /// Brings the lists up to date with where these stores lie, each on a thread of its own.
     pub fn remember(&self, stores: &[PathBuf]) -> Result<(), ServerError> {
+        let stamp = rand::random();
         for list in self.lists.clone() {
             let (mounts, stores) = (self.clone(), stores.to_vec());
             spawn("mount-points", move || {
-                if let Err(error) = mounts.update(&list, &stores) {
+                if let Err(error) = mounts.update(&list, &stores, stamp) {
                     tracing::warn!("cannot write {}: {error}", list.display());
                 }
             })?;
@@ -217,7 +226,7 @@ impl Mounts {
         Ok(())
     }
 
-    fn update(&self, list: &Path, stores: &[PathBuf]) -> io::Result<()> {
+    fn update(&self, list: &Path, stores: &[PathBuf], stamp: u64) -> io::Result<()> {
         let list = &own_file(list);
         let old = read_list(list);
         let mut new = old.clone();
@@ -229,8 +238,10 @@ impl Mounts {
         for store in stores {
             let Some((site, point)) = self.site(store).zip(disks_point(store)) else { continue };
             new.retain(|entry| site_in(entry).is_none_or(|it| it.folder != site.folder));
+            new.retain(|entry| stamped(entry) != Some(site.folder));
             if Some(&point) != needed_anyway.as_ref() {
-                new.extend([point, site_text(&site).into()]);
+                let stamp = format!("stamp {} {stamp}", site.folder);
+                new.extend([point, site_text(&site).into(), stamp.into()]);
             }
         }
         if new == old {
@@ -348,6 +359,11 @@ fn site_in(entry: &Path) -> Option<Site> {
     parse_site(entry.to_str()?)
 }
 
+/// The folder whose stamp this entry is.
+fn stamped(entry: &Path) -> Option<u64> {
+    entry.to_str()?.strip_prefix("stamp ")?.split(' ').next()?.parse().ok()
+}
+
 /// Another user may have taken the list's name. Its draft, whose name is random, then stays in use.
 fn own_file(list: &Path) -> PathBuf {
     let beside = list.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
@@ -356,12 +372,12 @@ fn own_file(list: &Path) -> PathBuf {
     files.find(|it| read_private(it).is_ok()).unwrap_or_else(|| list.into())
 }
 
-/// Mount points and sites, with a zero byte between them.
+/// Mount points, sites and stamps, with a zero byte between them.
 fn read_list(list: &Path) -> BTreeSet<PathBuf> {
     let bytes = read_private(list).map(|(_, bytes)| bytes).unwrap_or_default();
     let paths =
         bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsString::from_vec(it.into())));
-    paths.filter(|entry| entry.is_absolute() || site_in(entry).is_some()).collect()
+    paths.filter(|it| it.is_absolute() || site_in(it).is_some() || stamped(it).is_some()).collect()
 }
 
 /// The fields of each line, which are escaped as in fstab(5).
@@ -436,7 +452,8 @@ mod tests {
         fn run_on(&self, mounted: &[&str]) {
             self.mount(mounted);
             let stores = ["a", "b b"].map(|name| self.root.join(name).join("chunks"));
-            self.mounts.lists.iter().for_each(|list| self.mounts.update(list, &stores).unwrap());
+            let stamp = rand::random();
+            self.mounts.lists.iter().for_each(|it| self.mounts.update(it, &stores, stamp).unwrap());
         }
 
         fn awaited(&self, mounted: &[&str], folder: &str) -> Option<PathBuf> {
@@ -492,7 +509,7 @@ mod tests {
             mounts.missing(&store, &mounts.known().unwrap()).is_none()
         };
         assert!(show("8:1", "/subvolumes/one"));
-        mounts.update(&mounts.lists[2], std::slice::from_ref(&store)).unwrap();
+        mounts.update(&mounts.lists[2], std::slice::from_ref(&store), 0).unwrap();
         assert!(show("8:2", "/subvolumes/one") && show("8:2", "/"));
         assert!(!show("8:0", "/srv/disk") && !show("8:0", "/disk"));
     }
@@ -521,9 +538,7 @@ mod tests {
         }
     }
 
-    // Known issue: it has the disk's list, as a store that was moved has. Only the log tells them apart.
     #[test]
-    #[should_panic(expected = "an old store is opened")]
     fn an_old_store_that_was_copied_from_the_disk_is_doubted() {
         let machine = Machine::new();
         let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
@@ -551,7 +566,7 @@ mod tests {
         // Like another user's file in a shared folder, this cannot be replaced.
         fs::create_dir(shared).unwrap();
         machine.mount(&["a"]);
-        drop(machine.mounts.update(shared, &[machine.root.join("a/chunks")]));
+        drop(machine.mounts.update(shared, &[machine.root.join("a/chunks")], 0));
         assert!(!first.exists() && !second.exists());
         assert_eq!(machine.awaited(&[], "a"), Some("a".into()), "the mount is forgotten");
         fs::remove_dir(shared).unwrap();

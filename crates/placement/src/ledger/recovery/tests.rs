@@ -457,3 +457,32 @@ fn one_servers_key_cannot_change_the_bytes_of_a_chunk_whose_holders_are_off() {
     }
     assert_eq!(log.shows("run/1", b"frame"), Some(true));
 }
+
+#[test]
+fn a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall() {
+    let at = |mount_depth| vec![Some(Site { mount_depth, ..Site::default() })];
+    let admits = |log: &mut Log, mount_depth| {
+        let session = log.ledger.session(ServerId(7)).0;
+        let (replaces, disks) =
+            (session.max(log.ledger.counter_base()), vec![Some(Default::default())]);
+        let request = Registration { location: location(7), nonce: 1, replaces, disks };
+        log.apply(Command::RegisterAt(request, at(mount_depth)));
+        log.ledger.session(ServerId(7)).0 > session
+    };
+    let recall = |log: &mut Log, mount_depth| {
+        let sites = ServerSites { server: ServerId(7), session: 1, by_disk: at(mount_depth) };
+        let step = RecoveryStep::RecallSites(vec![sites]);
+        log.apply(Command::Recover(step.clone()));
+        assert!(log.ledger.has_taken_step(&step));
+    };
+    for (in_table, recalled) in [(None, 2), (Some(1), 2), (Some(2), 1)] {
+        let mut log = Log::first(Command::Found);
+        assert!(in_table.is_none_or(|depth| admits(&mut log, depth)));
+        let log = &mut log.succeed(9, 0..7);
+        recall(log, recalled);
+        assert!(!admits(log, 1) && log.is_shut());
+        assert!(admits(log, 2), "its disk, or a new one");
+        recall(log, 3);
+        assert!(admits(log, 2), "hearsay has overruled a registration");
+    }
+}
