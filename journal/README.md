@@ -225,7 +225,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Partly open: `recover` waited while fewer than four servers had room for a voter](bug-full-disks-leave-too-few-voters.md)
 - [A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](bug-fourth-vote-is-not-given-back.md)
 - [Two voters were a majority while the fourth was given a new seat](bug-reseating-leaves-two-a-majority.md)
-- [Open: a disk with no journal page left frees no segment that runs share](bug-full-disk-keeps-shared-segments.md)
+- [Partly open: a disk with no journal page left freed no segment that runs share](bug-full-disk-keeps-shared-segments.md)
 - [A report from a full disk could forget a committed copy, or undo a retirement](bug-report-from-a-full-disk-forgets-too-much.md)
 - [`recover --force` forgot a drain](bug-recover-forgets-a-drain.md)
 - [Open: `recover` is wrong if what it is told is wrong](bug-recover-takes-the-operators-word.md)

@@ -354,6 +354,11 @@ impl Index {
         state.usages.sweeps.first_key_value().map(|(run, sweep)| (run.clone(), sweep.clone()))
     }
 
+    /// All such runs.
+    pub fn retiring_runs(&self) -> Vec<Run> {
+        lock(&self.state).usages.sweeps.keys().cloned().collect()
+    }
+
     /// The next of the copies that a retired run still has.
     pub fn sweep_page(&self, run: &Run, sweep: &Sweep) -> io::Result<RowPage> {
         if sweep.next_key.is_none() && !lock(&self.state).usages.may_hold(run) {

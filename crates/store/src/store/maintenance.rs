@@ -60,7 +60,10 @@ impl Store {
         }
         &[
             Store::recycle_dead_segments,
-            |store, _| store.sweep_retired_run(),
+            |store, _| {
+                let swept = store.sweep_retired_run();
+                Ok(store.delete_shared_segments(swept == Err(Failure::Full))? || swept?)
+            },
             |store, _| store.checkpoint_if_due(),
             Store::delete_surplus_file,
             Store::compact,
@@ -193,7 +196,7 @@ impl Store {
         surplus.map_or(Ok(false), |file| self.delete_file(file).map(|()| true))
     }
 
-    fn delete_file(&self, file: u32) -> Result<(), Failure> {
+    pub(super) fn delete_file(&self, file: u32) -> Result<(), Failure> {
         tolerate(self.segments.remove(file));
         self.index.forget_file(file);
         // A file system may not hand the blocks out again until the deletion is durable.

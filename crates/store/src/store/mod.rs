@@ -5,6 +5,7 @@ mod compaction;
 mod inventory;
 mod maintenance;
 mod open;
+mod refused;
 mod salvage;
 mod write_ahead;
 
@@ -56,6 +57,7 @@ pub struct Store {
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
     stuck: Mutex<Stuck>,
+    refused: Mutex<refused::Refused>,
     /// What salvage has found, and the server has not been told of yet.
     salvaged: Mutex<Vec<Chunk>>,
     checkpointing: Mutex<()>,

@@ -122,6 +122,7 @@ impl Store {
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
+            refused: Mutex::default(),
             salvaged: Mutex::default(),
             checkpointing: Mutex::default(),
             owner_token: Arc::default(),
