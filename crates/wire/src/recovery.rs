@@ -121,7 +121,7 @@ pub enum RecoveryStep {
 pub enum RecoveryReply {
     /// `map.founding` is the log that the server's disks belong to, if any.
     Server {
-        map: MapUpdate,
+        map: Box<MapUpdate>,
         disks: Vec<DiskNumber>,
         /// Where its own stores lie now.
         own_sites: Vec<Site>,

@@ -37,7 +37,7 @@ pub struct Census {
 pub struct Server {
     pub location: Location,
     pub disks: Vec<DiskNumber>,
-    map: MapUpdate,
+    map: Box<MapUpdate>,
     /// The log of its voter, if it runs one, and how far that has applied it.
     voter: Option<(Option<Founding>, u64)>,
     /// It says that it is full, or that it cannot use its voter's folder.

@@ -141,7 +141,7 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, Str
         (
             at.addr,
             RecoveryReply::Server {
-                map: map.clone(),
+                map: Box::new(map.clone()),
                 disks: vec![0],
                 own_sites: vec![],
                 known_sites: vec![],

@@ -79,7 +79,7 @@ impl ServerCore {
                 let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
                 map.members.extend(self.strangers().map(Member::unregistered));
                 Reply::Recovery(RecoveryReply::Server {
-                    map,
+                    map: Box::new(map),
                     disks: self.standings.disks(),
                     own_sites: self.config.sites.iter().flatten().copied().collect(),
                     known_sites: self.reporting.sites(),
