@@ -164,6 +164,12 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_plausible_command() {
+        bolero::check!()
+            .for_each(|noise| drop(chunkcast_wire::fuzz::make_and_damage::<Command>(noise)));
+    }
+
+    #[test]
     fn fuzz_batch() {
         bolero::check!()
             .for_each(|bytes| assert!(Command::read_batch(bytes).count() <= bytes.len()));

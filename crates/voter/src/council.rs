@@ -159,6 +159,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fuzz_plausible_council() {
+        bolero::check!()
+            .for_each(|noise| drop(chunkcast_wire::fuzz::make_and_damage::<Council>(noise)));
+    }
+
+    #[test]
     fn fuzz_council() {
         bolero::check!().for_each(|bytes: &[u8]| {
             // Small bytes get past more tags and lengths.

@@ -75,6 +75,11 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_plausible_message() {
+        bolero::check!().for_each(|noise| drop(crate::fuzz::make_and_damage::<Message>(noise)));
+    }
+
+    #[test]
     fn fuzz_control() {
         bolero::check!().for_each(|bytes: &[u8]| drop(decodings::<Control>(bytes)));
     }
