@@ -110,6 +110,10 @@ fn parts_that_stay(client: &Client, target: &Retirable) -> Result<BTreeSet<Chunk
     }
     let with_parts = async {
         let file = files.locate(id.clone()).await?;
+        // A file that has lost its list can name no parts, and must still be able to go.
+        if let Some(list) = file.part_list_id() {
+            client.locate(list).await?;
+        }
         Ok((file.may_share_parts(), files.internal_ids(&file).await?))
     };
     let (may_share, mut parts) = match run_tasks(with_parts) {

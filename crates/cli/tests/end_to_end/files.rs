@@ -210,6 +210,29 @@ fn a_false_pin_does_not_keep_a_part_for_ever() {
 }
 
 #[test]
+fn a_file_that_has_no_part_list_can_be_retired() {
+    let lab = Lab::up("--servers 3");
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let (file, digest): (ChunkId, _) = ("movie".parse().unwrap(), Digest::of(b"movie"));
+    let manifest = format!(
+        "chunkcast file 2\nid {}\nsize {:020}\nblake3 {digest}\nparts {digest}\nnonce {:032x}\n",
+        &digest.to_string()[..32],
+        5,
+        0
+    );
+    let part = internal_id(&file, digest).unwrap();
+    for (id, bytes) in [(&file, manifest.as_str()), (&part, "of another upload")] {
+        let put = || block_on(client.put(id.clone(), bytes.as_bytes().to_vec()));
+        eventually("it is left", || put().is_ok());
+    }
+    let retire = |id: &ChunkId| lab.run(&format!("retire {id} --chunk --yes --timeout 60"));
+    retire(&part).fails(4, "could not be listed");
+    retire(&file).ok();
+    retire(&part).ok();
+}
+
+#[test]
 fn a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing() {
     let lab = Lab::up("--servers 5");
     put_by_hand(&lab, "run/0", &[b"a", b"b"], |_| false);
