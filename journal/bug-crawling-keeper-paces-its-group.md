@@ -33,4 +33,7 @@ is now late after 500 ms, if it has over 1.5 s to go. That can cost one more cop
 On a loaded host, with both changes above, 1 of 10 runs did: a write took 7.8 s, and the run sent 1.7 bytes for each byte in place of 1.1. So did 1 of 3 runs before the second change, and 2 of 8 runs of 881a991, with 7.6 and 8.0 s.
 So waits of 8 s are older than the first fix. The 18 s were not seen again, but these runs are too few to rule them out. The cause was not traced.
 
+With 12 servers on ports of 100 Mb/s, and a chunk of 1.2 MB every 3.3 s, a slow write overlaps the next. In 4 of 26 runs with the second change, about three bytes were then sent for each byte,
+the slowest write took 12 to 24 s, and some attempts were not acknowledged. Without that change it was none of 22, but the host's load varied, and the 16 runs of each that were made side by side had no such wait. Every acknowledged chunk could be read.
+
 Before the second change, the simulator showed no write of over 2.7 s at this rate, on 40 seeds with each of four settings of buffer and jitter.

@@ -28,4 +28,6 @@ Behind a slow link, a full queue and a cut both show as silence, and only its le
 - A reader that asks for 16 times what its 2 Mb/s carry is told `unavailable` for about a quarter of its reads, with no cut.
   `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (crates/sim/tests/busy_readers.rs) is expected to fail.
 
+On real processes, a lone read of 8 MB behind 256 kb/s with a queue of 8 s was told `unavailable` in 2 of 10 tries with no cut. With shorter queues or faster links none of 38 was.
+
 A shorter allowance for silence would trade the first for more of the second. No read gets wrong bytes or `not-found`, and both errors say to try again.
