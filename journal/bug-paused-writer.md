@@ -23,7 +23,7 @@ A user's own file there got no wait at all, and half of it was stored. Overlayfs
 A writer there that paused for longer still had half of its file stored. So on overlayfs, `put` also searches `/proc/*/maps` for a shared mapping of the file that may write, and treats it as a descriptor that is open for writing.
 A map's device and inode need not be those of `stat`, as with layers on two file systems, so `put` maps the file itself and looks how that is listed. Each file needs a search that began after its lease; threads that wait for one share it.
 
-So old files wait too, and must share the wait. `put` of a folder takes its listing as the first look at every file. Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
+So old files wait too, and must share the wait. `put` of a folder begins with [a first look at every such file](bug-mapped-writer-gets-no-wait.md). Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
 ## Cost
 

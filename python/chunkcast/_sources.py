@@ -29,13 +29,16 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
     if stamp is None:
         yield from pieces
         return
-    first_look = _looks.pop(stamp, time.monotonic_ns())
     start = source.tell() if source.seekable() else None
     first, second = hashlib.sha256(), hashlib.sha256()
     for data in pieces:
         first.update(data)
         yield data
+    # Only now has its end been seen.
+    first_look = _looks.pop(stamp, time.monotonic_ns())
     _look_beside(source.fileno(), first_look)
+    # If the file is refused, the next try must watch it anew.
+    _looks.pop(stamp, None)
     # First, or a writer could add its end and close the file between the two checks.
     is_open = is_still_written(source.fileno(), time.monotonic_ns() - first_look)
     # A write through a memory map need not change the file's time, so it is read again.

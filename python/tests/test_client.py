@@ -232,6 +232,54 @@ def test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates(
         assert seconds_to_upload(paths[-1:]) >= 2
 
 
+@pytest.fixture
+def mapped_file(tmp_path, monkeypatch):
+    """Its writer cannot be seen, changes none of its times, and writes during any wait."""
+    path = tmp_path / "movie"
+    path.write_bytes(bytes(16))
+    os.utime(path, (1, 1))
+    with open(os.devnull, "rb") as no_leases:
+
+        def needs_watching(_, ns):
+            return _native.needs_watching(no_leases.fileno(), ns)
+
+        def is_still_written(_, ns):
+            if needs_watching(_, ns):
+                path.write_bytes(os.urandom(16))
+                os.utime(path, (1, 1))
+            return _native.is_still_written(no_leases.fileno(), ns)
+
+        monkeypatch.setattr(_sources, "needs_watching", needs_watching)
+        monkeypatch.setattr(_sources, "is_still_written", is_still_written)
+        yield path
+
+
+def test_a_mapped_file_is_watched_after_a_slow_read_and_again_on_a_retry(client, run, mapped_file):
+    class Slow(io.FileIO):
+        seconds = 2
+
+        def read(self, size):
+            time.sleep(self.seconds)
+            self.seconds = 0
+            return super().read(size)
+
+    with Slow(mapped_file) as source, pytest.raises(chunkcast.BadInput, match="changed"):
+        client.upload(f"{run}/movie", source)
+    time.sleep(0.1)
+    with pytest.raises(chunkcast.BadInput, match="changed"):
+        client.upload(f"{run}/movie", mapped_file)
+
+
+# Known issue: the look that it shares is at its size and time alone.
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it gets no wait of its own")
+def test_a_mapped_file_that_has_shared_anothers_wait_is_refused(client, run, mapped_file):
+    with os.scandir(mapped_file.parent) as entries:
+        _sources._look_at(next(entries))
+    time.sleep(2)
+    with pytest.raises(chunkcast.BadInput):
+        client.upload(f"{run}/movie", mapped_file)
+
+
 # Known issue: until its next write, this file cannot be told from a finished one.
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no writer can be seen")
 def test_a_file_whose_writer_closes_it_between_writes_is_refused(client, run, tmp_path):

@@ -3,13 +3,13 @@
 //! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
 //! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Error, Options, Run};
@@ -69,16 +69,22 @@ pub fn put(
     json: bool,
 ) -> Result<()> {
     let files = files_in(folder, run)?;
-    let listed_at = Instant::now();
     if files.is_empty() {
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
     let mut copying = Copying::new(files.iter().map(|file| file.stamp.size).sum(), how)?;
     let tally = &copying.tally;
+    let looks = Mutex::new(BTreeMap::new());
+    for_each(files.iter().map(Ok), &mut copying.jobs, |file| {
+        if let Some(look) = Look::ahead(&file.path) {
+            lock(&looks).insert(file.id.clone(), look);
+        }
+        Ok(())
+    })?;
     let write = |LocalFile { id, path, stamp }: &LocalFile| {
         let timeout = options.timeout.saturating_add(time_to_send(stamp.size, options));
         let store = Files::new(store.client().with_timeout(timeout));
-        let seen = Some(Look { stamp: *stamp, at: listed_at });
+        let seen = lock(&looks).get(id).copied();
         let written = local_files::open(path)
             .and_then(|input| local_files::upload(&store, id.clone(), input, seen));
         written.with_context(|| path.display().to_string())

@@ -30,7 +30,7 @@ pub fn open(path: &Path) -> Result<File> {
 /// refused, and its ID stays free. Files that were all `seen` earlier share one wait for unseen writers.
 pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Written> {
     let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
-    let mut watch = Watch::begin(&mut input, seen).map_err(unreadable)?;
+    let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
     let mut buffer = Vec::new();
     loop {
@@ -44,8 +44,11 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -
         run_tasks(writer.write(&buffer))?;
     }
     if let Some(watch) = watch {
+        let look = watch.look();
+        let first =
+            seen.filter(|it| (it.stamp, it.hash) == (look.stamp, look.hash)).unwrap_or(look);
         // First, or a writer could add its end and close the file between the two checks.
-        let is_open = chunkcast_sys::is_still_written(&input, watch.first.at);
+        let is_open = chunkcast_sys::is_still_written(&input, first.at);
         let has_changed = watch.saw_change(&mut input).map_err(unreadable)?;
         if has_changed || is_open {
             let why = if has_changed { "changed while it was read" } else { "is open for writing" };
@@ -70,27 +73,43 @@ impl Stamp {
     }
 }
 
-/// A file had this stamp at this time, or before.
+/// By this time, all of a file had been seen. Its stamp alone would not do, because a write through
+/// a memory map need not change that.
 #[derive(Clone, Copy)]
 pub struct Look {
-    pub stamp: Stamp,
-    pub at: Instant,
+    stamp: Stamp,
+    hash: blake3::Hash,
+    at: Instant,
+}
+
+impl Look {
+    /// Reads the file if its writers cannot be seen. Errors are left for its upload to report.
+    pub fn ahead(path: &Path) -> Option<Look> {
+        let mut file = File::open(path).ok()?;
+        let needs_watching = chunkcast_sys::needs_watching(&file, Instant::now());
+        let mut watch = Watch::begin(&mut file).ok()?.filter(|_| needs_watching)?;
+        watch.read.update_reader(file.take(watch.stamp.size)).ok()?;
+        Some(watch.look())
+    }
 }
 
 /// Watches a plain file while it is read.
 struct Watch {
     start: u64,
-    first: Look,
+    stamp: Stamp,
     read: blake3::Hasher,
 }
 
 impl Watch {
-    fn begin(file: &mut File, seen: Option<Look>) -> io::Result<Option<Watch>> {
+    fn begin(file: &mut File) -> io::Result<Option<Watch>> {
         let metadata = file.metadata()?;
         let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
-        let now = Look { stamp: Stamp::of(&metadata), at: Instant::now() };
-        let first = seen.filter(|seen| seen.stamp == now.stamp).unwrap_or(now);
-        Ok(start.map(|start| Watch { start, first, read: blake3::Hasher::new() }))
+        let (stamp, read) = (Stamp::of(&metadata), blake3::Hasher::new());
+        Ok(start.map(|start| Watch { start, stamp, read }))
+    }
+
+    fn look(&self) -> Look {
+        Look { stamp: self.stamp, hash: self.read.finalize(), at: Instant::now() }
     }
 
     /// It reads the file again, because a write through a memory map need not change its time.
@@ -98,7 +117,7 @@ impl Watch {
         file.seek(io::SeekFrom::Start(self.start))?;
         let again =
             blake3::Hasher::new().update_reader(file.take(self.read.count() + 1))?.finalize();
-        Ok(again != self.read.finalize() || Stamp::of(&file.metadata()?) != self.first.stamp)
+        Ok(again != self.read.finalize() || Stamp::of(&file.metadata()?) != self.stamp)
     }
 }
 
