@@ -32,6 +32,7 @@ A server that is refused notes why in `mount-in-doubt` beside the store, and run
 
 The log has no site if `recover` found no voter's table. A rebooted machine without the unit then passed for one with a lost disk, and its last copies were denied. That is why the list is in `/var/tmp` too.
 Only a file that is private to the server's account counts as a list. Another user who took its name first could still keep it from being written. The list then stays under its draft's random name, and is found there.
+So does one whose first write was cut short. The check for an old store, below, at first looked only under the usual name, and `recover` denied the disk's last copies: see `an_old_store_is_doubted_although_the_list_has_its_drafts_name`.
 
 Lists were asked only before a store was founded, so with no site in the log an old store beneath the mount point was taken, and the disk's last copies were denied. Now a server waits, as after the log's refusal,
 if the lists off its disks know of a missing mount and the list beside the store does not. A store that was moved off its disk has brought that list along.

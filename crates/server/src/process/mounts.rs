@@ -260,8 +260,7 @@ impl Mounts {
     }
 
     fn known(&self) -> Result<Known, ServerError> {
-        let reader =
-            |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&own_file(&list))));
+        let reader = |list: PathBuf| (Pulse::default(), move || Ok::<_, ()>(read_list(&list)));
         let readers = self.lists.iter().cloned().map(reader).collect();
         let lists = open_side_by_side(readers, WAIT_FOR_LIST)?;
         let listed = Known::from_entries(lists.into_iter().flatten().flatten().flatten());
@@ -374,7 +373,7 @@ fn own_file(list: &Path) -> PathBuf {
 
 /// Mount points, sites and stamps, with a zero byte between them.
 fn read_list(list: &Path) -> BTreeSet<PathBuf> {
-    let bytes = read_private(list).map(|(_, bytes)| bytes).unwrap_or_default();
+    let bytes = read_private(&own_file(list)).map(|(_, bytes)| bytes).unwrap_or_default();
     let paths =
         bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsString::from_vec(it.into())));
     paths.filter(|it| it.is_absolute() || site_in(it).is_some() || stamped(it).is_some()).collect()
@@ -574,6 +573,26 @@ mod tests {
         machine.run_on(&[]);
         assert_eq!(machine.awaited(&[], "a"), None);
         assert_eq!(fs::read_dir(machine.root.join("memory")).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn an_old_store_is_doubted_although_the_list_has_its_drafts_name() {
+        // A stranger has taken the name, or the server was killed as it first wrote the list.
+        for is_taken in [true, false] {
+            let machine = Machine::new();
+            let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+            let (list, mut draft) = (&mounts.lists[2], File::options());
+            draft.write(true).create_new(true).mode(0o600);
+            match is_taken {
+                true => fs::create_dir(list).unwrap(),
+                false => drop(draft.open(list.with_extension("0123456789abcdef")).unwrap()),
+            }
+            machine.run_on(&["a"]);
+            machine.mount(&[]);
+            fs::remove_file(&mounts.lists[0]).unwrap();
+            fs::create_dir_all(store.join("journal")).unwrap();
+            assert!(mounts.site_that_hid(&store).is_some(), "an old store is opened");
+        }
     }
 
     #[test]
