@@ -13,7 +13,8 @@ use super::patrol::Errand;
 /// Telling the log how many unexplained copies the server keeps.
 ///
 /// The count lives in memory, and the log remembers the last one across this server's restarts. So
-/// a count of 0 is reported only after a walk that has claimed every copy, or after it was higher.
+/// a count of 0 is reported only after a walk that has claimed every copy, or after it was higher,
+/// and no walk lowers it before its end.
 #[derive(Default)]
 pub struct UnexplainedReport {
     count_is_known: bool,
@@ -63,9 +64,11 @@ impl ServerCore {
         }
         let unexplained = self.copies.unexplained.max(self.copies.unexplained_before);
         let copies = unexplained + self.retirements.copies_kept();
+        // A leader that has lost a report has lost the count that went with it.
+        let is_repeated = copies > 0 && self.is_report_due(now);
         let report = &mut self.unexplained_report;
         report.count_is_known |= copies > 0;
-        if report.count_is_known && now >= report.send_at {
+        if report.count_is_known && (now >= report.send_at || is_repeated) {
             report.send_at = now + UNEXPLAINED_REPORT;
             net.send(route, Message::Unexplained { copies });
         }
@@ -81,6 +84,7 @@ impl ServerCore {
             self.on_marked_copies_settled();
         }
         if errand.claims_every_copy() {
+            self.copies.unexplained_before = 0;
             self.unexplained_report =
                 UnexplainedReport { count_is_known: true, send_at: Time::ZERO };
         }

@@ -282,15 +282,12 @@ impl Patrol {
         let Some(errand) = self.wanted.take_if(|&mut wanted| Some(wanted) > under_way) else {
             return;
         };
-        if errand.claims_every_copy() {
-            // The walk meets each of them again.
-            (copies.unexplained, copies.unexplained_before) = (0, 0);
-        }
-        if errand == Errand::Receipts {
-            // It meets some of them again.
+        if errand.claims_every_copy() || errand == Errand::Receipts {
+            // The walk meets all or some of them again, but that may take hours.
             copies.unexplained_before =
                 copies.unexplained_before.max(std::mem::take(&mut copies.unexplained));
-        } else {
+        }
+        if errand != Errand::Receipts {
             self.routine_at = now + REST_BETWEEN_ROUTINE_WALKS;
         }
         self.walks_begun += 1;

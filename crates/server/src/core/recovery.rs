@@ -203,12 +203,14 @@ impl ServerCore {
         known.filter(|at| !members.contains_key(&at.server)).copied()
     }
 
-    pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
+    pub(super) fn is_report_due(&self, now: Time) -> bool {
         let Reporting { marked_are_settled, send_at, .. } = self.reporting;
+        self.standings.owes_report() && marked_are_settled && now >= send_at
+    }
+
+    pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
         if let Some(session) = self.registrar.session()
-            && self.standings.owes_report()
-            && marked_are_settled
-            && now >= send_at
+            && self.is_report_due(now)
         {
             self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
             let complete = !self.copies.has_unsettled_inherited();

@@ -28,6 +28,8 @@ struct Seen {
     deleted: bool,
     unexplained: u64,
     had_count_at_report: Option<bool>,
+    /// For each report, the count that has come since the one before.
+    counts_at_reports: Vec<u64>,
 }
 
 /// The real voter is gone. The thief hands out a map of `founding` in which it is the only voter,
@@ -39,6 +41,11 @@ fn attack(founding: Founding, retirement: Retirement) -> Seen {
 
 /// The same, with a warrant that `signer` has signed.
 fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen {
+    attack_saying(Outcome::Retired, founding, signer, retirement)
+}
+
+/// The same, with this outcome for each claim.
+fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Retirement) -> Seen {
     let map = ClusterMap::seed(location(0).addr, &[0, 1, 2].map(location), &[VOTER]);
     let seats = vec![Seat { id: SeatId(9), server: THIEF, joining: None }];
     let warrants = vec![SimulatedKey(CLUSTER, signer).warrant(founding, THIEF)];
@@ -53,7 +60,7 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
     let (assembler, mut now) = (chunkcast_store::assembler(), Time::ZERO);
     let mut core = ServerCore::new(config, map, vec![Some(disk)], assembler, now);
     let (mut out, mut seen, mut to_thief) = (Outbox::default(), Seen::default(), BTreeSet::new());
-    let mut has_count = false;
+    let (mut has_count, mut new_count) = (false, 0);
     let visit = StreamId::Accepted(1);
     core.on_stream(now, visit, StreamEvent::up_with_usual_key(Role::Server(THIEF)), &mut out);
     core.on_stream(now, visit, StreamEvent::Message(Message::Map(forged.clone())), &mut out);
@@ -86,15 +93,16 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
                         vec![Message::Admitted { nonce: request.nonce, admission }]
                     }
                     Message::Claims(Claims { session, claims, .. }) => {
-                        let outcomes = claims.iter().map(|it| (it.number, Outcome::Retired));
+                        let outcomes = claims.iter().map(|it| (it.number, said));
                         vec![Message::Outcomes { session, outcomes: outcomes.collect() }]
                     }
                     Message::Unexplained { copies } => {
-                        (seen.unexplained, has_count) = (copies, true);
+                        (seen.unexplained, new_count, has_count) = (copies, copies, true);
                         continue;
                     }
                     Message::Reported { .. } => {
                         seen.had_count_at_report.get_or_insert(has_count);
+                        seen.counts_at_reports.push(std::mem::take(&mut new_count));
                         vec![pong]
                     }
                     Message::Standby => continue,
@@ -115,7 +123,7 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
                     Done::Listed(Vec::from_iter(listed.then_some(copy)))
                 }
                 Job::Verify(_) => Done::Kept { mark: Mark::default() },
-                Job::Measure => Done::Saved,
+                Job::Measure | Job::ReadArchive { .. } => Done::Saved,
                 Job::SaveIdentity(_)
                 | Job::SaveMap(_)
                 | Job::SaveScrubCursor(_)
@@ -178,4 +186,13 @@ fn a_successor_is_told_of_unexplained_copies_before_the_report_ends() {
     let successor = Founding::first(1).successor(1).unwrap();
     let seen = attack_with(successor, Role::Admin, signed(CLUSTER, "other/"));
     assert_eq!(seen.had_count_at_report, Some(true));
+}
+
+/// A report is repeated when a leader has died with it, and so with the count that went before it.
+#[test]
+fn the_count_of_unexplained_copies_is_repeated_with_each_report() {
+    let successor = Founding::first(1).successor(1).unwrap();
+    let seen = attack_saying(Outcome::Conflict, successor, Role::Admin, signed(CLUSTER, "other/"));
+    let counts = seen.counts_at_reports;
+    assert!(counts.len() > 1 && counts.iter().all(|&it| it == 1), "{counts:?}");
 }

@@ -32,6 +32,12 @@ struct Rig {
     written: usize,
     old_claims: usize,
     verified: BTreeSet<Chunk>,
+    /// How often the server has been fenced. Each time it gets the next session.
+    lapses: u32,
+    /// A copy whose ID the log has given to other bytes.
+    conflict: Option<Chunk>,
+    /// The counts of unexplained copies that the server has sent.
+    counts: Vec<u64>,
 }
 
 fn start(recovered: Vec<Recovered>, now: Time) -> ServerCore {
@@ -68,6 +74,9 @@ impl Rig {
             written: 0,
             old_claims: 0,
             verified: BTreeSet::new(),
+            lapses: 0,
+            conflict: None,
+            counts: Vec::new(),
         }
     }
 
@@ -115,7 +124,8 @@ impl Rig {
             Message::Register(request) => {
                 let mut incarnations = Incarnations::one(1);
                 incarnations.0[1] = if self.spare.is_some() { 2 } else { 0 };
-                let admission = Admission::Welcome { session: 1, incarnations, lapses: 0 };
+                let (session, lapses) = (1 + self.lapses, self.lapses);
+                let admission = Admission::Welcome { session, incarnations, lapses };
                 vec![Message::Admitted { nonce: request.nonce, admission }]
             }
             Message::Claims(Claims { session, claims, .. }) => {
@@ -127,11 +137,19 @@ impl Rig {
                     Some(codec::encode(&Voucher::new(log, self.signer, &key, &[])).into());
                 let branches = Branch::sign([&claims[..]].into_iter(), log, &key);
                 let held = Outcome::Holder { placement: placement(), whole: true, existing: true };
-                let outcomes = claims.iter().map(|it| (it.0, held)).collect();
+                let outcome = |chunk| match self.conflict.as_ref() == Some(chunk) {
+                    true => Outcome::Conflict,
+                    false => held,
+                };
+                let outcomes = claims.iter().map(|it| (it.0, outcome(&it.1))).collect();
                 vec![
                     Message::Receipts { voucher, branches },
                     Message::Outcomes { session, outcomes },
                 ]
+            }
+            Message::Unexplained { copies } => {
+                self.counts.push(copies);
+                Vec::new()
             }
             _ => vec![Message::Pong { status: self.status, majority_age_ms: Some(0) }],
         }
@@ -195,4 +213,24 @@ fn receipts_leave_the_reserve_of_a_full_disk_alone_although_another_has_room() {
     assert!(!rig.run(10) && rig.old_claims == 0, "{}", rig.old_claims);
     rig.is_full = false;
     assert!(rig.run(30) && rig.all_have_receipts());
+}
+
+/// With a count of 0, `status` says `healthy`, and `drain` that the disk can go.
+#[test]
+fn an_unexplained_copy_stays_counted_until_a_walk_after_a_lapse_has_ended() {
+    // This copy sorts last, and a walk takes 5 s to come to it.
+    let mut rig = Rig { conflict: Some(chunk(99)), ..Rig::new() };
+    rig.run(10);
+    rig.core.config.heal_bytes_per_s = 4_000_000;
+    let counts_after_a_lapse = |rig: &mut Rig| {
+        rig.lapses += 1;
+        rig.core.registrar.on_session_ended(rig.lapses);
+        rig.counts.clear();
+        rig.run(10);
+        rig.counts.dedup();
+        rig.counts.clone()
+    };
+    assert_eq!(counts_after_a_lapse(&mut rig), [1]);
+    rig.conflict = None;
+    assert_eq!(counts_after_a_lapse(&mut rig), [1, 0]);
 }
