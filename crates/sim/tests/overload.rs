@@ -71,6 +71,18 @@ fn the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes() {
     }
 }
 
+// Known issue: by fanout they all settle. See journal/bug-slow-holders-are-sent-chunks-again.md.
+#[test]
+#[should_panic(expected = "the burst has not cleared")]
+fn a_larger_burst_of_dozens_of_writers_clears_by_multicast_too() {
+    for seed in 1..=3 {
+        let larger = ["writers.chunks_per_s=4000", "writers.count=80", &format!("seed={seed}")];
+        let workload = Workload::parse(CROWD, &larger.map(String::from)).unwrap();
+        let report = run(&workload, Transport::Multicast).unwrap().0;
+        assert_eq!(report.unsettled, 0, "the burst has not cleared: {report}");
+    }
+}
+
 /// The same cluster with three and a half times the load, and twice the outage.
 #[test]
 fn a_large_backlog_clears_with_the_window_of_writes_and_feeds_itself_without() {
