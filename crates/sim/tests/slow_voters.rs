@@ -57,6 +57,20 @@ fn three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_one
     assert!(lost < 200, "{lost} of 7,200 frames were lost behind a slow leader");
 }
 
+// Known issue: writes wait for seconds behind a slow port, also once the leader has given way.
+// See journal/bug-slow-leader-keeps-the-lead.md.
+#[test]
+#[should_panic(expected = "frames were lost")]
+fn no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones() {
+    for seed in 1..=24 {
+        let target = r#"fault.0.target="leader,non_leaders:1""#;
+        let settings = ["cluster.servers=8".into(), target.into(), format!("seed={seed}")];
+        let workload = Workload::parse(SLOW_VOTERS, &settings).unwrap();
+        let lost = run(&workload, Transport::Multicast).unwrap().0.frames_lost;
+        assert!(lost == 0, "seed {seed}: {lost} frames were lost");
+    }
+}
+
 /// Only the leader's link has a queue then, as it carries the most.
 #[test]
 fn a_leader_keeps_the_lead_if_all_voters_are_as_slow() {
