@@ -13,9 +13,34 @@ Each row is one run of 20 s on a busy machine, with both builds side by side. No
 
 Runs differ widely: five more like the second row lost only 17 to 22%. With a queue of 8 packets, which the script has, four runs lost 39 to 47%.
 
-**Cause.** Not traced. The controller [assumes](../docs/transfer.md) that offers overtake the data and are spared by overflow. Here they wait and are lost with it, so most likely
-the queue passes for jitter, and its overflow for the path's own loss. The switch model always gives priority, so the simulator cannot show this.
+**Causes.** They were traced in the switch model, which can now give no priority, and the third on real processes. Offers wait in the data's queue, so the data shows no delay beside them, and only loss is left as a signal.
 
-**Tried.** Nothing yet.
+1. What overflows looks like room that goes unused, so the overbooking rises as the limit falls. Only a standing queue brings it down. One port's limit fell from 6 MB/s to 1.5, and each share stayed near 200 kB/s.
+2. A port whose rate falls while the others keep the link full takes the overflow for [the path's own loss](bug-78-random-loss-passes-for-overflow.md). It then floods the link, and the others follow.
+3. Loss is measured only up to one lost for each that arrives, and a verdict ends when loss is 1.5 times as high. So no rise can end a verdict of over two thirds. One of 1.0 let the limit grow without bound.
+4. With dozens of writers, the additive increase behind a shallow buffer outruns the cuts. That and the first also happen with priority.
 
-**Test.** `scripts/repro/collapse-without-priority`, which needs root, and which CI expects to fail.
+**Tried.** Simulated MB/s behind that uplink, as means of 8 or 12 seeds. "After loss" follows 1.5 s in which 30% of all packets were lost.
+
+| Change | 24 writers, 8 packets | 24 writers, 16 packets, after loss | What it cost |
+|---|---|---|---|
+| None | 2.5 | 2.1 | |
+| Each excess loss behind a shallow buffer shrinks the overbooking, and loss over 0.25 gets no verdict | 4.2 | 4.3 | A path that loses 30% of its large packets carries 0.5 MB/s in place of 5.2 (4 seeds). |
+| The same with no verdict over 0.5 | 4.2 | 3.7 | One that loses 40% carries 0.4 in place of 3.2. |
+| The first of these, and a smaller additive increase during loss | 3.8 | 4.2 | `fanout` loses 4%. |
+| The first of these only while the offers' delay varies, and never a verdict over two thirds | 4.2 | 4.3 | On paths that lose 20, 30 and 40% of their large packets, `fanout` carries 5.6, 4.2 and 3.1 in place of 7.0, 4.6 and 3.5. Seeds differ widely there. |
+
+The last was also run on real processes, once for each row, with both builds side by side on a busy machine. Here "after loss" follows 3 s in which half of all packets were lost.
+
+| Writers | Before: MB/s, longest write, loss | With it |
+|---|---|---|
+| 24, 8 packets | 2.4, 20 s, 42% | 4.0, 11 s, 15% |
+| The same with `fanout` | 1.8, 16 s, 49% | 1.7, 17 s, 33% |
+| 24, 16 packets, after loss | 1.1, 26 s, 71% | 2.0, 19 s, 53% |
+| 3 with chunks of 4 MB, 16 packets, after loss | 1.1, 20 s, 90% | 1.3, 21 s, 89% |
+
+So it does not end the collapse after very heavy loss. What keeps that going was not traced. The offers' own loss still raises what a port tolerates, and repairs show no gaps.
+It is not in, because of what it costs `fanout`.
+
+**Test.** CI expects `scripts/repro/collapse-without-priority`, which needs root, to fail, and two tests in crates/transfer/tests/network/workloads.rs:
+`dozens_of_writers_do_not_flood_a_shallow_uplink_by_unicast` and `an_uplink_without_priority_is_not_flooded_after_half_of_all_was_lost`.

@@ -8,7 +8,7 @@ use chunkcast_wire::frame::Kind;
 use chunkcast_wire::relay::Place;
 use rand::Rng;
 
-use super::port::Pace;
+use super::port::{Class, Pace};
 use super::run::{Arrival, Delivery, Flight, Run};
 use super::topology::{HostIndex, Listener, SPINE, SwitchIndex, UPLINK};
 use super::{Event, Fabric, TOGETHER_NS};
@@ -124,19 +124,20 @@ impl<P, S> Fabric<P, S> {
 
     fn enqueue(&mut self, hop: &Hop<P>, port: usize, next: Next) {
         let (run, mtu) = (&hop.flight.run, self.config.mtu.into());
+        let class = if self.gives_priority { run.class() } else { Class::Bulk };
         let switch = &mut self.topology.switches[hop.switch];
-        let room = switch.room(self.now, port, run.class(), run.bytes_of(&hop.packets));
+        let room = switch.room(self.now, port, class, run.bytes_of(&hop.packets));
         let (queued, dropped) = run.split(hop.packets.clone(), room);
         for packets in parts(run, queued, switch.ports[port].pace) {
             let switch = &mut self.topology.switches[hop.switch];
-            let at = switch.transmit(self.now, port, run.class(), run.bytes_of(&packets), mtu);
+            let at = switch.transmit(self.now, port, class, run.bytes_of(&packets), mtu);
             let flight = hop.flight.clone();
             match next {
                 Next::Switch(switch) => {
                     self.agenda.schedule(at, Event::AtSwitch(Hop { flight, packets, switch }));
                 }
                 Next::Host(Listener { host, addr, .. }) => {
-                    let at = self.arrival_time(host, run.class(), at);
+                    let at = self.arrival_time(host, class, at);
                     let delivery = Delivery { to: addr, packets, flipped_bit: None, flight };
                     self.agenda.schedule(at, Event::AtHost(host, delivery));
                 }

@@ -73,6 +73,7 @@ pub struct Fabric<P, S = ()> {
     pipes: BTreeMap<PipeId, Pipe<S>>,
     pipes_opened: u64,
     meter: Meter,
+    gives_priority: bool,
 }
 
 impl<P, S> Fabric<P, S> {
@@ -95,7 +96,13 @@ impl<P, S> Fabric<P, S> {
             pipes: BTreeMap::new(),
             pipes_opened: 0,
             meter: Meter::default(),
+            gives_priority: true,
         }
+    }
+
+    /// From now on, switches put control packets in the same queue as data.
+    pub fn give_no_priority(&mut self) {
+        self.gives_priority = false;
     }
 
     /// Puts the node at `addr` in `place`, listening to `joins` instead of whatever it did before.
