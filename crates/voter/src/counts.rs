@@ -20,8 +20,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::council::Lane;
 
-/// Shared out evenly among the seats. A snapshot of a boot that is forgotten passes for a new start.
+/// Shared out evenly among the seats.
 const MAX_BOOTS: usize = 1024;
+/// A boot that is so many ranks below its server's newest may have been forgotten by the others. A sound
+/// voter can miss a few, which ended before it was told of them.
+const RANKS_REMEMBERED: u64 = 32;
+/// So much is told when a stream opens. It has room for twice as many boots of each seat.
+const HISTORY_BYTES: usize = 8 << 10;
 /// Of one boot's counts, of which each seat has two.
 const MAX_COUNTS: usize = 32;
 /// So much is told and noted. It has room for every seat's present boot, and fits a small packet.
@@ -83,7 +88,7 @@ impl OwnCounts {
 pub(crate) struct Boot {
     server: ServerId,
     name: u64,
-    /// Above that of the server's boots which were known before it. It only decides which to forget.
+    /// Above that of the server's boots which were known before it. It decides which to forget.
     rank: u64,
     has_ended: bool,
     /// The highest count that it has said to each peer, until it ends.
@@ -159,6 +164,21 @@ impl Counts {
     /// What to tell the other voters.
     pub fn hearsay(&self) -> Vec<Boot> {
         self.first(TOLD_BYTES).into_iter().cloned().collect()
+    }
+
+    /// What to tell a voter that may be new, or on an old disk, if the hearsay leaves some of it out.
+    pub fn history(&self) -> Option<Vec<Boot>> {
+        let boots = self.first(HISTORY_BYTES);
+        (boots.len() > self.first(TOLD_BYTES).len()).then(|| boots.into_iter().cloned().collect())
+    }
+
+    /// Whether this voter's server has booted so often without its knowledge that the teller could no
+    /// longer name a snapshot from before. Only the snapshot itself can notice that.
+    pub fn has_missed_boots(&self, told: &[Boot]) -> bool {
+        let known = self.known.iter().map(|it| &it.boot).filter(|it| it.server == self.me);
+        let newest = known.map(|it| it.rank).max().unwrap_or(0);
+        told.iter()
+            .any(|it| it.server == self.me && it.rank.saturating_sub(newest) > RANKS_REMEMBERED)
     }
 
     /// As many as encode to `bytes`.
@@ -358,13 +378,27 @@ mod tests {
         assert!(!after.is_behind(Time(5), PEER, count(2, 1)));
     }
 
-    // Known issue: the list of boots is bounded, and one that has dropped out of it passes for new.
+    /// The voter is resumed with all that it had been told in its first boot.
     #[test]
-    #[should_panic(expected = "the first boot passes for a new one")]
     fn a_snapshot_from_before_hundreds_of_boots_is_noticed() {
         let (seats, mut counts) = ([1, 2, 3, 4].map(ServerId), Counts::new(ME));
-        hear_boots(&mut counts, &seats, 0..300);
-        let is_noticed = counts.is_behind(Time(900), PEER, count(!0, 1));
+        let (mut resumed, mut sound) = (Counts::new(PEER), Counts::new(PEER));
+        hear_boots(&mut counts, &seats, 0..1);
+        resumed.merge(Time::ZERO, counts.hearsay());
+        for boot in 1..400 {
+            hear_boots(&mut counts, &seats, boot..boot + 1);
+            assert!(!sound.has_missed_boots(&counts.hearsay()));
+            sound.merge(Time::ZERO, counts.hearsay());
+
+            let (now, mut newcomer) = (Time(3 * boot + 3), Counts::new(ME));
+            newcomer.merge(now, counts.history().unwrap_or_else(|| counts.hearsay()));
+            newcomer.tidy(&seats);
+            let is_noticed = newcomer.is_behind(now, PEER, count(!0, 1))
+                || resumed.has_missed_boots(&newcomer.hearsay());
+            assert!(is_noticed, "the first boot passes for a new one after {boot}");
+        }
+        let is_noticed = counts.is_behind(Time(1200), PEER, count(!0, 1))
+            || resumed.has_missed_boots(&counts.hearsay());
         assert!(is_noticed, "the first boot passes for a new one");
     }
 

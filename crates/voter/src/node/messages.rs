@@ -33,7 +33,14 @@ impl VoterCore {
                 net.close(stream);
                 self.peers.on_closed(now, server, lane);
             }
-            StreamEvent::Up { .. } => self.peers.on_up(now, server, lane),
+            StreamEvent::Up { .. } => {
+                self.peers.on_up(now, server, lane);
+                if lane == Lane::Bulk
+                    && let Some(boots) = self.counts.history()
+                {
+                    net.send(stream, Council::Hearsay(boots).message());
+                }
+            }
             StreamEvent::Message(Message::Council(bytes)) => match Council::decode(&bytes) {
                 Some(Council::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
@@ -307,13 +314,7 @@ impl VoterCore {
                 self.guests.set_behind(stream);
                 net.send(stream, Council::WentBack.message());
             }
-            Council::Hearsay(boots) => {
-                if self.peers.counts.went_back(self.config.me, &boots) {
-                    self.went_back_says = Some(from.to_string());
-                }
-                self.counts.merge(now, boots);
-                self.counts_are_saved = false;
-            }
+            Council::Hearsay(boots) => self.on_hearsay(now, from, boots),
             Council::Hello(addr, lane) => {
                 self.peers.on_hello(from, addr);
                 if lane == Lane::Control {

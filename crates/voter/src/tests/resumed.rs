@@ -138,6 +138,62 @@ fn a_snapshot_from_before_a_power_cut_of_all_voters_is_noticed() {
     (0..4).for_each(|seed| lose_a_vote(seed, cut_all_power, |_, _| {}));
 }
 
+/// Cuts the power of each of `voters` in turn, so many times.
+fn boot_often(cluster: &mut Cluster, voters: &[u16], times: usize) {
+    for (boot, &voter) in voters.iter().cycle().take(times * voters.len()).enumerate() {
+        cluster.stop_voter(voter);
+        cluster.open_voter(voter);
+        // One that never catches up would lose its seat.
+        cluster.run(if boot % 20 == 19 { SECOND } else { SECOND / 20 });
+    }
+    cluster.run(SECOND * 2);
+}
+
+/// The two voters that stay in reach lose their lists after those boots, and are told only of the newest.
+fn lose_a_vote_after_boots<const BOOTS: usize>() {
+    let meanwhile = |cluster: &mut Cluster, old: u16| {
+        let [a, b, c] = [4, 1, 2].map(|n| (old + n) % 5);
+        boot_often(cluster, &[a, old], BOOTS);
+        for voter in [b, c] {
+            cluster.stop_voter(voter);
+            cluster.disks[&voter].shared().remove("counts").unwrap();
+            cluster.open_voter(voter);
+            cluster.run(SECOND * 2);
+        }
+    };
+    // With so high a seed, boots have names as long as real ones.
+    lose_a_vote(1 << 31, meanwhile, assert_is_told);
+}
+
+#[test]
+fn a_snapshot_from_before_more_boots_than_a_tick_tells_of_is_noticed() {
+    lose_a_vote_after_boots::<28>();
+}
+
+#[test]
+fn a_snapshot_from_before_more_boots_than_anyone_remembers_is_noticed() {
+    lose_a_vote_after_boots::<200>();
+}
+
+/// The rig fails if a voter stops.
+#[test]
+fn an_old_or_empty_disk_from_before_many_boots_is_not_taken_for_a_snapshot() {
+    let mut cluster = Cluster::start(5, 1 << 31);
+    let (seat, backup) = (cluster.voters[&4].core.seat(), cluster.disks[&4].snapshot());
+    boot_often(&mut cluster, &[3, 4], 60);
+    cluster.stop_voter(4);
+    cluster.disks[&4].restore(&backup);
+    cluster.open_voter(4);
+    cluster.run(SECOND * 2);
+    cluster.kill(4);
+    cluster.add(4);
+    cluster.until_status("a new seat", |status| {
+        let voting = status.seats.iter().filter(|it| it.joining.is_none());
+        voting.count() == 5 && status.seats.iter().all(|it| it.id != seat)
+    });
+    cluster.run(SECOND * 2);
+}
+
 /// Nobody else can have been told.
 #[test]
 fn a_voter_that_hears_only_one_other_keeps_its_counts_on_disk() {
