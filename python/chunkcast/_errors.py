@@ -48,7 +48,7 @@ class Unavailable(Transient):
 
 
 class NoMajority(Transient):
-    """Most voters are out of reach."""
+    """Too few voters are in reach."""
 
 
 class Busy(Transient):

@@ -70,6 +70,7 @@ class Commit:
 class Status:
     """The cluster in brief. With no `leader`, it is one voter's view, and may be old.
 
+    With no leader, a server that this voter does not hear is in neither list.
     `short_of_copies` is None while no leader has counted them.
     """
 

@@ -124,7 +124,8 @@ impl Connection {
     fn status(&self, py: Python<'_>) -> PyResult<StatusFields> {
         let status = self.answer(py, self.client(None)?.status())?;
         let servers = |up: bool| {
-            let alike = status.servers.iter().filter(|it| (it.up && !it.member.fenced) == up);
+            let known = status.servers.iter().filter(|it| !status.is_unknown(it));
+            let alike = known.filter(|it| (it.up && !it.member.fenced) == up);
             alike.map(|it| it.member.location.server.to_string()).collect()
         };
         let leader = status.leader.map(|leader| leader.to_string());

@@ -82,8 +82,9 @@ impl Status {
     }
 }
 
-fn state(server: &ServerStatus) -> &'static str {
+fn state(status: &ClusterStatus, server: &ServerStatus) -> &'static str {
     match (server.up, server.member.fenced, server.member.draining) {
+        _ if status.is_unknown(server) => "unknown",
         (_, true, _) => "fenced",
         (false, _, _) => "down",
         (true, _, true) => "draining",
@@ -133,8 +134,9 @@ fn summary(status: &ClusterStatus, network_faults: &[String]) -> String {
         let nonzero = counts.iter().filter(|&&(count, _)| count > 0);
         output::list(nonzero.map(|&(count, what)| format!("{} {what}", HumanCount(count))))
     };
-    let in_state = |name| (servers.iter().filter(|it| state(it) == name).count() as u64, name);
-    let states = counted(&["up", "draining", "down", "fenced"].map(in_state));
+    let in_state =
+        |name| (servers.iter().filter(|it| state(status, it) == name).count() as u64, name);
+    let states = counted(&["up", "draining", "down", "unknown", "fenced"].map(in_state));
     let short = match counted(&[(none, "with no copy"), (one, "with one"), (two, "with two")]) {
         short if !surveyed => format!("still being counted{}", short_so_far(&short)),
         short if short.is_empty() => "no chunk is short of copies".into(),
@@ -185,7 +187,7 @@ fn server_table(status: &ClusterStatus, all: bool) -> String {
     let all = all || status.servers.len() <= SERVERS_SHOWN_MAX;
     let rows = status.servers.iter().filter_map(|server| {
         let at = server.member.location;
-        let (state, role) = (state(server), role(status, at.server));
+        let (state, role) = (state(status, server), role(status, at.server));
         let [name, rack, address] =
             [at.server.to_string(), at.rack.to_string(), at.addr.to_string()];
         let free = match server.space {
@@ -209,7 +211,7 @@ fn to_json(status: &ClusterStatus, network_faults: &[String]) -> serde_json::Val
             "name": at.server.to_string(),
             "rack": at.rack,
             "address": at.addr,
-            "state": state(server),
+            "state": state(status, server),
             "up": server.up,
             "space": server.space.map(space_json),
             "draining": server.member.draining,
@@ -367,10 +369,11 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
-        let mut down = Vec::new();
+        let (mut down, mut has_leader) = (Vec::new(), true);
         if self.servers.is_empty() {
             // The copies of a fenced server no longer count, so there is nothing on it to verify.
-            let servers = block_on(client.status())?.servers;
+            let ClusterStatus { servers, leader, .. } = block_on(client.status())?;
+            has_leader = leader.is_some();
             for server in servers.iter().filter(|it| !it.member.fenced) {
                 let list = if server.up { &mut self.servers } else { &mut down };
                 list.push(server.member.location.server);
@@ -385,7 +388,9 @@ impl Scrub {
         }
         if !down.is_empty() {
             let down = output::list(down);
-            return Err(Error::Unavailable).context(format!("down, and so not verified: {down}"));
+            let state = if has_leader { "down" } else { "unknown with no leader" };
+            return Err(Error::Unavailable)
+                .context(format!("{state}, and so not verified: {down}"));
         }
         Ok(())
     }

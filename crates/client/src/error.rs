@@ -18,7 +18,7 @@ pub enum Error {
     /// A kind of [`Unavailable`](Error::Unavailable) that may need an operator.
     #[error("unavailable: {0}")]
     Waiting(Wait),
-    #[error("no-majority: most voters are out of reach; check the network, then try again")]
+    #[error("no-majority: too few voters are in reach; check them and the network, then try again")]
     NoMajority,
     /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
     #[error(

@@ -369,6 +369,14 @@ pub struct ClusterStatus {
     pub custody: CustodyStatus,
 }
 
+impl ClusterStatus {
+    /// Whether nothing is known of a server that is not up. Only a leader is told of all servers, so with
+    /// none it may be attached to another voter.
+    pub fn is_unknown(&self, server: &ServerStatus) -> bool {
+        self.leader.is_none() && !server.up && !server.member.fenced
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
     pub member: Member,

@@ -203,8 +203,9 @@ impl View {
         sheet.gauge("cluster_has_leader", "Whether a leader answers", self.current().is_some());
         let Some(status) = self.current() else { return sheet.finish() };
         let Healing { surveyed, short, to_move, rebuilt } = status.healing;
-        let count =
-            |name| (name, status.servers.iter().filter(|it| state(it) == name).count() as _);
+        let count = |name| {
+            (name, status.servers.iter().filter(|it| state(status, it) == name).count() as _)
+        };
         let states = ["up", "draining", "down", "fenced"].map(count);
         sheet.gauges("cluster_servers", "Servers by state", "state", states);
         let faults = self.probed.network_faults.len() as u64;

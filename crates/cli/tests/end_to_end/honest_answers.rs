@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::net::UnixListener;
 use std::process::Stdio;
 
-use crate::lab::Lab;
+use crate::lab::{Lab, eventually};
 
 /// The exit code of a command whose output nobody reads, as after `| head`.
 fn exit_code_unread(lab: &Lab, line: &str) -> Option<i32> {
@@ -57,6 +57,45 @@ fn with_servers_down_nothing_is_called_stored_or_verified() {
     assert!((4..=6).contains(&lab.run("put run in --timeout 2").code));
     assert!(lab.run("scrub").exits(4).stderr.contains("not verified: server:2"));
     assert_eq!(exit_code_unread(&lab, "doctor"), Some(1));
+}
+
+/// A voter hears only the servers that are attached to it, and only the leader is told of the others.
+#[test]
+fn with_no_leader_no_running_server_is_called_down() {
+    let lab = Lab::up("--servers 7 --repair-after 600");
+    let voters = lab.servers().into_iter().filter(|it| it["voter"] == true);
+    let killed = Vec::from_iter(voters.take(3).map(|it| it["name"].as_str().unwrap().to_owned()));
+    killed.iter().for_each(|name| lab.kill(name));
+    let leaderless = |line: &str| {
+        let mut text = String::new();
+        eventually("a voter answers with no leader", || {
+            let ran = lab.run(line);
+            text = ran.text();
+            ran.code == 5 && !text.is_empty()
+        });
+        text
+    };
+    let status: serde_json::Value = serde_json::from_str(&leaderless("status --json")).unwrap();
+    for server in status["servers"].as_array().unwrap() {
+        assert_eq!(server["state"], if server["up"] == true { "up" } else { "unknown" });
+    }
+    let text = leaderless("status");
+    assert!(text.contains(" unknown") && !text.contains(" down"), "{text}");
+    let scrub = lab.run("scrub --timeout 10");
+    assert!(scrub.code != 0 && !scrub.stderr.contains("down,"), "{}", scrub.stderr);
+}
+
+/// Four voters need three, and so do three that have been four.
+#[test]
+fn a_log_that_lacks_half_of_its_voters_does_not_say_that_most_are_away() {
+    let lab = Lab::up("--servers 4 --repair-after 600");
+    lab.run("dev fault . kill server:2,server:3").ok();
+    let mut said = String::new();
+    eventually("the majority is missed", || {
+        said = lab.feed("put run/1 - --timeout 5", b"frame").stderr;
+        said.contains("no-majority")
+    });
+    assert!(said.contains("too few voters are in reach"), "{said}");
 }
 
 #[test]

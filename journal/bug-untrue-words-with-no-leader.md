@@ -1,0 +1,23 @@
+# With no leader, running servers were called down, and too many voters were blamed
+
+## How it showed
+
+With three of five voters killed, `status` listed running servers as `down`, and so did its page, `scrub` and Python's `servers_down`.
+And a write said that most voters were out of reach when two of four were, or one of [three that need all three](bug-reseating-leaves-two-a-majority.md).
+
+## Cause
+
+A voter hears only the servers that are attached to it, and only the leader is told of the others. Whatever was not heard was called down.
+The error's text took a majority for just over half of an odd number.
+
+## Fix
+
+With no leader, a server that the answering voter does not hear is `unknown`, unless it is fenced. Python has it in neither list. The error says that too few voters are in reach.
+
+## Cost
+
+`state` in `status --json` has a new value, and `up` is false with it. With no leader, dead servers are `unknown` too; `doctor` asks each of them. No message changed.
+
+## Test
+
+`with_no_leader_no_running_server_is_called_down` and `a_log_that_lacks_half_of_its_voters_does_not_say_that_most_are_away`, in `crates/cli/tests/end_to_end/honest_answers.rs`.
