@@ -5,8 +5,8 @@
 //! it has forgotten, and since a lane is in order, no delay makes a sound voter's count fall.
 //!
 //! What was heard stays true: a boot has said a count, or has ended. So voters pass it on, and merge
-//! all that they find, however old. Their notes keep it over a restart, the others tell it again after
-//! a power cut, and a file has what the others may not know.
+//! all that they find, however old. Their notes keep it over a restart, a file over a power cut, and
+//! the others tell it again to a voter whose disk is old.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -32,7 +32,7 @@ const MAX_COUNTS: usize = 32;
 /// So much is told and noted. It has room for every seat's present boot, and fits a small packet.
 const TOLD_BYTES: usize = 768;
 const FILE: &str = "counts";
-/// The file has two halves, which are written one after the other, so a power cut tears one at most.
+/// The file has two halves, which are written in turn, so a power cut tears one at most.
 const HALF_BYTES: usize = 20 << 10;
 const MAGIC: &[u8; 4] = b"cnt2";
 const HEADER_BYTES: usize = MAGIC.len() + size_of::<Digest>() + size_of::<u16>();
@@ -106,16 +106,17 @@ pub(crate) struct Counts {
     me: ServerId,
     /// The most needed first, as of the last [`Counts::tidy`].
     known: Vec<Known>,
-    /// Since the file was last written: whether a boot has appeared or ended, or a count has risen.
-    has_new_boots: bool,
-    has_new_counts: bool,
+    /// Whether a boot has appeared or ended, or a count has risen, since the file was last written.
+    has_news: bool,
     is_filing: bool,
+    /// The half of the file that this process has last made durable.
+    newest_half: Option<u64>,
 }
 
 impl Counts {
     pub fn new(me: ServerId) -> Counts {
         let known = Vec::new();
-        Counts { me, known, has_new_boots: false, has_new_counts: false, is_filing: false }
+        Counts { me, known, has_news: false, is_filing: false, newest_half: None }
     }
 
     /// Takes in what [`Counts::save_note`] last wrote, unless it is lost or torn.
@@ -146,19 +147,21 @@ impl Counts {
         Ok(())
     }
 
-    /// What to give to [`write_file`], if anything. Boots are filed since all voters may lose power at
-    /// once. Counts are filed only while no third voter is told of them, so an idle log writes nothing.
-    pub fn start_filing(&mut self, is_told: bool) -> Option<Vec<u8>> {
-        if self.is_filing || !(self.has_new_boots || self.has_new_counts && !is_told) {
+    /// All news is filed at once, since no other voter may have heard it when the power fails.
+    pub fn start_filing(&mut self) -> Option<Filing> {
+        if self.is_filing || !self.has_news {
             return None;
         }
-        (self.has_new_boots, self.has_new_counts, self.is_filing) = (false, false, true);
-        Some(seal(&self.first(HALF_BYTES - HEADER_BYTES)))
+        (self.has_news, self.is_filing) = (false, true);
+        let bytes = seal(&self.first(HALF_BYTES - HEADER_BYTES));
+        Some(Filing { bytes, half: self.newest_half.map(|it| 1 - it) })
     }
 
-    pub fn on_filed(&mut self, is_durable: bool) {
+    /// Takes what [`Filing::write`] has returned, unless it failed.
+    pub fn on_filed(&mut self, half: Option<u64>) {
         self.is_filing = false;
-        self.has_new_boots |= !is_durable;
+        self.has_news |= half.is_none();
+        self.newest_half = half.or(self.newest_half);
     }
 
     /// What to tell the other voters.
@@ -197,14 +200,14 @@ impl Counts {
             let boot = &mut self.known[place].boot;
             boot.rank = boot.rank.max(told.rank);
             if told.has_ended {
-                self.has_new_boots |= boot.end();
+                self.has_news |= boot.end();
             }
             for (key, round_trips) in told.round_trips {
                 if !boot.has_ended
                     && (boot.round_trips.len() < MAX_COUNTS || boot.round_trips.contains_key(&key))
                 {
                     let highest = boot.round_trips.entry(key).or_default();
-                    self.has_new_counts |= round_trips > *highest;
+                    self.has_news |= round_trips > *highest;
                     *highest = round_trips.max(*highest);
                 }
             }
@@ -220,7 +223,7 @@ impl Counts {
             let boot = Boot { server, name, rank, has_ended: false, round_trips: BTreeMap::new() };
             self.known.truncate(MAX_BOOTS - 1);
             self.known.insert(0, Known { boot, since: now, risen: BTreeMap::new() });
-            self.has_new_boots = true;
+            self.has_news = true;
             0
         })
     }
@@ -250,8 +253,7 @@ impl Counts {
         if boot.has_ended || boot.round_trips.get(&key).is_some_and(|&it| count.round_trips < it) {
             return true;
         }
-        self.has_new_counts |=
-            boot.round_trips.insert(key, count.round_trips) != Some(count.round_trips);
+        self.has_news |= boot.round_trips.insert(key, count.round_trips) != Some(count.round_trips);
         let last = risen.entry(count.lane).or_insert((count.round_trips, now));
         if count.round_trips > last.0 {
             // It has had an echo that left no sooner than this, so it has outlived the boots that had
@@ -259,7 +261,7 @@ impl Counts {
             let (_, alive_at) = std::mem::replace(last, (count.round_trips, now));
             for Known { boot, since, .. } in &mut self.known {
                 if boot.server == from && boot.name != count.boot && *since < alive_at {
-                    self.has_new_boots |= boot.end();
+                    self.has_news |= boot.end();
                 }
             }
         }
@@ -275,18 +277,31 @@ impl Boot {
     }
 }
 
-/// The file keeps its size, so a disk that has filled up since the first time still takes this.
-pub(crate) fn write_file(disk: &dyn Disk, mut bytes: Vec<u8>) -> io::Result<()> {
-    let file = disk.open(FILE, Access::Buffered)?;
-    let is_new = file.size()? < 2 * HALF_BYTES as u64;
-    if is_new {
-        bytes.resize(HALF_BYTES, 0);
+pub(crate) struct Filing {
+    bytes: Vec<u8>,
+    /// The older half. If that is not known, both are written.
+    half: Option<u64>,
+}
+
+impl Filing {
+    /// Returns the half that it wrote last. The file keeps its size, so a disk that has filled up since
+    /// the first time still takes this.
+    pub fn write(mut self, disk: &dyn Disk) -> io::Result<u64> {
+        let file = disk.open(FILE, Access::Buffered)?;
+        let is_new = file.size()? < 2 * HALF_BYTES as u64;
+        if is_new {
+            self.bytes.resize(HALF_BYTES, 0);
+        }
+        let halves = self.half.filter(|_| !is_new).map_or(0..=1, |half| half..=half);
+        for half in halves.clone() {
+            file.write_at(half * HALF_BYTES as u64, &[&self.bytes])?;
+            file.sync()?;
+        }
+        if is_new {
+            disk.sync_names()?;
+        }
+        Ok(*halves.end())
     }
-    for half in 0..2 {
-        file.write_at(half * HALF_BYTES as u64, &[&bytes])?;
-        file.sync()?;
-    }
-    if is_new { disk.sync_names() } else { Ok(()) }
 }
 
 fn seal(value: &impl Serialize) -> Vec<u8> {
@@ -406,12 +421,13 @@ mod tests {
     fn the_file_keeps_hundreds_of_boots_of_each_seat_through_a_torn_write_and_on_a_full_disk() {
         let (seats, mut counts) = ([1, 2, 3, 4].map(ServerId), Counts::new(ME));
         hear_boots(&mut counts, &seats, 0..200);
-        let bytes = counts.start_filing(true).unwrap();
-        counts.on_filed(true);
-        assert!(!counts.is_behind(Time(600), PEER, count(!199, 3)));
-        assert_eq!(counts.start_filing(true), None, "an idle log writes nothing");
+        let bytes = counts.start_filing().unwrap().bytes;
+        counts.on_filed(Some(1));
+        assert!(!counts.is_behind(Time(600), PEER, count(!199, 2)));
+        assert!(counts.start_filing().is_none(), "nothing is new");
         hear_boots(&mut counts, &seats, 201..203);
-        let later = counts.start_filing(true).unwrap();
+        let later = counts.start_filing().unwrap().bytes;
+        let write_file = |disk: &dyn Disk, bytes| Filing { bytes, half: None }.write(disk);
         for seed in 0..12 {
             let disk = SimDisk::new(seed);
             write_file(&*disk.shared(), bytes.clone()).unwrap();
@@ -424,6 +440,24 @@ mod tests {
             loaded.load_file(Time::ZERO, &*disk.shared()).unwrap();
             assert!(seats.iter().all(|&seat| loaded.is_behind(Time(1), seat, count(!0, 9))));
             assert!(!is_written || loaded.is_behind(Time(1), PEER, count(!201, 9)));
+        }
+    }
+
+    #[test]
+    fn a_torn_write_loses_no_count_that_was_filed_before_it() {
+        for seed in 0..40 {
+            let (disk, mut counts, mut filed) = (SimDisk::new(seed), Counts::new(ME), 0);
+            disk.lose_power_after(seed);
+            for round_trips in 1..20 {
+                assert!(!counts.is_behind(Time(round_trips), PEER, count(1, round_trips)));
+                let Ok(half) = counts.start_filing().unwrap().write(&*disk.shared()) else { break };
+                counts.on_filed(Some(half));
+                filed = round_trips;
+            }
+            disk.power_loss();
+            let mut loaded = Counts::new(ME);
+            loaded.load_file(Time::ZERO, &*disk.shared()).unwrap();
+            assert!(filed == 0 || loaded.is_behind(Time(1), PEER, count(1, filed - 1)));
         }
     }
 }

@@ -156,7 +156,7 @@ fn lose_a_vote_after_boots<const BOOTS: usize>() {
         boot_often(cluster, &[a, old], BOOTS);
         for voter in [b, c] {
             cluster.stop_voter(voter);
-            cluster.disks[&voter].shared().remove("counts").unwrap();
+            lose_counts(cluster, &[voter]);
             cluster.open_voter(voter);
             cluster.run(SECOND * 2);
         }
@@ -234,9 +234,7 @@ fn a_voter_that_is_killed_just_after_it_has_heard_another_remembers_it() {
     lose_a_vote(0, meanwhile, assert_is_told);
 }
 
-// Known issue: what it had heard was in its note alone, so no voter in reach knows of it any more.
 #[test]
-#[should_panic(expected = "it was not told that it went back")]
 fn a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it() {
     let meanwhile = |cluster: &mut Cluster, old| {
         hear_briefly(cluster, old, |cluster, voter| {
@@ -245,6 +243,25 @@ fn a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it() {
         });
     };
     lose_a_vote(0, meanwhile, assert_is_told);
+}
+
+/// The power fails at each moment of a tick, for all voters but the resumed one.
+#[test]
+fn a_power_cut_loses_no_count_that_was_heard_before_it() {
+    for millis in (410..610).step_by(40) {
+        let ((mut cluster, [_, _, old, ..]), (mut twin, _)) = (settled(0), settled(0));
+        let others = Vec::from_iter((0..5).filter(|&it| it != old));
+        cluster.run(SECOND / 1000 * millis);
+        others.iter().for_each(|&voter| cluster.stop_voter(voter));
+        cluster.resume_voter(old, &mut twin, true);
+        others.iter().for_each(|&voter| cluster.open_voter(voter));
+        assert_is_told(&mut cluster, old);
+    }
+}
+
+/// As if the file were old, so that these voters, which are off, can tell nobody that it went back.
+fn lose_counts(cluster: &mut Cluster, voters: &[u16]) {
+    voters.iter().for_each(|voter| cluster.disks[voter].shared().remove("counts").unwrap());
 }
 
 fn run_on(cluster: &mut Cluster, _: u16) {
@@ -325,14 +342,18 @@ fn what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger() {
     (0..4).for_each(|seed| forge_an_entry(seed, cut_all_power));
 }
 
-/// The others have lost their counts, so it is never told. Their disks may not show the last commit.
+/// If the others have lost their counts, it is never told. Their disks may not show the last commit.
 #[test]
 fn a_leader_that_is_resumed_after_a_power_cut_of_all_is_not_followed() {
-    for (seed, chunks) in (0..4).flat_map(|seed| [(seed, 1), (seed, 5)]) {
+    let cases = |lost| (0..4).flat_map(move |seed| [(seed, 1, lost), (seed, 5, lost)]);
+    for (seed, chunks, are_counts_lost) in cases(false).chain(cases(true)) {
         let ((mut cluster, [old, others @ ..]), (mut twin, _)) = (settled(seed), settled(seed));
         (0..chunks).for_each(|number| _ = cluster.write(number..number + 1, &[6, 7, 8]));
         cluster.run(SECOND / 2);
         others.into_iter().for_each(|voter| cluster.stop_voter(voter));
+        if are_counts_lost {
+            lose_counts(&mut cluster, &others);
+        }
         cluster.resume_voter(old, &mut twin, true);
         others.into_iter().for_each(|voter| cluster.open_voter(voter));
         let command = Message::Unexplained { copies: 1 };
@@ -418,7 +439,7 @@ fn old_disks_and_replaced_voters_are_not_taken_for_snapshots() {
 
 /// Nothing tells the three that they went back, so they skip no terms, and one gets a second leader. The
 /// two that return would take its entries for their own, and skip those that close the log.
-fn resume_three_while_two_are_off(seed: u64) {
+fn resume_three_while_two_are_off(seed: u64, are_counts_lost: bool) {
     let ((mut cluster, [leader, a, b, c, d]), (mut twin, _)) = (settled(seed), settled(seed));
     cluster.restart_voter(leader, false);
     cluster.run(SECOND);
@@ -427,6 +448,9 @@ fn resume_three_while_two_are_off(seed: u64) {
             [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
         }
         cluster.write(number..number + 1, &[6, 7, 8]);
+    }
+    if are_counts_lost {
+        lose_counts(&mut cluster, &[c, d]);
     }
     [leader, a, b].into_iter().for_each(|voter| cluster.resume_voter(voter, &mut twin, true));
     cluster.restart_voter(leader, false);
@@ -446,12 +470,18 @@ fn resume_three_while_two_are_off(seed: u64) {
 
 #[test]
 fn voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones() {
-    (0..12).for_each(resume_three_while_two_are_off);
+    (0..12).for_each(|seed| resume_three_while_two_are_off(seed, false));
+    (0..12).for_each(|seed| resume_three_while_two_are_off(seed, true));
 }
 
 /// As above, but the three commit so much before any server can tell them that the log closes, if it
 /// does, beyond the end of what the two have. Those are asked for a chunk as they return.
-fn return_to_three_that_have_run_on(seed: u64, witnesses: &[u16], asked_for: usize) {
+fn return_to_three_that_have_run_on(
+    seed: u64,
+    witnesses: &[u16],
+    asked_for: usize,
+    are_counts_lost: bool,
+) {
     let ((mut cluster, [leader, a, b, c, d]), (mut twin, _)) = (settled(seed), settled(seed));
     cluster.deaf.extend((0..9).filter(|it| !witnesses.contains(it)));
     cluster.restart_voter(leader, false);
@@ -461,6 +491,9 @@ fn return_to_three_that_have_run_on(seed: u64, witnesses: &[u16], asked_for: usi
             [c, d].into_iter().for_each(|voter| cluster.stop_voter(voter));
         }
         cluster.write(number..number + 1, &[6, 7, 8]);
+    }
+    if are_counts_lost {
+        lose_counts(&mut cluster, &[c, d]);
     }
     cluster.paused.extend([6, 7, 8]);
     [leader, a, b].into_iter().for_each(|voter| cluster.resume_voter(voter, &mut twin, true));
@@ -483,13 +516,15 @@ fn return_to_three_that_have_run_on(seed: u64, witnesses: &[u16], asked_for: usi
 
 #[test]
 fn voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_closing() {
-    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[6, 7, 8], 39));
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[6, 7, 8], 39, false));
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[6, 7, 8], 39, true));
 }
 
 /// No server can say that commits were lost.
 #[test]
 fn voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks() {
-    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50));
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50, false));
+    (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50, true));
 }
 
 /// There is no election in either history. The two lose their seats, and the rig starts them afresh.
