@@ -23,6 +23,9 @@ A user's own file there got no wait at all, and half of it was stored. Overlayfs
 A writer there that paused for longer still had half of its file stored. So on overlayfs, `put` also searches `/proc/*/maps` for a shared mapping of the file that may write, and treats it as a descriptor that is open for writing.
 A map's device and inode need not be those of `stat`, as with layers on two file systems, so `put` maps the file itself and looks how that is listed. Each file needs a search that began after its lease; threads that wait for one share it.
 
+That search had two bugs of its own. A program that hung with its map locked, as on a dead file server, made every `put` hang. Another thread now reads the maps, and one that takes 2 s is left out until that reading ends.
+And a finished file was refused for as long as another with the same numbers in a map had a writer: one in another layer, or a hard link that was split off by a copy-up. `put` now asks `stat` whether the mapping's path is another file.
+
 So old files wait too, and must share the wait. `put` of a folder begins with [a first look at every such file](bug-mapped-writer-gets-no-wait.md). Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
 
 ## Cost
@@ -31,16 +34,17 @@ A finished file that some program keeps open for writing is refused; `cat FILE |
 Python pays that once for each folder, and again for files that are new or that it had no time to look at. That goes for every file system that is not named above. NFS, SMB and Lustre were not tried.
 
 On overlayfs each file also costs a reading of every visible process's map. With 570 processes in view, a folder of 3,000 tiny files took 18 s in the test build, where the release before took 7 s (one run each, on a busy machine).
-A process that is stuck while it holds the lock of its map holds the search up. If layers on two file systems have the same inode number, one file's writer can get the other refused.
+With 3,400 in view, 500 files took 29 s. Each hung program costs 2 s and a thread, once.
+If a mapped file has the same numbers and is deleted, or its writer has other mounts, its path proves nothing. The finished file is then refused, and must be piped in.
 
 ## Still open
 
 A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
-On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's. Such a file is watched for 2 s, like any whose writers cannot be seen.
+On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's, or if it hangs with its map locked. Such a file is watched for 2 s, like any whose writers cannot be seen.
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs`, `hung-program-holds-up-put` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
 `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.
