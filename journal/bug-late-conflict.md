@@ -33,3 +33,10 @@ Only a read's first fetch is excused, and only with a majority in reach. So a ho
 
 **Tests.** In `crates/client/src/core/read.rs`, `a_read_whose_time_runs_out_during_the_holders_handshake_is_busy` and `no_timeout_makes_a_sound_holder_on_a_long_path_unavailable` fail without the fix.
 `holders_that_are_cut_off_or_have_no_copy_are_unavailable_once_they_could_have_answered` guards the other side.
+
+## Holders with no copy made a read `busy`
+
+That test showed an older bug. Holders that have said that they have no copy are asked again and again. While such a question was on its way, they counted as running holders that were only slow, so the read was `busy` although no copy was in reach.
+A holder whose last word was that it cannot serve the chunk now counts only while a reply is arriving, also in the read's next fetch. The cost: one that has got a copy since, and has sent nothing by the deadline, gives `unavailable`.
+
+That test and `holders_that_have_no_copy_do_not_make_a_read_busy_while_they_are_asked_again` fail without the fix. `a_holder_that_had_no_copy_and_is_now_busy_makes_a_read_busy` guards the other side.

@@ -31,6 +31,8 @@ pub struct Fetched {
     pub bytes: Option<Bytes>,
     /// Some holder refused only because it was busy.
     pub busy: bool,
+    /// The holders whose last word was that they cannot serve it.
+    pub unable: BTreeSet<ServerId>,
 }
 
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
@@ -77,6 +79,8 @@ struct Fetch {
     busy: bool,
     /// The holders that have said that they cannot serve the chunk, for another reason than being busy.
     disowned: BTreeSet<ServerId>,
+    /// Those whose last word that was, in this fetch or the one before.
+    unable: BTreeSet<ServerId>,
     backoff: Backoff,
     ask_again_at: Time,
 }
@@ -147,7 +151,7 @@ impl Fetcher {
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let mut untried = record.placement.servers().to_vec();
         untried.retain(|&server| Some(server) != except);
-        let (open, refused, undecided, disowned) = Default::default();
+        let (open, refused, undecided, disowned, unable) = Default::default();
         let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
         let fetch = Fetch {
@@ -158,11 +162,17 @@ impl Fetcher {
             undecided,
             busy: false,
             disowned,
+            unable,
             backoff,
             ask_again_at: Time::ZERO,
         };
         self.fetches.insert(token, fetch);
         if large { self.queued.push_back(token) } else { self.stalled.push(token) }
+    }
+
+    /// Tells a fetch that has just started what the one before it found.
+    pub fn recall(&mut self, token: u64, unable: BTreeSet<ServerId>) {
+        self.fetches.entry(token).and_modify(|fetch| fetch.unable = unable);
     }
 
     pub fn cancel(&mut self, token: u64) {
@@ -185,7 +195,12 @@ impl Fetcher {
         let asked = fetch.open.iter().map(|(_, server)| server);
         let others = fetch.untried.iter().chain(&fetch.refused);
         let holders = asked.chain(others.filter(|server| !fetch.disowned.contains(server)));
-        holders.filter_map(|server| self.lines.get(server)).any(is_live)
+        // To be asked again changes nothing about a holder that had no copy, until a reply arrives.
+        let may_serve = |server: &ServerId| {
+            let line = self.lines.get(server)?;
+            (!fetch.unable.contains(server) || line.arriving_at > line.active_at).then_some(line)
+        };
+        holders.filter_map(may_serve).any(is_live)
             || (self.queued.contains(&token)
                 && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
@@ -275,6 +290,7 @@ impl Fetcher {
             if let Some(fetch) = self.fetches.get_mut(&token)
                 && fetch.open.contains(&(number, server))
             {
+                fetch.unable.remove(&server);
                 if reply == Reply::Undecided && !fetch.undecided.contains(&server) {
                     fetch.undecided.push(server);
                     fetch.untried.push(server);
@@ -283,6 +299,7 @@ impl Fetcher {
                     let busy = reply == Reply::Refused(Refusal::Busy);
                     fetch.busy |= busy;
                     fetch.disowned.extend((!busy).then_some(server));
+                    fetch.unable.extend((!busy).then_some(server));
                 }
             }
             return self.on_failed(token, number);
@@ -291,8 +308,9 @@ impl Fetcher {
             let sample = took.as_nanos() as f64 / f64::from(size);
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
         }
-        if let Some(Fetch { record, .. }) = self.fetches.remove(&token) {
-            self.finished.push_back(Fetched { token, record, bytes: Some(bytes), busy: false });
+        if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
+            let bytes = Some(bytes);
+            self.finished.push_back(Fetched { token, record, bytes, busy: false, unable });
         }
     }
 
@@ -330,10 +348,10 @@ impl Fetcher {
             Some(((unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
-            if fetch.open.is_empty() {
-                let (record, busy) = (fetch.record.clone(), fetch.busy);
-                self.fetches.remove(&token);
-                self.finished.push_back(Fetched { token, record, bytes: None, busy });
+            if fetch.open.is_empty()
+                && let Some(Fetch { record, busy, unable, .. }) = self.fetches.remove(&token)
+            {
+                self.finished.push_back(Fetched { token, record, bytes: None, busy, unable });
             }
             return;
         };

@@ -9,7 +9,7 @@
 //! minority a voter's receipt will do. Only a copy that is older than receipts or than the keys can lack
 //! one. If the cluster may have such copies, a reader there takes one server's word as a last resort.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use chunkcast_links::Fetched;
@@ -48,6 +48,8 @@ pub struct Read {
     /// When the last fetch ended, if that was because a holder was busy.
     holder_busy_at: Option<Time>,
     has_failed_fetch: bool,
+    /// The holders that could not serve the last fetch.
+    unable: BTreeSet<ServerId>,
     state: State,
 }
 
@@ -106,6 +108,7 @@ impl Read {
             refusal: None,
             holder_busy_at: None,
             has_failed_fetch: false,
+            unable: BTreeSet::new(),
             state: State::Locating,
         }
     }
@@ -190,13 +193,14 @@ impl Read {
         }
     }
 
-    pub fn on_fetched(&mut self, now: Time, Fetched { record, bytes, busy, .. }: Fetched) {
+    pub fn on_fetched(&mut self, now: Time, Fetched { record, bytes, busy, unable, .. }: Fetched) {
         if let Some(bytes) = bytes {
             self.state = State::Fetched(record, bytes);
             return;
         }
         self.state = State::Locating;
         self.has_failed_fetch = true;
+        self.unable = unable;
         self.holder_busy_at = busy.then_some(now);
         self.refusal = Some(if busy { Refusal::Busy } else { Refusal::Unavailable });
         self.question.repeat();
@@ -240,6 +244,7 @@ impl Read {
             State::Confirmed(Some(record)) => {
                 self.state = State::Fetching(lead(&record));
                 means.fetcher.start(turn.token, record, None);
+                means.fetcher.recall(turn.token, self.unable.clone());
                 Ending::NotBefore(Time::NEVER)
             }
             State::Locating => self.locate(turn, means),
@@ -293,6 +298,7 @@ impl Read {
                     false => record.clone(),
                 };
                 means.fetcher.start(turn.token, asked, None);
+                means.fetcher.recall(turn.token, self.unable.clone());
                 self.state = State::Fetching(lead(record));
                 Ending::NotBefore(Time::NEVER)
             }
@@ -624,13 +630,53 @@ mod tests {
     /// They are asked again and again, and no such moment may turn the error into `busy`.
     #[test]
     fn holders_that_are_cut_off_or_have_no_copy_are_unavailable_once_they_could_have_answered() {
-        for holders_ms in [[u64::MAX; 3], [200; 3]] {
+        for holders_ms in [[u64::MAX; 3], [200; 3], [200, 200, u64::MAX]] {
             for timeout_ms in (600..4000).step_by(37) {
                 let refusal = Reply::Refused(Refusal::Unavailable);
                 let error = error_on_a_long_path(timeout_ms, holders_ms, refusal);
                 assert_eq!(error, Some(Error::Unavailable), "{holders_ms:?}, {timeout_ms} ms");
             }
         }
+    }
+
+    /// That they are running shows nothing about the third. A refusal takes up to 100 ms to come.
+    #[test]
+    fn holders_that_have_no_copy_do_not_make_a_read_busy_while_they_are_asked_again() {
+        for third_ms in [u64::MAX, 200] {
+            for timeout_ms in (1000..4000).step_by(37) {
+                let now_ms = std::cell::Cell::new(0u64);
+                let result = get_with_handshakes_of(
+                    |server| match server {
+                        1..=3 if !now_ms.get().is_multiple_of(100) => Duration::MAX,
+                        3 => Duration::from_millis(third_ms),
+                        _ => Duration::from_millis(200),
+                    },
+                    (0..timeout_ms + 30).inspect(|&millis| now_ms.set(millis)),
+                    Duration::from_millis(timeout_ms),
+                    SimulatedAdmin.verifier(CLUSTER),
+                    LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+                    |request, _| match request {
+                        Request::Locate(_) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+                        Request::Lookup(_) => Some(Reply::Unconfirmed(vec![])),
+                        _ => Some(Reply::Refused(Refusal::Unavailable)),
+                    },
+                );
+                let error = result.and_then(Result::err);
+                assert_eq!(error, Some(Error::Unavailable), "{third_ms} ms, {timeout_ms} ms");
+            }
+        }
+    }
+
+    #[test]
+    fn a_holder_that_had_no_copy_and_is_now_busy_makes_a_read_busy() {
+        let mut refusals = [Refusal::Unavailable; 3].into_iter();
+        let result = get(5100, Some(1), |request, server| match (request, server) {
+            (Request::Locate(_), _) => Some(Reply::Located(Some(record(1, [1, 2, 3])))),
+            (Request::Lookup(_), _) => Some(Reply::Unconfirmed(vec![])),
+            (_, 1) => Some(Reply::Refused(refusals.next().unwrap_or(Refusal::Busy))),
+            _ => Some(Reply::Refused(Refusal::Unavailable)),
+        });
+        assert_eq!(result.and_then(Result::err), Some(Error::Busy));
     }
 
     // The path is so slow that a handshake takes 700 ms. It is cut 3.5 s before the read's time is up.
