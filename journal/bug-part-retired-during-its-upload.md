@@ -39,6 +39,7 @@ An upload that dies or finds the cluster full between its pins and its manifest 
 
 Now `retire FILE --chunk` retires the file's ID although nothing is stored under it, and names the parts, whose pins are then spent. It does so only if the cluster is full and a part of that very file has a pin.
 So a slip of the keyboard still uses up no name, and an upload that has room to end is left alone. The log orders the retirement and any manifest, so no file is stored without its parts.
+A `retire` that was killed or timed out after its order never named the parts, and a second one said that the space was being freed. Now it names those that are left, for any retired file whose parts are its own.
 
 The cost is that the ID is refused for ever, and an upload that had only paused ends with `retired`. The order names the file, so it deletes one that was stored just before, as it always has.
 Voters take one more request, `RetireEvenIfAbsent`. The log's format is the same. `a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned` fails without the fix.

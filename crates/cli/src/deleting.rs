@@ -117,7 +117,9 @@ fn parts_that_stay(client: &Client, target: &Retirable) -> Result<BTreeSet<Chunk
         Ok((file.may_share_parts(), files.internal_ids(&file).await?))
     };
     let (may_share, mut parts) = match run_tasks(with_parts) {
-        Err(Error::NotFound | Error::Retired) => return Ok(BTreeSet::new()),
+        Err(Error::NotFound) => return Ok(BTreeSet::new()),
+        // An earlier `retire` may have been killed or timed out before it named them.
+        Err(Error::Retired) => return Ok(run_tasks(files.leftovers(id))?.0),
         found => found?,
     };
     if may_share {
@@ -154,11 +156,11 @@ fn give_up_upload(client: &Client, target: &Retirable) -> Result<Option<BTreeSet
     if !ClusterSpace::of(&status).is_full() && !status.log_is_full {
         return Ok(None);
     }
-    let parts = run_tasks(Files::new(client.clone()).pinned_leftovers(file))?;
-    if parts.is_some() {
+    let (parts, has_pin) = run_tasks(Files::new(client.clone()).leftovers(file))?;
+    if has_pin {
         block_on(client.retire_id(file.clone()))?;
     }
-    Ok(parts)
+    Ok(has_pin.then_some(parts))
 }
 
 fn describe(client: &Client, target: &Retirable) -> Result<String> {

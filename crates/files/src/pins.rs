@@ -72,11 +72,8 @@ impl Files {
         Ok(Some(if is_needed { Pin::Needed(file) } else { Pin::Spent(pin) }))
     }
 
-    /// All the parts that uploads of this file with no run have left, if they have pinned any of them.
-    pub async fn pinned_leftovers(
-        &self,
-        file: &ChunkId,
-    ) -> Result<Option<BTreeSet<ChunkId>>, Error> {
+    /// All the parts that uploads of this file with no run have left, and whether any has a pin.
+    pub async fn leftovers(&self, file: &ChunkId) -> Result<(BTreeSet<ChunkId>, bool), Error> {
         let prefix = format!("{}{INTERNAL_PREFIX}", folder_of(file));
         let (mut parts, mut has_pin, mut after) = (BTreeSet::new(), false, None);
         loop {
@@ -89,7 +86,7 @@ impl Files {
                 after = Some(chunk.id);
             }
             if !page.more {
-                return Ok(has_pin.then_some(parts));
+                return Ok((parts, has_pin));
             }
         }
     }

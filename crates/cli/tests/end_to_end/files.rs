@@ -173,12 +173,15 @@ fn a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned() {
     lab.feed("put movie - --timeout 60", b"other bytes");
     lab.run("retire moive --chunk --yes --timeout 60").fails(3, "is still free");
     let given_up = lab.run("retire movie --chunk --yes --json --timeout 60");
+    // As if that one had been killed before it could name the part.
+    let repeated = lab.run("retire movie --chunk --yes --json --timeout 60");
     let retired = lab.run(&format!("retire {part} --chunk --yes --timeout 60"));
     if retired.code != 0 {
         retired.fails(2, "an upload of movie has pinned");
         panic!("the part cannot be freed");
     }
     assert_eq!(given_up.ok().json()["parts_kept"], serde_json::json!([part.as_str()]));
+    assert_eq!(repeated.ok().json()["parts_kept"], serde_json::json!([part.as_str()]));
 
     // Had the upload only paused, its manifest would now be refused.
     lab.run("retire run --yes --timeout 60").ok();
