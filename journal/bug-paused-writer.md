@@ -35,13 +35,15 @@ Python pays that once for each folder, and again for files that are new or that 
 
 On overlayfs each file also costs a reading of every visible process's map. With 570 processes in view, a folder of 3,000 tiny files took 18 s in the test build, where the release before took 7 s (one run each, on a busy machine).
 With 3,400 in view, 500 files took 29 s. Each hung program costs 2 s and a thread, once.
-If a mapped file has the same numbers and is deleted, or its writer has other mounts, its path proves nothing. The finished file is then refused, and must be piped in.
 
 ## Still open
 
 A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
 
 On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's, or if it hangs with its map locked. Such a file is watched for 2 s, like any whose writers cannot be seen.
+
+If a mapped file has the same numbers as a finished one and is deleted, or its writer has other mounts, its path proves nothing. The finished file is then refused, and must be piped in.
+`scripts/repro/deleted-twin-gets-a-file-refused` is expected to fail.
 
 ## Test
 
