@@ -42,5 +42,48 @@ The last was also run on real processes, once for each row, with both builds sid
 So it does not end the collapse after very heavy loss. What keeps that going was not traced. The offers' own loss still raises what a port tolerates, and repairs show no gaps.
 It is not in, because of what it costs `fanout`.
 
+**That cost, on more seeds.** The last change has three parts: (1) loss shrinks the overbooking, and (2) loss over 0.25 gets no verdict, both only while the offers' delay varies; and (3) loss over two thirds never gets one.
+Each was switched on alone in the switch model. The lossy path has 3 writers, 7 servers and links of 100 Mb/s, and loses only data. It is not the setup of the first figures, which was not kept.
+These are mean MB/s over 25 s, with their standard errors.
+
+| Case | Seeds | None | All three | Only 1 | Only 2 | Only 3 |
+|---|---|---|---|---|---|---|
+| `fanout`, 20% loss | 128 | 3.25 ± 0.06 | 3.16 ± 0.07 | 3.18 ± 0.07 | 3.22 ± 0.05 | 3.25 ± 0.06 |
+| `fanout`, 30% loss | 128 | 2.11 ± 0.15 | 2.25 ± 0.16 | 2.19 ± 0.16 | 2.11 ± 0.15 | 2.11 ± 0.15 |
+| `fanout`, 40% loss | 128 | 2.53 ± 0.17 | 2.23 ± 0.16 | 2.48 ± 0.18 | 2.55 ± 0.18 | 2.30 ± 0.16 |
+| `fanout`, 15% loss, 2 ms of jitter | 24 | 6.32 ± 0.05 | **5.08** ± 0.08 | **5.08** ± 0.08 | | |
+| `fanout`, 30% loss, 2 ms of jitter | 24 | 2.23 ± 0.35 | **0.97** ± 0.01 | 4.96 ± 0.39 | **1.40** ± 0.02 | |
+| The uplink of 8 packets, 24 writers | 16 | 2.49 ± 0.19 | 4.19 ± 0.10 | 4.19 ± 0.10 | 3.03 ± 0.11 | 2.60 ± 0.17 |
+| The same, 8 writers, after loss | 16 | 3.27 ± 0.40 | 5.16 ± 0.05 | 4.45 ± 0.30 | 5.07 ± 0.04 | 3.53 ± 0.38 |
+
+Without jitter the cost is within the noise. With jitter it is real, since a port cannot tell jitter from offers that wait in the data's queue. Parts 1 and 2 each have a cost, and part 3 alone gains nothing that shows.
+Processes that stall for up to 20 ms act like jitter: at 15% loss `fanout` fell from 6.2 to 5.7. Loss that strikes packets of all sizes alike, from 5 to 40%, showed no cost.
+
+Part 1 was then tried alone, under three further conditions, on 12 to 64 seeds.
+
+| Only while | The uplink, 24 writers (2.4 before) | What it cost `fanout`, with jitter |
+|---|---|---|
+| Recent loss is over 0.25 | 3.5 | With 24 writers and 30% loss, 3.0 in place of 4.1. |
+| Some offer has been lost | 3.5 | With 24 writers and 15% loss, and 0.5% of all packets lost too, 9.1 in place of 14.6. |
+| The overbooking is over 2 | 3.2 | None was found. |
+
+The last is the one to take further. It is not in, since its worst seeds collapse as before (1.5 against 1.4), it does nothing after loss, and the test suites were not run with it.
+
+**A queue that counts packets is far worse.** The queues above are bounded in bytes, so a small packet usually still fits. With a `pfifo` under the script's `tbf`, control packets overflow as data does.
+These are real processes of 97fe7f1 with the script's load, on a very busy machine.
+
+| The uplink's queue | Runs | Writes acknowledged in 25 s | Packets dropped |
+|---|---|---|---|
+| The bytes of 8 packets | 1 | 118 | 56% |
+| 8, 16 or 64 packets | 4 | None | 84 to 90% |
+| 16 packets, with `fanout` | 1 | None | 88% |
+| 256 packets | 1 | 211 | 31% |
+
+Where none was acknowledged, most calls said `no-majority`, though no voter was stopped. With such a bound of 8 or 16 packets in the switch model, 24 writers saved under 0.1 MB/s, with the three parts or without.
+What keeps that going was not traced, and such a queue was not tried with priority. No test has such a queue.
+
+**Multicast also falls behind on a path that loses only data.** With none of these changes and 15% loss, the lossy path above carries 4.0 MB/s, against 6.5 by `fanout` (24 seeds). With jitter it is 3.6 against 6.3.
+At 10% loss it is 17 against 11. This was not traced, and no test shows it.
+
 **Test.** CI expects `scripts/repro/collapse-without-priority`, which needs root, to fail, and two tests in crates/transfer/tests/network/workloads.rs:
 `dozens_of_writers_do_not_flood_a_shallow_uplink_by_unicast` and `an_uplink_without_priority_is_not_flooded_after_half_of_all_was_lost`.
