@@ -216,6 +216,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A lost end of the journal and a second fault cost copies, some unnoticed](bug-lost-journal-end-and-a-second-fault.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](bug-narrow-uplinks-fall-below-unicast.md)
 - [Goodput collapses behind a full uplink that gives control packets no priority (open)](bug-collapse-without-priority.md)
+- [No write finishes behind a full uplink whose queue counts packets (open)](bug-queue-that-counts-packets.md)
+- [Multicast falls behind unicast on a path that loses only data (open)](bug-multicast-on-a-path-that-loses-data.md)
 - [Ports share a full uplink unequally (partly open)](bug-ports-share-an-uplink-unequally.md)
 - [A new disk replayed every retirement before its server freed anything](bug-new-disk-replays-retirements.md)
 - [`ls --missing --pattern` passed a run that lacked a whole series](bug-pattern-hides-an-absent-series.md)

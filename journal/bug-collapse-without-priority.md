@@ -69,21 +69,7 @@ Part 1 was then tried alone, under three further conditions, on 12 to 64 seeds.
 
 The last is the one to take further. It is not in, since its worst seeds collapse as before (1.5 against 1.4), it does nothing after loss, and the test suites were not run with it.
 
-**A queue that counts packets is far worse.** The queues above are bounded in bytes, so a small packet usually still fits. With a `pfifo` under the script's `tbf`, control packets overflow as data does.
-These are real processes of 97fe7f1 with the script's load, on a very busy machine.
-
-| The uplink's queue | Runs | Writes acknowledged in 25 s | Packets dropped |
-|---|---|---|---|
-| The bytes of 8 packets | 1 | 118 | 56% |
-| 8, 16 or 64 packets | 4 | None | 84 to 90% |
-| 16 packets, with `fanout` | 1 | None | 88% |
-| 256 packets | 1 | 211 | 31% |
-
-Where none was acknowledged, most calls said `no-majority`, though no voter was stopped. With such a bound of 8 or 16 packets in the switch model, 24 writers saved under 0.1 MB/s, with the three parts or without.
-What keeps that going was not traced, and such a queue was not tried with priority. No test has such a queue.
-
-**Multicast also falls behind on a path that loses only data.** With none of these changes and 15% loss, the lossy path above carries 4.0 MB/s, against 6.5 by `fanout` (24 seeds). With jitter it is 3.6 against 6.3.
-At 10% loss it is 17 against 11. This was not traced, and no test shows it.
+Two more bugs showed in these runs: [a queue that counts packets stops all writes](bug-queue-that-counts-packets.md), and [multicast falls behind on a path that loses only data](bug-multicast-on-a-path-that-loses-data.md).
 
 **Test.** CI expects `scripts/repro/collapse-without-priority`, which needs root, to fail, and two tests in crates/transfer/tests/network/workloads.rs:
 `dozens_of_writers_do_not_flood_a_shallow_uplink_by_unicast` and `an_uplink_without_priority_is_not_flooded_after_half_of_all_was_lost`.

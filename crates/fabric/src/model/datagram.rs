@@ -126,11 +126,19 @@ impl<P, S> Fabric<P, S> {
         let (run, mtu) = (&hop.flight.run, self.config.mtu.into());
         let class = if self.gives_priority { run.class() } else { Class::Bulk };
         let switch = &mut self.topology.switches[hop.switch];
-        let room = switch.room(self.now, port, class, run.bytes_of(&hop.packets));
+        let mut room = switch.room(self.now, port, class, run.bytes_of(&hop.packets));
+        let most_packets = self.uplink_packets.filter(|_| matches!(next, Next::Switch(_)));
+        if let Some(most) = most_packets {
+            let free = most.saturating_sub(switch.ports[port].packets_queued(self.now));
+            room = room.min(free as u64 * u64::from(run.packet_bytes));
+        }
         let (queued, dropped) = run.split(hop.packets.clone(), room);
         for packets in parts(run, queued, switch.ports[port].pace) {
             let switch = &mut self.topology.switches[hop.switch];
             let at = switch.transmit(self.now, port, class, run.bytes_of(&packets), mtu);
+            if most_packets.is_some() {
+                switch.ports[port].count_packets(packets.len(), at);
+            }
             let flight = hop.flight.clone();
             match next {
                 Next::Switch(switch) => {

@@ -74,6 +74,7 @@ pub struct Fabric<P, S = ()> {
     pipes_opened: u64,
     meter: Meter,
     gives_priority: bool,
+    uplink_packets: Option<usize>,
 }
 
 impl<P, S> Fabric<P, S> {
@@ -97,12 +98,18 @@ impl<P, S> Fabric<P, S> {
             pipes_opened: 0,
             meter: Meter::default(),
             gives_priority: true,
+            uplink_packets: None,
         }
     }
 
     /// From now on, switches put control packets in the same queue as data.
     pub fn give_no_priority(&mut self) {
         self.gives_priority = false;
+    }
+
+    /// From now on, a link between switches queues at most so many datagrams, however small they are.
+    pub fn bound_uplinks_in_packets(&mut self, packets: usize) {
+        self.uplink_packets = Some(packets);
     }
 
     /// Puts the node at `addr` in `place`, listening to `joins` instead of whatever it did before.

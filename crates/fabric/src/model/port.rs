@@ -76,6 +76,8 @@ impl Queue {
 pub struct Port {
     pub pace: Pace,
     queues: [Queue; 2],
+    /// When each queued packet leaves. It is kept only where a bound counts packets.
+    departures: Vec<Time>,
 }
 
 impl Port {
@@ -100,6 +102,16 @@ impl Port {
 
     pub fn backlog(&self, now: Time, class: Class) -> u64 {
         self.queues[class as usize].backlog(now)
+    }
+
+    pub fn count_packets(&mut self, packets: usize, leave_at: Time) {
+        self.departures.extend(std::iter::repeat_n(leave_at, packets));
+    }
+
+    /// How many of the packets that were counted have not left.
+    pub fn packets_queued(&mut self, now: Time) -> usize {
+        self.departures.retain(|&at| at > now);
+        self.departures.len()
     }
 
     /// Whether a packet would pass without ever being stored.

@@ -38,6 +38,8 @@ pub struct Server {
     pub kept: u64,
     /// Pieces of over this many bytes are lost on the way to it: by multicast, and by unicast.
     pub largest_piece: (usize, usize),
+    /// The part of all pieces that is lost by chance on the way to it. Control packets are spared.
+    pub data_loss: f64,
     /// Storm control: only so many multicast pieces reach it in each tenth of a second.
     pub multicast_quota: usize,
     /// The present tenth, and the pieces that have come in it.
@@ -195,6 +197,7 @@ impl World {
             log_from,
             kept: 0,
             largest_piece: (usize::MAX, usize::MAX),
+            data_loss: 0.0,
             multicast_quota: usize::MAX,
             multicast_seen: (0, 0),
             life: 0,
@@ -435,6 +438,9 @@ impl World {
                         let largest = if is_multicast { by_group } else { direct };
                         let pieces = pieces.take(delivery.packets.len());
                         for data in pieces.filter(|data| data.payload.len() <= largest) {
+                            if server.data_loss > 0.0 && self.rng.random_bool(server.data_loss) {
+                                continue;
+                            }
                             if !is_multicast || server.passes_storm_control(now) {
                                 server.receiver.on_data(now, from, data);
                             }
