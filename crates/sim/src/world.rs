@@ -45,6 +45,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub clients: BTreeMap<Host, ClientHost>,
     pub history: History,
+    /// Whether a voter has been seen to take another for one with other commits.
+    has_diverged: bool,
     /// The highest index that any voter has applied, and the servers that had seats then.
     pub seats: (u64, Council),
     pub audit_ack_at: Time,
@@ -80,6 +82,7 @@ impl World {
             rng,
             machines: Vec::new(),
             clients: BTreeMap::new(),
+            has_diverged: false,
             history: History { header, ..History::default() },
             seats: (0, Council::default()),
             audit_ack_at: Time::ZERO,
@@ -273,8 +276,16 @@ impl World {
                 }
             }
             (Host::Server(number), Program::Voter(voter)) => {
+                let diverged_from = voter.core.diverged_from();
                 for effect in std::mem::take(&mut voter.out.effects) {
                     self.on_voter_effect(number, pid, effect);
+                }
+                // The cluster would replace one of them, and nothing else would show it.
+                if let Some(other) = diverged_from
+                    && !std::mem::replace(&mut self.has_diverged, true)
+                {
+                    let why = format!("takes {other} for a voter with other commits");
+                    self.complain(&ServerId(number).to_string(), why);
                 }
                 // Work that finished during the turn may make the voter fail in its next one.
                 if self.process(pid).is_none_or(|process| !process.has_news) {

@@ -43,6 +43,8 @@ pub struct World {
     pub stalls: BTreeMap<(usize, usize), Time>,
     /// The chance that a message is lost, and that it comes a second time, much later.
     pub noise: f64,
+    /// Whether a voter may rightly find that another has other commits.
+    pub has_two_histories: bool,
     pub counts: Counts,
     /// The digest at each index, as first applied anywhere.
     pub history: BTreeMap<u64, u64>,
@@ -79,6 +81,7 @@ impl World {
             cuts: BTreeSet::new(),
             stalls: BTreeMap::new(),
             noise: 0.0,
+            has_two_histories: false,
             counts: Counts::default(),
             history: BTreeMap::new(),
             leaders: BTreeMap::new(),
@@ -290,6 +293,11 @@ impl World {
             let (term, seat) = (process.replica.term(), process.replica.seat());
             let first = *self.leaders.entry(term).or_insert(seat);
             assert_eq!(first, seat, "violation: two leaders in term {term}");
+        }
+        if !self.has_two_histories {
+            let replica = &process.replica;
+            let unheard = replica.seats().all().find(|(seat, _)| replica.has_diverged(*seat));
+            assert_eq!(unheard, None, "a sound voter is heard no more");
         }
         let (number, state) = (process.number, process.state());
         let outputs: Vec<_> = std::iter::from_fn(|| process.replica.next_output()).collect();
