@@ -30,7 +30,9 @@ const LEDGER_KEY: &[u8] = &[0];
 /// No ID sorts before this.
 const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the ledger and of every entry in its table.
-const FORMAT_VERSION: u8 = 7;
+const FORMAT_VERSION: u8 = 8;
+/// The same, but the log's position beside it has no digest.
+const FORMAT_7: u8 = 7;
 /// Its ledger lacks the last field, which is empty.
 const FORMAT_6: u8 = 6;
 /// Its ledger also lacks the field before that, which is false.
@@ -95,10 +97,12 @@ impl RecordStore {
     pub fn saved_ledger(&self) -> io::Result<Option<Ledger>> {
         let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&FORMAT_VERSION, ledger)) => codec::decode(ledger).map(Some).map_err(damaged),
+            Some((&(FORMAT_VERSION | FORMAT_7), ledger)) => {
+                codec::decode(ledger).map(Some).map_err(damaged)
+            }
             Some((&version @ (FORMAT_5 | FORMAT_6), old)) => {
                 // Both false and an empty map are one zero.
-                let lacking = vec![0; usize::from(FORMAT_VERSION - version)];
+                let lacking = vec![0; usize::from(FORMAT_7 - version)];
                 codec::decode(&[old, &lacking].concat()).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {

@@ -163,3 +163,12 @@ fn a_ledger_of_format_5_or_6_opens() {
         assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
     }
 }
+
+/// A release that knows only format 7 would call the table incomplete, and have its folder removed.
+#[test]
+fn a_ledger_of_format_7_opens_and_is_not_written() {
+    let (store, mut row) = (open(&SimDisk::new(1)), ledger_row(&ledger(5)).1.unwrap());
+    assert!(std::mem::replace(&mut row[0], 7) > 7);
+    store.table.commit(vec![(LEDGER_KEY.into(), Some(row))]).unwrap();
+    assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+}
