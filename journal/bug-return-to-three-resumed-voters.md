@@ -22,6 +22,7 @@ Now the log itself tells two histories apart (`consensus/src/log.rs`).
 - **Each entry has a digest of itself and all before it**, a CRC-32C. The leader that makes the entry works it out, and others only copy it, so two copies of one entry cannot differ. Checkpoints and snapshots keep the digest of their last entry.
 - **Each message names its sender's last commit with its digest**, and an append also the entry that it follows. A voter that has another digest under any of the names in a message takes nothing from it, and the two hear each other no more.
   The side with the majority goes on, and replaces the others' seats. A voter that is too far behind to compare gets a snapshot.
+- After a power cut, [the other history's log is no floor](bug-two-histories-elect-nobody.md).
 - A leader confirms no read for a voter that has committed an entry which it lacks.
 
 Random terms would not have done. A resumed leader needs no election, and a resumed voter would draw the numbers that it drew before.
@@ -29,7 +30,7 @@ Random terms would not have done. A resumed leader needs no election, and a resu
 ## Cost
 
 About 5 bytes for each entry, on disk and between voters, and up to some 20 for each message. An entry counts for 152 bytes beside its command, where it was 128. The time for the checksums was not measured.
-Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new.
+Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new. So the ledger has format 8, which is 7 but for that: the older release called the table incomplete, and asked for each voter's folder to be removed. It now asks for the other release. Until the first new checkpoint it still calls the log damaged. It changes no file either way.
 A sound voter may refuse a read that was under way when the log closed.
 
 ## What stays open
@@ -43,4 +44,7 @@ In the voter's `tests/resumed.rs`, `voters_that_return_to_three_resumed_ones_den
 and `voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are_replaced`.
 In the log's scenarios, `voters_of_another_history_with_the_same_terms_do_not_follow`, `a_checkpoint_that_is_ahead_of_the_log_still_shows_another_history` and `entries_of_another_history_that_are_not_known_to_be_committed_are_not_applied`.
 In its `inbox.rs`, `a_leader_confirms_no_read_for_a_seat_that_has_committed_more_than_it_has`.
-Each was seen to fail without its fix. Real processes cannot be resumed from a snapshot in a test.
+Each was seen to fail without its fix.
+
+Reviewed independently, on real processes. Six of eight servers were put back in place with their notes, made other commits in the same term, and met the other two voters. 97fe7f1 denied a chunk. With the digests none was denied, and the two seats were replaced.
+Six upgrades from 97fe7f1 under load, with voters at different positions, were followed by 76 kills, power cuts, torn tails, old and empty disks and starts with `--trust-disk`. No voter was taken for one with other commits. Both simulations now fail if one is.

@@ -109,9 +109,13 @@ impl Replica {
         let report = Body::Report { nonce, report: Box::new(self.report()) };
         let is_promise = !self.writes.vote_is_durable(self.hard_state());
         self.post(self.message(from.seat, report), is_promise);
+        // The shorter log cannot tell, and may hear nothing else from this voter.
+        if self.has_diverged(from.seat) {
+            self.send(from.seat, Body::Diverged { to_boot: from.boot });
+        }
     }
 
-    pub(super) fn on_report(&mut self, from: Sender, nonce: u64, report: Report) {
+    pub(super) fn on_report(&mut self, from: Sender, nonce: u64, mut report: Report) {
         // The longest log may be that of a learner which has yet to hear that it was promoted. It is
         // then the others' floor, so none of them stands, and nothing else would tell it.
         let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
@@ -120,6 +124,11 @@ impl Replica {
             self.raft.raft_log.commit_to(report.commit.index);
             self.on_commit_learnt(report.term);
             self.settle();
+        }
+        // No candidate of this history reaches a floor in another, so the second survey leaves that log
+        // out. Its voter then vouches for nothing, and all the others must answer.
+        if self.has_diverged(from.seat) && matches!(self.standing, Standing::Below { .. }) {
+            (report.last, report.commit, report.whole) = Default::default();
         }
         let now = self.now();
         if let Some(survey) = self.standing.survey() {
