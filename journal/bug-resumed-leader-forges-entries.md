@@ -40,3 +40,6 @@ So does `a_learner_drops_an_entry_that_a_resumed_leader_has_forgotten`.
 
 Two tests set their scenes by following a leader on the word of voters that had not recovered, and have new scenes with the same demands. In `a_restarted_voter_gives_no_vote_in_the_term_that_it_finds`, the leader and its follower now say that they have recovered, as any leader has.
 In `a_floor_that_its_only_owner_loses_delays_the_election_by_under_a_second`, the entry is lost with a disk that is put back. `a_floor_in_the_leaders_memory_alone_delays_the_election_by_under_a_second` keeps the loss from memory, with two recovering voters.
+
+Reviewed independently. The first two fail if the vote is not spent, or the second survey is five times as late. The third does not, since the other three elect without the two; it shows only that their floor is no hindrance.
+On real processes, 12 staggered returns of three or five voters from a power cut took 13 elections, where 97fe7f1 took 10. Writes went on within 1.3 s of the last start in both.

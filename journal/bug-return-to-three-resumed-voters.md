@@ -30,7 +30,7 @@ Random terms would not have done. A resumed leader needs no election, and a resu
 ## Cost
 
 About 5 bytes for each entry, on disk and between voters, and up to some 20 for each message. An entry counts for 152 bytes beside its command, where it was 128. The time for the checksums was not measured.
-Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new. So the ledger has format 8, which is 7 but for that: the older release called the table incomplete, and asked for each voter's folder to be removed. It now asks for the other release. Until the first new checkpoint it still calls the log damaged. It changes no file either way.
+Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new. So the ledger has format 8, which is 7 but for that: the older release called the table incomplete, and asked for each voter's folder to be removed. It now asks for the other release, and changed no file either way. By reading, it still calls the log damaged until the first new checkpoint.
 A sound voter may refuse a read that was under way when the log closed.
 
 ## What stays open
