@@ -60,6 +60,9 @@ fn minority_breach(op: &Timed, cut: &Blow, story: &Story, faults: &Faults) -> Op
 /// reader.
 fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) -> Option<u16> {
     let since_ack = Span { from: ack.outer().from, to: read.outer().to };
+    // A retired chunk leaves no record for the audit, so only a later call could show where it went.
+    let mut later = story.ops.iter().filter(|op| op.outer().from > read.outer().to);
+    let end_is_unknown = story.retirement.happened() && later.all(|op| op.placement().is_none());
     ack.placement()?.holders.iter().copied().find(|&number| {
         let holder = Host::Server(number);
         let hides = |blow: &Blow| match blow.fault.kind {
@@ -71,9 +74,9 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
             ack.placement().is_some_and(|acked| later.generation > acked.generation)
                 && !later.holders.contains(&number)
         });
-        let released = replaced
-            && (faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults))
-                || a_retry_may_have_replaced(holder, ack, read, story, faults));
+        let released = (replaced || end_is_unknown)
+            && faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults))
+            || replaced && a_retry_may_have_replaced(holder, ack, read, story, faults);
         !released
             && read.outer().to < story.retirement.asked
             && !faults.felt(read.outer()).any(hides)

@@ -238,6 +238,22 @@ fn a_short_drain_excuses_only_the_drained_holder() {
 }
 
 #[test]
+fn a_drain_may_have_moved_a_chunk_that_was_retired_before_anybody_located_it() {
+    let after_drain_of = |drained, later: &[Op]| {
+        let ops = [&[acked(), get((25_000, 25_100), Unavailable)], later].concat();
+        let brief = Fault { end_ns: Some(11 * SECOND), ..fault(FaultKind::DiskFull, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        rules(&history(&ops, &[Fault { drained, ..brief }, Fault { start_ns: 20 * SECOND, ..cut }]))
+    };
+    let retired = [retire((41_000, 41_010), Retired)];
+    let unmoved = [locate((40_000, 40_001), at(1, [5, 6, 7]), true), retired[0].clone()];
+    assert_eq!(after_drain_of(vec![Server(6)], &retired), []);
+    assert_eq!(after_drain_of(vec![Server(6)], &unmoved), [Rule::HolderServes]);
+    assert_eq!(after_drain_of(vec![Server(6)], &[]), [Rule::HolderServes]);
+    assert_eq!(after_drain_of(Vec::new(), &retired), [Rule::HolderServes]);
+}
+
+#[test]
 fn a_short_crash_excuses_a_replaced_holder_only_if_its_disk_failed() {
     let later = locate((40_000, 40_001), at(2, [5, 8, 7]), true);
     let ops = [acked(), get((25_000, 25_100), Unavailable), later];
