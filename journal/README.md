@@ -280,6 +280,8 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](bug-discard-just-after-a-start.md)
 - [An overloaded reader was told `unavailable` (partly open)](bug-overloaded-reader-is-told-unavailable.md)
 - [Overloaded holders are sent their chunks again (partly open)](bug-slow-holders-are-sent-chunks-again.md)
+- [A holder whose disk hangs costs a few writes over 2 s (open)](bug-hung-holder-costs-two-seconds.md)
+- [The checker expected a drained server to serve a chunk that it had given up](bug-drained-chunk-that-was-retired.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
 - [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)

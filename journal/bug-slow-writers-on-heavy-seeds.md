@@ -18,5 +18,9 @@ The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 
 
 With the first two fixes, seed 13001420 failed, and it had passed before. Its workload failed about as often with them as without (6 and 7 of 16 seeds), and showed the same low estimates. The seed passes since ec3dd85; the others of its workload were not run again.
 
-**Test.** `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
-Since commits take one more round trip, the two open seeds pass, by chance. So the test goes on to run their workloads with other seeds.
+At 7589fd6, 1,498 of the 1,500 seeds from 16,000,000 passed. One failure was [the checker's](bug-drained-chunk-that-was-retired.md). Seed 16000500 is like 12006166, and fails on 97fe7f1 too: in 4 s, 64 writers offer 169 MB to eight ports of 100 Mb/s.
+Three copies alone need 5.3 s, and two transfers in five go six wide. A writer's share of a port falls to 0.5 MB/s, so a chunk of 4 MB takes 8 s.
+A writer spends its share of a port on its oldest write. So a chunk of 3 kB that needed some of the same ports was not sent for those 8 s, while later ones went to other servers, which breaks `no-write-starves`. No fix was tried.
+
+**Tests.** `dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds` and `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
+Since commits take one more round trip, 12003929 and 12006166 pass, by chance. So the second test goes on to run their workloads with other seeds.

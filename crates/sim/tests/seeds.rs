@@ -104,6 +104,21 @@ fn dozens_of_writers_on_a_lossy_path_wait_under_four_seconds() {
     }
 }
 
+// Known issue: see seed 16000500 in journal/bug-slow-writers-on-heavy-seeds.md.
+#[test]
+#[should_panic(expected = "majority-writes")]
+fn dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds() {
+    const DRAWN: u64 = 16_000_500;
+    for seed in [DRAWN].into_iter().chain(1..=24) {
+        let workload = Workload { seed, ..draw(DRAWN) };
+        let (report, _) = run_with(&workload, transport_of(DRAWN), draw_hazards(DRAWN)).unwrap();
+        let mut violations = report.first_violations.iter();
+        if let Some(violation) = violations.find(|it| it.rule == Rule::MajorityWrites) {
+            panic!("seed {seed}: {violation}");
+        }
+    }
+}
+
 /// Drawn chunks are too small to be written while they arrive, so here some are made larger.
 #[test]
 fn drawn_seeds_keep_every_promise_with_chunks_that_are_written_while_they_arrive() {

@@ -49,3 +49,24 @@ fn a_write_ends_although_a_disk_takes_a_minute_for_it() {
     assert_eq!((report.violations, report.acked), (0, 2), "{report}");
     assert!(report.longest_stall_ms < 300_000.0, "the write waited for a fast disk: {report}");
 }
+
+/// The disk of one server in eight all but stops, under a steady load.
+const HANGING_DISK: &str = r#"
+duration_s = 3
+drain_s = 4
+cluster.servers = 8
+disk.fsync_us = 3000
+writers = { count = 2, chunks_per_s = 400, sizes = [[2000, 1]] }
+fault = [{ at_s = 2, for_s = 4, kind = "slow_disk", target = "server:7", factor = 0.0001 }]"#;
+
+// Known issue: see journal/bug-hung-holder-costs-two-seconds.md.
+#[test]
+#[should_panic(expected = "a write waited for the hung disk")]
+fn no_write_waits_two_seconds_for_a_holder_whose_disk_hangs() {
+    for seed in 1..=16 {
+        let workload = Workload::parse(HANGING_DISK, &[format!("seed={seed}")]).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!((report.violations, report.unsettled), (0, 0), "{report}");
+        assert!(report.frames_lost == 0, "a write waited for the hung disk: {report}");
+    }
+}
