@@ -46,10 +46,13 @@ So with 8 packets the fix costs about a tenth of the goodput, which stays well o
 
 **Still open.** Until the loss is heavy, which takes seconds from a cold start, the ports still differ severalfold. Now and then a writer waits 4 to 6 s.
 A write to six ports also needs all their shares at one moment, while its writer's later writes take each as it comes free. That seems to be what held that write to two pieces a second, and it is not mended.
+That wait has no bound, and needs no small buffer. With 6 servers whose ports are full, and 3 writers with 12 writes each, one of the first writes waits until the load ends: 12.8 s of 12 on 23 simulated seeds of 24,
+and 40.8 s of 40 on 4 of 4. Buffers of 4 MiB and uplinks of 1 Gb/s change nothing, and 97fe7f1 does the same. With 8 servers, 4 seeds had no write over 3 s.
 `fanout` gains more from the fix than multicast does: in the first row it went from 18.4 to about 22 MB/s, so multicast has 85% of that.
 The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and is expected to fail.
 
 **Test.** `tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast` and `no_write_starves_behind_tiny_buffers_once_the_ports_have_settled` in crates/sim/tests/routing.rs.
 CI expects `no_writer_starves_behind_full_uplinks` and `no_write_starves_behind_tiny_buffers` to fail.
-Their first workloads showed it on so few seeds that one more round trip in the log hid it on 71 and 126. The present ones show it on 8 and 2 of the first 12 seeds, and the second has writes of 9 s.
-Each test goes on to its first workload, on all 48 seeds, once the present one passes. Until then, two ordinary tests run those on 2 and 8 seeds: one seed of the first takes 16 s.
+Their first workloads showed it on so few seeds that one more round trip in the log hid it on 71 and 126. Their next ones showed it on 8 and 2 of the first 12 seeds. Changes of timing then hid the second test's on all its 96 cases,
+with nothing mended: 12 servers still starve a write for 13 s now and then, with chunks of 1 MB and a longer load. So that test now begins with the 6 servers above.
+Each test goes on to its earlier workloads, on all 48 seeds, once the present one passes. Until then, two ordinary tests run those on 2 and 8 seeds: one seed of the first takes 16 s.

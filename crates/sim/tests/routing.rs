@@ -156,11 +156,22 @@ fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
     }
 }
 
-// Known issue: a write that goes six wide in the first seconds can take over 8 s, while later ones pass it.
+// Known issue: a write that goes six wide in the first seconds can wait until the load ends, while later
+// ones pass it.
 #[test]
 #[should_panic(expected = "no-write-starves")]
 fn no_write_starves_behind_tiny_buffers() {
-    // Few writers with many writes each. About one seed in six shows it.
+    // With six servers, every later write uses the same ports. Of 24 seeds, 23 show it.
+    for seed in 1..=8 {
+        let seed_setting = format!("seed={seed}");
+        let cluster =
+            ["cluster.servers=6", "writers.count=3", "writers.in_flight=12", "duration_s=12"];
+        let fabric =
+            ["fabric.uplink_mbit=100", "fabric.buffer_kib=192", "warmup_s=0", &seed_setting];
+        let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
+        assert_that_no_write_starved(&report, seed);
+    }
+    // Few writers with many writes each. So few seeds show it that a change of timing can hide it on all.
     let cluster =
         ["cluster.servers=12", "writers.count=3", "writers.in_flight=12", "duration_s=12"];
     for seed in 1..=48 {
