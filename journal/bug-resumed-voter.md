@@ -31,8 +31,10 @@ Five signs now stop the voter, and it starts again a second later as after a pow
 ## Cost
 
 About 13 bytes in each probe, a write of a few hundred bytes to `/dev/shm` for each probe and echo, and one `open` and `read` for each fsync of the log. Not measured. Messages between voters have a new version.
-Each voter sends each other some 300 bytes more, and at most 768, five times a second. Its folder has a file of 40 kB, which takes an fsync whenever it has heard a higher count. That is about 30 times a second on an idle voter, which used to write nothing, and more under load.
-A sound voter whose disk is from before 32 of its own reboots starts once more if the first voter that it hears knows as little.
+Each voter sends each other some 300 bytes more, and at most 768, five times a second. Its folder has a file of 40 kB, which takes an fsync whenever it has heard a higher count. That is about 30 times a second on an idle voter, which used to write nothing, and about 45 times at 10,000 chunks a second.
+On a busy machine a lone write took as long as at 97fe7f1: about 6 ms, and 14 to 15 ms where a voter's fsyncs took turns at 8 ms each.
+With six servers on four cores at 10,000 chunks a second, the slowest 1% waited 135 to 217 ms in three runs, against 84 to 124 ms. That includes all other changes since.
+A sound voter whose disk is from before 32 of its own reboots starts once more if the first voter that it hears knows as little. With `--trust-disk` it always does, and then doubts its disk.
 Older notes still vouch for the disk, but their counts are dropped. A voter whose folder has a path of over about 1,900 bytes keeps no note.
 
 ## What stays open
@@ -54,8 +56,8 @@ Holding back the echo until that fsync would put nothing more on the disk.
 In the voter's `tests/resumed.rs`, `voters_that_have_heard_a_voter_since_its_snapshot_elect_no_leader_with_it`, `a_snapshot_of_an_earlier_process_is_noticed_too`, `a_snapshot_from_before_a_power_cut_is_noticed_too`,
 `voters_that_have_heard_a_voter_since_its_snapshot_remember_it_when_they_restart`, `a_resumed_voter_that_restarts_before_it_has_reached_another_is_noticed`, `the_hypervisors_word_is_enough_when_no_voter_in_reach_can_know`, and
 for power cuts `voters_that_have_heard_a_voter_since_its_snapshot_remember_it_after_their_power_cuts`, `voters_that_come_back_on_old_disks_are_told_what_they_had_heard`, `a_snapshot_from_before_a_power_cut_of_all_voters_is_noticed` and
-`a_voter_that_hears_only_one_other_keeps_its_counts_on_disk`, `a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it` and `a_power_cut_loses_no_count_that_was_heard_before_it`. For the note's room, `a_note_has_room_for_the_counts_of_any_number_of_peers_and_none_falls`.
-For many boots, `a_snapshot_from_before_more_boots_than_a_tick_tells_of_is_noticed`, `a_snapshot_from_before_more_boots_than_anyone_remembers_is_noticed`, and in `counts.rs` `a_snapshot_from_before_hundreds_of_boots_is_noticed`.
+`a_voter_that_hears_only_one_other_keeps_its_counts_on_disk`, `a_voter_that_loses_power_just_after_it_has_heard_another_remembers_it` and `a_power_cut_loses_no_count_that_was_heard_before_it`. For the file, `a_torn_write_loses_no_count_that_was_filed_before_it`. For the note's room, `a_note_has_room_for_the_counts_of_any_number_of_peers_and_none_falls`.
+For many boots, `a_snapshot_from_before_more_boots_than_a_tick_tells_of_is_noticed`, `a_snapshot_from_before_more_boots_than_anyone_remembers_is_noticed`, `a_snapshot_from_before_more_boots_than_a_new_stream_tells_of_is_noticed`, and in `counts.rs` `a_snapshot_from_before_hundreds_of_boots_is_noticed`.
 Against false alarms, `an_old_or_empty_disk_from_before_many_boots_is_not_taken_for_a_snapshot`, `old_disks_and_replaced_voters_are_not_taken_for_snapshots`, `pauses_cuts_and_restarts_of_a_bare_majority_are_not_taken_for_snapshots` and `kills_and_power_cuts_at_any_moment_are_not_taken_for_snapshots`.
 On real processes, `a_voter_that_starts_on_an_old_folder_and_its_note_is_told_so_by_voters_that_have_restarted`, `voters_whose_folders_are_put_back_while_they_are_paused_lose_no_chunk` and
 `a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk`, in which a file stands in for the device. No real virtual machine was tried.

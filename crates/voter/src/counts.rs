@@ -447,8 +447,11 @@ mod tests {
     fn a_torn_write_loses_no_count_that_was_filed_before_it() {
         for seed in 0..40 {
             let (disk, mut counts, mut filed) = (SimDisk::new(seed), Counts::new(ME), 0);
+            hear_boots(&mut counts, &[ServerId(2)], 0..700);
             disk.lose_power_after(seed);
             for round_trips in 1..20 {
+                // Only a write that changes several blocks can be torn, and a new boot shifts the list.
+                assert!(!counts.is_behind(Time(round_trips), ServerId(3), count(round_trips, 0)));
                 assert!(!counts.is_behind(Time(round_trips), PEER, count(1, round_trips)));
                 let Ok(half) = counts.start_filing().unwrap().write(&*disk.shared()) else { break };
                 counts.on_filed(Some(half));

@@ -175,6 +175,12 @@ fn a_snapshot_from_before_more_boots_than_anyone_remembers_is_noticed() {
     lose_a_vote_after_boots::<200>();
 }
 
+/// So many do not fit in what is told when a stream opens. Only their ranks show it.
+#[test]
+fn a_snapshot_from_before_more_boots_than_a_new_stream_tells_of_is_noticed() {
+    lose_a_vote_after_boots::<360>();
+}
+
 /// The rig fails if a voter stops.
 #[test]
 fn an_old_or_empty_disk_from_before_many_boots_is_not_taken_for_a_snapshot() {
