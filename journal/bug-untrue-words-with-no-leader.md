@@ -18,6 +18,13 @@ With no leader, a server that the answering voter does not hear is `unknown`, un
 
 `state` in `status --json` has a new value, and `up` is false with it. With no leader, dead servers are `unknown` too; `doctor` asks each of them. No message changed.
 
+## Still open
+
+A follower that gets no status from its leader within 500 ms gives its own view, and names that leader. Servers that are attached to other voters are then `down`: 64 of 80 in the test.
+For a moment after an election, running servers can be `down` too. Nothing is fenced or moved on that word.
+A fix needs a field that says whose view it is, and was not tried. To name no leader there would say `no-majority` of a log that works.
+`a_status_that_the_leader_does_not_give_in_time_calls_no_running_server_down`, in the voter's `tests/upkeep.rs`, is expected to fail.
+
 ## Test
 
 `with_no_leader_no_running_server_is_called_down` and `a_log_that_lacks_half_of_its_voters_does_not_say_that_most_are_away`, in `crates/cli/tests/end_to_end/honest_answers.rs`.
