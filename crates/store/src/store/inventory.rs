@@ -50,9 +50,10 @@ impl Store {
         for (file, known_size) in files {
             let in_use = || self.index.occupancy(file).filter(|it| !it.is_dead);
             let Some(before) = in_use() else { continue };
-            // The store itself may have emptied and deleted it meanwhile.
+            // The store itself may have deleted it meanwhile, on a full disk even with its copies.
             if self.segments.real_size(file).is_ok_and(|size| size < before.end.min(known_size))
                 && in_use().is_some_and(|after| after.segment == before.segment)
+                && self.segments.survey().contains_key(&file)
             {
                 let text = format!("{} was removed or cut short", file_name(file));
                 return Err(io::Error::other(text));
