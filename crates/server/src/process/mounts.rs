@@ -227,7 +227,9 @@ impl Mounts {
     }
 
     fn update(&self, list: &Path, stores: &[PathBuf], stamp: u64) -> io::Result<()> {
-        let list = &own_file(list);
+        let (drafts, list) = (drafts(list), &own_file(list));
+        // A start that fails may leave one, and the supervisor tries again each second.
+        drafts.iter().filter(|it| *it != list).for_each(|it| drop(fs::remove_file(it)));
         let old = read_list(list);
         let mut new = old.clone();
         for real in stores.iter().map(|it| resolve(it)) {
@@ -365,10 +367,25 @@ fn stamped(entry: &Path) -> Option<u64> {
 
 /// Another user may have taken the list's name. Its draft, whose name is random, then stays in use.
 fn own_file(list: &Path) -> PathBuf {
+    match read_private(list) {
+        Ok(_) => list.into(),
+        Err(_) => drafts(list).pop().unwrap_or_else(|| list.into()),
+    }
+}
+
+/// Those of the server's own account. The longest is last, since the others may have been cut short.
+fn drafts(list: &Path) -> Vec<PathBuf> {
     let beside = list.parent().and_then(|it| fs::read_dir(it).ok()).into_iter().flatten().flatten();
-    let drafts = beside.map(|it| it.path()).filter(|it| it.file_stem() == list.file_name());
-    let mut files = [list.to_owned()].into_iter().chain(drafts);
-    files.find(|it| read_private(it).is_ok()).unwrap_or_else(|| list.into())
+    let drafts = beside.map(|it| it.path()).filter(|it| is_draft_of(it, list));
+    let own = drafts.filter_map(|it| Some((read_private(&it).ok()?.1.len(), it)));
+    BTreeSet::from_iter(own).into_iter().map(|(_, draft)| draft).collect()
+}
+
+/// An operator's `mount-points.old` is none.
+fn is_draft_of(file: &Path, list: &Path) -> bool {
+    let is_random = |it: &[u8]| it.len() == 16 && it.iter().all(u8::is_ascii_hexdigit);
+    file.file_stem() == list.file_name()
+        && file.extension().is_some_and(|it| is_random(it.as_bytes()))
 }
 
 /// Mount points, sites and stamps, with a zero byte between them.
@@ -592,6 +609,26 @@ mod tests {
             fs::remove_file(&mounts.lists[0]).unwrap();
             fs::create_dir_all(store.join("journal")).unwrap();
             assert!(mounts.site_that_hid(&store).is_some(), "an old store is opened");
+        }
+    }
+
+    #[test]
+    fn drafts_of_starts_that_were_cut_short_neither_pile_up_nor_hide_the_list() {
+        for is_taken in [false, true] {
+            let machine = Machine::new();
+            let [first, second, shared] = &machine.mounts.lists[..] else { panic!("three lists") };
+            if is_taken {
+                fs::create_dir(shared).unwrap();
+            }
+            machine.run_on(&["a"]);
+            [first, second].iter().for_each(|list| fs::remove_file(list).unwrap());
+            let mut draft = File::options();
+            draft.write(true).create_new(true).mode(0o600);
+            (0..200).for_each(|n| drop(draft.open(shared.with_extension(format!("{n:016x}")))));
+            assert_eq!(machine.awaited(&[], "a"), Some("a".into()), "the mount is forgotten");
+            machine.run_on(&["a"]);
+            let files = fs::read_dir(machine.root.join("memory")).unwrap().count();
+            assert_eq!(files, 1 + usize::from(is_taken));
         }
     }
 
