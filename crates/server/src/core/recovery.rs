@@ -45,13 +45,14 @@ impl Reporting {
         self.known.extend(members.map(|member| (member.location.server, member.location)));
     }
 
-    /// Returns whether any was news. Sessions rise across recoveries too.
+    /// Returns whether any store lies elsewhere now. Sessions rise across recoveries too.
     pub fn remember_sites(&mut self, page: Vec<ServerSites>) -> bool {
         let mut has_news = false;
         for sites in page {
-            if self.sites.get(&sites.server).is_none_or(|it| it.session < sites.session) {
+            let known = self.sites.get(&sites.server);
+            if known.is_none_or(|it| it.session < sites.session) {
+                has_news |= known.is_none_or(|it| it.by_disk != sites.by_disk);
                 self.sites.insert(sites.server, sites);
-                has_news = true;
             }
         }
         has_news
