@@ -42,15 +42,23 @@ A container that was made anew has no list, and after the loss of all voters no 
 `recover` collects these copies and gives them to the successor before that admits anybody. For each server it takes the newest sites on which two copies agree, so that one stolen key cannot make all servers wait, and else the newest of any.
 Where a surviving table differs, the site with the mount counts. The successor then refuses the bare folder, whether it is empty or has an old copy. `recover` names such a server, and founds the log on another.
 
+That still denied last copies if the servers that knew of the mount came only after the first `recover`, when the bare folder had registered and reported. But a successor opens only once every server has reported or is declared lost.
+So a server keeps an earlier log's site whose mount the successor's lacks, and names it in its report. The voter takes no such report while a store runs without that mount, and takes it only in part while that store's server has yet to register.
+When the disk is mounted, its server owes a new report. A liar thus holds up only its own report, as it always could.
+
+With the stamps, every start rewrote the lists, and 100 starts that failed on a port in use left 70 drafts behind. Each start now removes them, and of several drafts the longest counts.
+
 ## Cost
 
 One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points`, `mount-in-doubt` and `/var/tmp/chunkcast-mounts-*`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
 
-Streams have version 7 and the saved map format 4, which adds about 25 bytes for each disk of the cluster. Every server saves its map when any other registers, and rewrites its lists at each start. Neither was measured.
+Streams have version 7 and the saved map format 4, which adds about 25 bytes for each disk of the cluster. That is about 240 KB for 600 servers of 16 disks, by count and not by measurement, and a server's answer to `recover` is as long.
+Every server saves its map at once when any store's site changes, as at a first registration, and rewrites its lists at each start. Neither was measured. `Reported` has a new field.
+A server that was off since before another's store was moved off its disk keeps a successor shut, and holds up its healing, until that disk is named in `--lost`. `recover` says so.
 After the loss of all voters, a server with no list whose lost disk got no new one now needs the operator's word too.
 
 A refused server needs its supervisor only if it cannot write `mount-in-doubt`. It leaves an empty store beneath the mount point. A container that does not see its host's later mounts must be restarted after the mount.
-A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. So does one whose `chunks` was moved off its disk without `mount-points`, or with one that missed the last start, as on a full disk. To use the folder as it is, the operator does what the server's log says:
+A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. So does one whose `chunks` was moved off its disk without `mount-points`, or with one that missed the last start, as on a full disk or when that start was cut short. To use the folder as it is, the operator does what the server's log says:
 create `chunks` in it, or delete `mount-in-doubt`.
 
 ## Still open
@@ -61,9 +69,8 @@ A late mount still hides chunks if nothing shows that a mount is missing:
   Afterwards the folder beneath is out of an unprivileged process's reach. So no fix is possible.
 - **The bare folder is itself shown by a bind mount,** from no deeper in a file system whose root is in sight, and the disk was bound in the same way. The table of mounts is then the one that a replacement gives, which must be taken.
 - **The machine has kept no list, and the server has not registered since the upgrade.** Nothing anywhere says that there was a mount, and an emptied folder on the system disk must be taken. So no fix is possible.
-- **The machine has kept no list, and neither a voter's table nor any server that answers the first `recover` has its site.** Besides a new container and the loss of all five voters, that takes that every server
-  which answers is empty, or has been off since before that disk was first used. If no other server is left, nothing says that there was a mount, and no fix is possible. If others return later, their copies come too late,
-  since the bare folder has registered and reported. The successor would have to take that back, which was not tried.
+- **The machine has kept no list, and neither a voter's table nor any server that reports has its site.** Besides a new container and the loss of all five voters, that takes that every other server
+  is empty or declared lost, or has been off since before that disk was first used. Nothing then says that there was a mount, so no fix is possible.
 
 ## Test
 
@@ -72,4 +79,6 @@ A late mount still hides chunks if nothing shows that a mount is missing:
 So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and `hidden-folders-become-disks`, which follows the runbook for chunks that were hidden.
 `unmounted-disk-and-no-list`, `old-copy-of-the-disk-beneath-the-mount` and `an_old_store_that_was_copied_from_the_disk_is_doubted` were seen to fail without the copies of sites and the stamps.
 `a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall` and `the_newest_sites_count_unless_one_copy_alone_contradicts_two` test the rules.
-Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` and the script `unmounted-disk-and-late-witnesses` show what is left, and are expected to fail.
+`unmounted-disk-and-late-witnesses`, `a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost`, `drafts_of_starts_that_were_cut_short_neither_pile_up_nor_hide_the_list`
+and `a_site_that_has_changed_is_saved_at_once_but_a_mere_registration_costs_no_write` were seen to fail without their fixes.
+Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` shows what is left, and is expected to fail.

@@ -9,14 +9,14 @@ mod census;
 mod loss;
 mod sites;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::{
-    Addr, ClusterMap, Founding, Holder, MAX_PAGE_SITES, MAX_STEP_SERVERS, REPLICAS,
+    Addr, ClusterMap, DiskNumber, Founding, Holder, MAX_PAGE_SITES, MAX_STEP_SERVERS, REPLICAS,
     RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
 };
 use indicatif::HumanCount;
@@ -126,7 +126,9 @@ impl Recover {
             offered.watch(&status.seats);
             if asked_at.elapsed() >= PROGRESS_EVERY {
                 asked_at = Instant::now();
-                if only_strangers_are_awaited(&client, status) {
+                if only_mounts_are_awaited(&census, status, &disks)
+                    || only_strangers_are_awaited(&client, status)
+                {
                     return Ok(());
                 }
             }
@@ -334,6 +336,36 @@ fn only_strangers_are_awaited(client: &Client, status: &ClusterStatus) -> bool {
         ));
     }
     true
+}
+
+/// The same for servers that recall a mount which another runs without.
+fn only_mounts_are_awaited(
+    census: &Census,
+    status: &ClusterStatus,
+    lost: &[(ServerId, DiskNumber)],
+) -> bool {
+    let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
+    let members = status.servers.iter().map(|it| &it.member);
+    let registered = members.filter(|it| it.incarnations != Default::default());
+    let mut witnesses = BTreeMap::new();
+    for &witness in reporting {
+        let disputed = registered.clone().map(|it| it.location.server).flat_map(|server| {
+            census.disputed_disks(witness, server).into_iter().map(move |disk| (server, disk))
+        });
+        let disputed = Vec::from_iter(disputed.filter(|it| !lost.contains(it)));
+        if disputed.is_empty() {
+            return false;
+        }
+        witnesses.extend(disputed.into_iter().map(|disk| (disk, witness)));
+    }
+    for ((server, disk), witness) in &witnesses {
+        output::note(format_args!(
+            "{witness} recalls a mount that {server} runs without. Stop {server}, mount its disk \
+             and start it. If no disk is meant to be there, name {server}/disk:{disk} in --lost. \
+             Then repeat this."
+        ));
+    }
+    !witnesses.is_empty()
 }
 
 fn awaiting(status: &ClusterStatus) -> String {

@@ -93,6 +93,9 @@ pub enum Message {
         /// Servers that it knew of before, and that the successor's map lacks. The report is not
         /// taken while there are any.
         strangers: Vec<Location>,
+        /// Sites from an earlier log, which the successor has not confirmed. The report is not taken
+        /// while a store lacks one of these mounts.
+        sites: Vec<ServerSites>,
     },
     /// The log has committed the end of the server's report.
     ReportTaken,

@@ -21,6 +21,14 @@ pub struct ServerSites {
     pub by_disk: Vec<Option<Site>>,
 }
 
+impl ServerSites {
+    /// Whether a store that lies at `site` seems to be without one of these mounts, and no operator
+    /// has said that it belongs there.
+    pub fn dispute(&self, site: &Site) -> bool {
+        !site.is_vouched_for && self.by_disk.iter().flatten().any(|it| site.lacks_mount_of(it))
+    }
+}
+
 /// Paths are given as hashes, and their depths as counts of names, so that the log can keep it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Site {

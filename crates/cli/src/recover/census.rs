@@ -167,6 +167,18 @@ impl Census {
         earlier.any(|earlier| own().any(|site| site.lacks_mount_of(earlier)))
     }
 
+    /// The disks of `server` that seem to lack a mount which `witness` recalls.
+    pub fn disputed_disks(&self, witness: ServerId, server: ServerId) -> Vec<DiskNumber> {
+        let Some((witness, owner)) = self.servers.get(&witness).zip(self.servers.get(&server))
+        else {
+            return Vec::new();
+        };
+        let recalled = witness.known_sites.iter().find(|it| it.server == server);
+        let disks = owner.disks.iter().zip(&owner.own_sites);
+        let disputed = disks.filter(|(_, site)| recalled.is_some_and(|it| it.dispute(site)));
+        disputed.map(|(&disk, _)| disk).collect()
+    }
+
     /// The operator has named this server, so it exists or did.
     pub fn confirm(&mut self, server: ServerId) {
         let named = self.rumoured.remove(&server);

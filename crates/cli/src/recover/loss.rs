@@ -22,11 +22,14 @@ impl Loss {
         if !census.map.members.contains_key(&self.server) {
             return Err(Error::UnknownServer).context(self.server);
         }
+        let is_disputed = |disk| {
+            census.servers.keys().any(|&it| census.disputed_disks(it, self.server).contains(&disk))
+        };
         match (census.servers.get(&self.server), self.disk) {
             (Some(_), None) => Err(bad_input(format_args!(
                 "{self} answers, so it is not lost; name one failed disk like {self}/disk:1"
             ))),
-            (Some(server), Some(disk)) if server.disks.contains(&disk) => {
+            (Some(server), Some(disk)) if server.disks.contains(&disk) && !is_disputed(disk) => {
                 Err(bad_input(format_args!("{self} works, so it is not lost")))
             }
             _ => Ok(()),

@@ -346,6 +346,14 @@ impl Ledger {
         }
     }
 
+    /// Of a server that has just registered.
+    pub(super) fn demand_report(&mut self, server: ServerId) {
+        self.change_recovery(|recovery| {
+            recovery.owing.insert(server, Owes::AllCopies);
+            recovery.awaited.insert(server);
+        });
+    }
+
     /// A report that leaves out a disk does not count. The server makes another when it is back.
     pub(super) fn on_reported(&mut self, server: ServerId, complete: bool) {
         if self.lacks_a_disk(server) {

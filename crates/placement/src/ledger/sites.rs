@@ -1,9 +1,12 @@
 //! Remembering where each server's stores lie. A machine that boots without its disks may have nothing
 //! left that says so, and the chunks that it then took would be hidden by the mounts.
 
-use chunkcast_wire::{Admission, MAX_DISKS, Registration, ServerId, ServerSites, Site};
+use chunkcast_wire::{
+    Admission, MAX_DISKS, RecoveryStage, Registration, ServerId, ServerSites, Site,
+};
 
 use super::Ledger;
+use super::opening::Opening;
 
 impl Ledger {
     /// Where each server's stores last lay, by disk.
@@ -25,6 +28,30 @@ impl Ledger {
         Some(sites).filter(|it| it != known && self.session(recalled.server).0 == 0)
     }
 
+    /// Whether this shut successor has taken a store that lacks a mount which a server recalls, and
+    /// whose disk is not declared lost.
+    pub fn has_admitted_without(&self, recalled: &ServerSites) -> bool {
+        let server = recalled.server;
+        let Some(opening) = self.opening_that_awaits(server) else { return false };
+        let mut sites = (0..).zip(self.sites.get(&server).into_iter().flatten());
+        self.session(server).0 > 0
+            && sites.any(|(disk, site)| {
+                site.is_some_and(|it| recalled.dispute(&it))
+                    && !opening.lost_disks.contains(&(server, disk))
+            })
+    }
+
+    /// Whether it may yet do so, since that server has not registered and `recover` did not know.
+    pub fn may_admit_without(&self, recalled: &ServerSites) -> bool {
+        self.opening_that_awaits(recalled.server).is_some() && self.sites_with(recalled).is_some()
+    }
+
+    fn opening_that_awaits(&self, server: ServerId) -> Option<&Opening> {
+        let is_shut = self.recovery_stage() != RecoveryStage::Complete;
+        let is_awaited = is_shut && self.map().members.contains_key(&server);
+        self.opening.as_ref().filter(|it| is_awaited && !it.lost.contains(&server))
+    }
+
     pub(super) fn register_at(
         &mut self,
         request: Registration,
@@ -36,6 +63,7 @@ impl Ledger {
         let sites = Vec::from_iter(working.take(MAX_DISKS));
         let known = self.sites.get(&server).cloned().unwrap_or_default();
         let newest = self.session(server).0;
+        let mut was_hidden = false;
         for ((disk, site), state) in (0..).zip(&sites).zip(&request.disks) {
             // A store that was moved has the newest session. One beneath a mount point has not.
             let was_in_use = state.is_some_and(|it| newest > 0 && it.mark.session >= newest);
@@ -44,6 +72,10 @@ impl Ledger {
             {
                 return Admission::NotMounted { disk, earlier };
             }
+            was_hidden |= site.zip(*state).is_some_and(|(site, state)| {
+                (1..=self.counter_base()).contains(&state.mark.session)
+                    && known.iter().flatten().any(|bare| bare.lacks_mount_of(&site))
+            });
         }
         let admission = self.register(request);
         if matches!(admission, Admission::Welcome { .. }) {
@@ -51,6 +83,10 @@ impl Ledger {
             let latest =
                 |(disk, site): (usize, &Option<Site>)| site.or(*known.get(disk).unwrap_or(&None));
             self.sites.insert(server, sites.iter().enumerate().map(latest).collect());
+            // What was reported from the folder beneath it does not count for this disk.
+            if was_hidden && self.opening_that_awaits(server).is_some() {
+                self.demand_report(server);
+            }
         }
         admission
     }

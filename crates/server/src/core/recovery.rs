@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    ChunkId, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, Record, RecoveryReply,
-    RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
+    ChunkId, Founding, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, Record,
+    RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -36,6 +36,8 @@ pub struct Reporting {
     known: BTreeMap<ServerId, Location>,
     /// The newest that any voter has given. They are saved with the map.
     sites: BTreeMap<ServerId, ServerSites>,
+    /// The successor that has last shown these mounts for each server.
+    confirmed_by: BTreeMap<ServerId, Founding>,
     /// For the shell.
     pub effect: Option<ServerEffect>,
 }
@@ -197,6 +199,42 @@ impl ServerCore {
         self.reporting.marked_are_settled = true;
     }
 
+    /// Until its report is taken, the server keeps an earlier log's site that the successor's lacks
+    /// the mount of. Nobody else may remember it.
+    pub(super) fn on_sites(&mut self, mut page: Vec<ServerSites>) {
+        if let Some(founding) = self.attachment.map().founding
+            && (self.standings.owes_report() || self.standings.founding() != Some(founding))
+        {
+            let Reporting { sites, confirmed_by, .. } = &mut self.reporting;
+            page.retain(|new| {
+                let Some(own) = sites.get(&new.server) else { return true };
+                let is_disputed = own.session <= founding.counter_base()
+                    && new.by_disk.iter().flatten().any(|site| own.dispute(site));
+                if is_disputed && new.session > 0 {
+                    tracing::error!(
+                        "{} seems to run without a disk that it had mounted, so the new log stays \
+                         shut; run `chunkcast recover` again, which says what to do",
+                        new.server
+                    );
+                }
+                match own.by_disk == new.by_disk {
+                    true => confirmed_by.insert(new.server, founding),
+                    false => confirmed_by.remove(&new.server),
+                };
+                !is_disputed
+            });
+        }
+        let has_news = self.reporting.remember_sites(page);
+        self.saved_map_version.take_if(|_| has_news);
+    }
+
+    fn unconfirmed_sites(&self) -> Vec<ServerSites> {
+        let Reporting { sites, confirmed_by, .. } = &self.reporting;
+        let Some(founding) = self.standings.founding() else { return Vec::new() };
+        let earlier = sites.values().filter(|it| it.session <= founding.counter_base());
+        earlier.filter(|it| confirmed_by.get(&it.server) != Some(&founding)).cloned().collect()
+    }
+
     /// The servers that the successor has yet to be told of.
     pub(super) fn strangers(&self) -> impl Iterator<Item = Location> {
         let (members, owes) = (&self.attachment.map().members, self.standings.owes_report());
@@ -216,7 +254,8 @@ impl ServerCore {
             self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
             let complete = !self.copies.has_unsettled_inherited();
             let strangers = self.strangers().take(MAX_STRANGERS).collect();
-            net.send(route, Message::Reported { session, complete, strangers });
+            let sites = self.unconfirmed_sites();
+            net.send(route, Message::Reported { session, complete, strangers, sites });
         }
     }
 

@@ -177,8 +177,8 @@ impl VoterCore {
                     self.share_spaces(now, net);
                 }
             }
-            (Message::Reported { session, complete, strangers }, Role::Server(server)) => {
-                self.on_reported((server, session), complete, strangers, net)
+            (Message::Reported { session, complete, strangers, sites }, Role::Server(server)) => {
+                self.on_reported((server, session), complete, strangers, &sites, net)
             }
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
                 self.on_proof(now, server, chunk, &receipt)

@@ -7,8 +7,8 @@ use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
     Chunk, ChunkId, Location, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryReply,
-    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, Session,
-    StreamId, Time,
+    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, ServerSites,
+    Session, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -99,6 +99,7 @@ impl VoterCore {
         (server, session): (ServerId, Session),
         complete: bool,
         strangers: Vec<Location>,
+        sites: &[ServerSites],
         net: &mut NetOut,
     ) {
         let ledger = &self.machine.ledger;
@@ -111,6 +112,11 @@ impl VoterCore {
         {
             return;
         }
+        // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
+        if sites.iter().any(|it| ledger.has_admitted_without(it)) {
+            return;
+        }
+        let complete = complete && !sites.iter().any(|it| ledger.may_admit_without(it));
         if ledger.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !ledger.owes_report(server) {

@@ -25,7 +25,8 @@ fn recovering(servers: u16, with_room: u16) -> Cluster {
     cluster.until("all register", |c| (0..servers).all(|it| c.guests[&it].session.is_some()));
     for server in 0..servers {
         let session = cluster.guests[&server].session.unwrap();
-        let reported = Message::Reported { session, complete: true, strangers: Vec::new() };
+        let reported =
+            Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() };
         cluster.guest(server).say_aside(location(0).voter_addr(), reported);
     }
     run_and_tell_spaces(&mut cluster, 40);

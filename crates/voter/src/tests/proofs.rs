@@ -33,7 +33,10 @@ fn successor() -> (Cluster, Message) {
     cluster.guest(WITNESS).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
     cluster.run(SECOND);
     let session = cluster.guests[&WITNESS].session.unwrap();
-    say(&mut cluster, Message::Reported { session, complete: true, strangers: Vec::new() });
+    say(
+        &mut cluster,
+        Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() },
+    );
     cluster.run(3 * SECOND);
     assert_eq!(locate(&mut cluster), Reply::Refused(Refusal::Unavailable));
 

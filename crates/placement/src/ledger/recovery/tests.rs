@@ -486,3 +486,37 @@ fn a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers
         assert!(admits(log, 2), "hearsay has overruled a registration");
     }
 }
+
+#[test]
+fn a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost() {
+    let at = |mount_depth| vec![Some(Site { mount_depth, ..Site::default() })];
+    let register = |log: &mut Log, mount_depth, session| {
+        let replaces = log.ledger.session(ServerId(7)).0.max(log.ledger.counter_base());
+        let disks = vec![Some(DiskState { incarnation: 0, mark: Mark { session, writes: 0 } })];
+        let request = Registration { location: location(7), nonce: 1, replaces, disks };
+        log.apply(Command::RegisterAt(request, at(mount_depth)));
+    };
+    let recalled = ServerSites { server: ServerId(7), session: 1, by_disk: at(2) };
+    let doubts = |log: &Log| {
+        (log.ledger.may_admit_without(&recalled), log.ledger.has_admitted_without(&recalled))
+    };
+    // A new disk has no copies, and its server may have reported from its others.
+    for (session_on_disk, owes_again) in [(Some(1), true), (Some(0), false), (None, false)] {
+        let log = &mut Log::successor(0..7);
+        assert_eq!(doubts(log), (true, false));
+        register(log, 1, 0);
+        log.report(1..8, true);
+        assert_eq!(doubts(log), (false, true));
+        match session_on_disk {
+            Some(session) => register(log, 2, session),
+            None => {
+                log.apply(Command::Recover(RecoveryStep::DeclareDisksLost(vec![(ServerId(7), 0)])));
+            }
+        }
+        assert_eq!(doubts(log), (false, false));
+        log.report(0..1, true);
+        assert_eq!(log.is_shut(), owes_again);
+        log.report(7..8, true);
+        assert!(!log.is_shut());
+    }
+}
