@@ -48,6 +48,8 @@ So with 8 packets the fix costs about a tenth of the goodput, which stays well o
 A write to six ports also needs all their shares at one moment, while its writer's later writes take each as it comes free. That seems to be what held that write to two pieces a second, and it is not mended.
 That wait has no bound, and needs no small buffer. With 6 servers whose ports are full, and 3 writers with 12 writes each, one of the first writes waits until the load ends: 12.8 s of 12 on 23 simulated seeds of 24,
 and 40.8 s of 40 on 4 of 4. Buffers of 4 MiB and uplinks of 1 Gb/s change nothing, and 97fe7f1 does the same. With 8 servers, 4 seeds had no write over 3 s.
+In a trial, a write to over three ports that waited for its pace kept later writes off those ports. Then 7 seeds of 8 broke no promise, 5 had no write over 2.3 s, and the worst had one of 9.7 s.
+So that is most of the cause. The trial was run on no other workload, and is not in the code: one slow port could then hold up all of a writer's writes.
 `fanout` gains more from the fix than multicast does: in the first row it went from 18.4 to about 22 MB/s, so multicast has 85% of that.
 The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and is expected to fail.
 
