@@ -24,6 +24,7 @@ A writer there that paused for longer still had half of its file stored. So on o
 A map's device and inode need not be those of `stat`, as with layers on two file systems, so `put` maps the file itself and looks how that is listed. Each file needs a search that began after its lease; threads that wait for one share it.
 
 That search had two bugs of its own. A program that hung with its map locked, as on a dead file server, made every `put` hang. Another thread now reads the maps, and one that takes 2 s is left out until that reading ends.
+That also left out a program that was known to map the file, if the details of its map took 2 s to read, so a writer could be missed. It now counts as a writer, even if it only reads (the test is in `crates/sys/src/mappings.rs`).
 And a finished file was refused for as long as another with the same numbers in a map had a writer: one in another layer, or a hard link that was split off by a copy-up. `put` now asks `stat` whether the mapping's path is another file.
 
 So old files wait too, and must share the wait. `put` of a folder begins with [a first look at every such file](bug-mapped-writer-gets-no-wait.md). Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.

@@ -29,7 +29,7 @@ pub fn is_mapped_for_writing(file: RawFd) -> bool {
     let alike = latest.shared.iter().filter(|it| it.file == own.file);
     let alike = alike.filter(|it| !it.is_of_another_file(file, &own));
     let alike = alike.map(|it| (it.task, it.clone())).collect();
-    latest.look_into(alike, Mapping::may_write).contains(&true)
+    latest.has_writer(alike)
 }
 
 /// One line of `/proc/PID/maps`.
@@ -130,6 +130,14 @@ impl Searches {
 }
 
 impl Search {
+    /// These are known to map the file. One that cannot be looked into in time counts as a writer: the
+    /// details of a program with much memory take seconds to read.
+    fn has_writer(&mut self, mappings: VecDeque<(u32, Mapping)>) -> bool {
+        let count = mappings.len();
+        let verdicts = self.look_into(mappings, Mapping::may_write);
+        verdicts.len() < count || verdicts.contains(&true)
+    }
+
     /// Looks at each task's item in another thread. A task that hangs with its map locked, as on a dead
     /// file server, blocks whoever reads that. It is left out, like one that is hidden.
     fn look_into<T: Clone + Send + 'static, R: Send + 'static>(
@@ -186,4 +194,24 @@ fn shared_mappings(&process: &u32) -> Vec<Mapping> {
 fn numbers_in(folder: &str) -> impl Iterator<Item = u32> + use<> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_known_mapping_counts_as_a_writer_if_a_look_into_its_program_has_stuck() {
+        let task = process::id();
+        let mapping = |access| {
+            let line = format!("1000-2000 {access} 00000000 00:2a 7 /frames");
+            VecDeque::from([(task, Mapping::parse(task, &line).unwrap())])
+        };
+        assert!(!Search::default().has_writer(mapping("r--s")));
+        let look = Arc::new(());
+        let mut search = Search { hung: vec![(task, Arc::downgrade(&look))], ..Search::default() };
+        assert!(search.has_writer(mapping("rw-s")));
+        assert!(search.has_writer(mapping("r--s")));
+        assert!(!search.has_writer(VecDeque::new()));
+    }
 }
