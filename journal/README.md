@@ -265,7 +265,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [No bug: `status` says `healthy` while a large file lacks a part](bug-healthy-with-a-lost-part.md)
 - [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
-- [A file that was being written through a mapping got no wait (partly open)](bug-mapped-writer-gets-no-wait.md)
+- [A file that was being written through a mapping got no wait](bug-mapped-writer-gets-no-wait.md)
 - [A file that had lost its part list could not be retired](bug-file-with-no-part-list-stays.md)
 - [A `put` that met a conflict ended after its timeout](bug-late-conflict.md)
 - [The checker expected writes on servers that had filled beside a full rack](bug-writes-wait-beside-a-full-rack.md)

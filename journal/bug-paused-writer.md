@@ -27,12 +27,12 @@ That search had two bugs of its own. A program that hung with its map locked, as
 That also left out a program that was known to map the file, if the details of its map took 2 s to read, so a writer could be missed. It now counts as a writer, even if it only reads (the test is in `crates/sys/src/mappings.rs`).
 And a finished file was refused for as long as another with the same numbers in a map had a writer: one in another layer, or a hard link that was split off by a copy-up. `put` now asks `stat` whether the mapping's path is another file.
 
-So old files wait too, and must share the wait. `put` of a folder begins with [a first look at every such file](bug-mapped-writer-gets-no-wait.md). Python's `upload` spends a wait on a first look at the other files in the same folder, and remembers up to 250,000.
+So old files wait too, and those of a folder share the wait. `put` of a folder begins with [a first look at every such file](bug-mapped-writer-gets-no-wait.md).
 
 ## Cost
 
 A finished file that some program keeps open for writing is refused; `cat FILE | chunkcast put ID -` stores it. If writers cannot be seen, each `put` takes at least 2 s, however old its files are, so a loop of them is slow: put the folder.
-Python pays that once for each folder, and again for files that are new or that it had no time to look at. That goes for every file system that is not named above. NFS, SMB and Lustre were not tried.
+Python pays that for each file. That goes for every file system that is not named above. NFS, SMB and Lustre were not tried.
 
 On overlayfs each file also costs a reading of every visible process's map. With 570 processes in view, a folder of 3,000 tiny files took 18 s in the test build, where the release before took 7 s (one run each, on a busy machine).
 With 3,400 in view, 500 files took 29 s. Each hung program costs 2 s and a thread, once.
@@ -49,5 +49,5 @@ If a mapped file has the same numbers as a finished one and is deleted, or its w
 ## Test
 
 `a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs`, `hung-program-holds-up-put` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
-`test_a_file_whose_writer_only_pauses_is_refused` and `test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates`.
+`test_a_file_whose_writer_only_pauses_is_refused` and `test_each_file_whose_writers_cannot_be_seen_waits_whatever_its_date_and_threads_wait_together`.
 `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -91,7 +91,8 @@ class Client:
 
         Nobody can read it until all of it is durable. `timeout` is for each part. A file that
         changes while it is read, or is open for writing other than as `source`, raises `BadInput`
-        and leaves the ID free.
+        and leaves the ID free. If its writers cannot be seen, as with another user's file or over
+        NFS, it is watched for 2 s, so upload many such files from several threads.
         """
         if isinstance(source, str | os.PathLike):
             with open(source, "rb") as file:

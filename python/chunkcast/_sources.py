@@ -2,24 +2,19 @@
 
 from __future__ import annotations
 
-import contextlib
 import hashlib
 import os
 import stat
-import time
 from collections.abc import Iterator
 from typing import BinaryIO
 
 from ._errors import BadInput
-from ._native import is_still_written, needs_watching
+from ._native import is_still_written
 
 _READ_BYTES = 8 << 20
-_MAX_LOOKS = 250_000
 
 # A file's device, inode, size and time.
 _Stamp = tuple[int, int, int, int]
-# When files that may be uploaded next were first seen with these stamps, by the monotonic clock.
-_looks: dict[_Stamp, int] = {}
 
 
 def read_steadily(source: BinaryIO) -> Iterator[bytes]:
@@ -34,13 +29,8 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
     for data in pieces:
         first.update(data)
         yield data
-    # Only now has its end been seen.
-    first_look = _looks.pop(stamp, time.monotonic_ns())
-    _look_beside(source.fileno(), first_look)
-    # If the file is refused, the next try must watch it anew.
-    _looks.pop(stamp, None)
     # First, or a writer could add its end and close the file between the two checks.
-    is_open = is_still_written(source.fileno(), time.monotonic_ns() - first_look)
+    is_open = is_still_written(source.fileno())
     # A write through a memory map need not change the file's time, so it is read again.
     if start is not None:
         end = source.tell()
@@ -53,40 +43,6 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
         raise BadInput("the file is open for writing; close it, or upload the object that wrote it")
 
 
-def _look_beside(descriptor: int, first_look: int) -> None:
-    """Spends the wait for an unseen writer on the folder's other files, which thus share it."""
-
-    def must_wait() -> bool:
-        return needs_watching(descriptor, time.monotonic_ns() - first_look)
-
-    if not must_wait():
-        return
-    if len(_looks) >= _MAX_LOOKS:
-        _looks.clear()
-    seen = {inode for _, inode, _, _ in list(_looks)}
-    with contextlib.suppress(OSError):
-        folder = os.path.dirname(os.readlink(f"/proc/self/fd/{descriptor}"))
-        with os.scandir(folder) as entries:
-            # A folder may take several waits, so those that were not seen yet come first.
-            later = []
-            for entry in entries:
-                if entry.inode() in seen:
-                    later.append(entry)
-                elif len(_looks) < _MAX_LOOKS and must_wait():
-                    _look_at(entry)
-                else:
-                    return
-        for entry in later:
-            if len(_looks) < _MAX_LOOKS and must_wait():
-                _look_at(entry)
-
-
-def _look_at(entry: os.DirEntry[str]) -> None:
-    with contextlib.suppress(OSError):
-        if stamp := _stamp_of(entry.stat(follow_symlinks=False)):
-            _looks.setdefault(stamp, time.monotonic_ns())
-
-
 def _stamp(source: BinaryIO) -> _Stamp | None:
     """The stamp of the plain file that `source` reads, if there is one."""
     try:
@@ -96,9 +52,6 @@ def _stamp(source: BinaryIO) -> _Stamp | None:
     if is_writable:
         # What the caller wrote last may still be in a buffer, and is no change.
         source.flush()
-    return _stamp_of(os.fstat(descriptor))
-
-
-def _stamp_of(status: os.stat_result) -> _Stamp | None:
+    status = os.fstat(descriptor)
     stamp = (status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns)
     return stamp if stat.S_ISREG(status.st_mode) else None

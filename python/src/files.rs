@@ -4,7 +4,7 @@
 //! if the call succeeds. A file can then never go on with a piece missing. They are boxed because a
 //! hasher needs a stricter alignment than Python gives its objects.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chunkcast_files::{Reader, Writer};
 use pyo3::prelude::*;
@@ -14,19 +14,9 @@ use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
 use crate::link::Link;
 
-/// `watched` is the nanoseconds since the first look at the file.
 #[pyfunction]
-pub fn is_still_written(py: Python<'_>, descriptor: i32, watched: u64) -> bool {
-    py.detach(|| chunkcast_sys::is_still_written(&descriptor, ago(watched)))
-}
-
-#[pyfunction]
-pub fn needs_watching(descriptor: i32, watched: u64) -> bool {
-    chunkcast_sys::needs_watching(&descriptor, ago(watched))
-}
-
-fn ago(nanoseconds: u64) -> Instant {
-    Instant::now().checked_sub(Duration::from_nanos(nanoseconds)).unwrap_or_else(Instant::now)
+pub fn is_still_written(py: Python<'_>, descriptor: i32) -> bool {
+    py.detach(|| chunkcast_sys::is_still_written(&descriptor, Instant::now()))
 }
 
 fn take<T>(slot: &mut Option<T>) -> PyResult<T> {

@@ -6,6 +6,7 @@ import os
 import pickle
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -208,7 +209,7 @@ def test_a_file_whose_writer_only_pauses_is_refused(client, run, tmp_path):
     assert client.get(f"{run}/movie") == b"half, and the rest"
 
 
-def test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates(
+def test_each_file_whose_writers_cannot_be_seen_waits_whatever_its_date_and_threads_wait_together(
     client, run, tmp_path, monkeypatch
 ):
     paths = [tmp_path / str(n) for n in range(40)]
@@ -216,40 +217,38 @@ def test_files_whose_writers_cannot_be_seen_share_one_wait_whatever_their_dates(
         path.write_bytes(b"frame")
         os.utime(path, (0, 0))
 
-    def seconds_to_upload(paths):
+    def seconds_to_upload(path):
         began = time.monotonic()
-        for path in paths:
-            client.upload(f"{run}/{path.name}", path)
+        client.upload(f"{run}/{path.name}", path)
         return time.monotonic() - began
 
-    with open(os.devnull, "rb") as no_leases:
-        for name in ("is_still_written", "needs_watching"):
-            ask = getattr(_native, name)
-            monkeypatch.setattr(_sources, name, lambda _, ns, ask=ask: ask(no_leases.fileno(), ns))
-        assert seconds_to_upload(paths[:1]) >= 2
-        assert seconds_to_upload(paths[1:-1]) < 2 * len(paths[1:-1])
-        paths[-1].write_bytes(b"a frame that has grown since it was first seen")
-        assert seconds_to_upload(paths[-1:]) >= 2
+    with open(os.devnull, "rb") as no_leases, ThreadPoolExecutor(len(paths)) as threads:
+        ask = _native.is_still_written
+        monkeypatch.setattr(_sources, "is_still_written", lambda _: ask(no_leases.fileno()))
+        assert seconds_to_upload(paths[0]) >= 2
+        began = time.monotonic()
+        assert min(threads.map(seconds_to_upload, paths[1:-1])) >= 2
+        assert time.monotonic() - began < 2 * len(paths[1:-1])
+        paths[-1].write_bytes(b"a frame that has grown meanwhile")
+        assert seconds_to_upload(paths[-1]) >= 2
 
 
 @pytest.fixture
 def mapped_file(tmp_path, monkeypatch):
-    """Its writer cannot be seen, changes none of its times, and writes during any wait."""
+    """Its writer cannot be seen, changes none of its times, and writes during a wait of 2 s."""
     path = tmp_path / "movie"
     path.write_bytes(bytes(16))
     os.utime(path, (1, 1))
     with open(os.devnull, "rb") as no_leases:
 
-        def needs_watching(_, ns):
-            return _native.needs_watching(no_leases.fileno(), ns)
-
-        def is_still_written(_, ns):
-            if needs_watching(_, ns):
+        def is_still_written(_):
+            began = time.monotonic()
+            answer = _native.is_still_written(no_leases.fileno())
+            if time.monotonic() - began > 1.9:
                 path.write_bytes(os.urandom(16))
                 os.utime(path, (1, 1))
-            return _native.is_still_written(no_leases.fileno(), ns)
+            return answer
 
-        monkeypatch.setattr(_sources, "needs_watching", needs_watching)
         monkeypatch.setattr(_sources, "is_still_written", is_still_written)
         yield path
 
@@ -270,13 +269,12 @@ def test_a_mapped_file_is_watched_after_a_slow_read_and_again_on_a_retry(client,
         client.upload(f"{run}/movie", mapped_file)
 
 
-# Known issue: the look that it shares is at its size and time alone.
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it gets no wait of its own")
-def test_a_mapped_file_that_has_shared_anothers_wait_is_refused(client, run, mapped_file):
-    with os.scandir(mapped_file.parent) as entries:
-        _sources._look_at(next(entries))
-    time.sleep(2)
-    with pytest.raises(chunkcast.BadInput):
+def test_a_mapped_file_is_refused_although_another_in_its_folder_has_waited(
+    client, run, mapped_file
+):
+    (finished := mapped_file.with_name("frame")).write_bytes(b"frame")
+    client.upload(f"{run}/frame", finished)
+    with pytest.raises(chunkcast.BadInput, match="changed"):
         client.upload(f"{run}/movie", mapped_file)
 
 
