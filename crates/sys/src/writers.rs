@@ -35,6 +35,7 @@ pub fn is_still_written(file: &impl AsRawFd, first_look: Instant) -> bool {
             None => {
                 thread::sleep(PATIENCE.saturating_sub(first_look.elapsed()));
                 refresh_metadata(file);
+                drop_cached_bytes(file);
                 return false;
             }
         }
@@ -54,6 +55,15 @@ fn refresh_metadata(file: RawFd) {
     let (path, statx) = (c"".as_ptr(), statx.as_mut_ptr());
     // SAFETY: the path ends with a zero, and the buffer has the 256 bytes of a `struct statx`.
     unsafe { libc::syscall(libc::SYS_statx, file, path, flags, STATX_BASIC_STATS, statx) };
+}
+
+/// A file server's client keeps the bytes while the file's size and times stay the same, as they may
+/// if its writer has a mapping. A local file's cache is the writer's own.
+fn drop_cached_bytes(file: RawFd) {
+    if !file_system(file).is_some_and(|it| it == OVERLAYFS || LOCAL_FILE_SYSTEMS.contains(&it)) {
+        // SAFETY: takes no pointers.
+        unsafe { libc::posix_fadvise(file, 0, 0, libc::POSIX_FADV_DONTNEED) };
+    }
 }
 
 /// The kernel grants a read lease only if nobody has the file open or mapped for writing. It tells
