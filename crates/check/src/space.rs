@@ -12,12 +12,14 @@ const REUSE_WITHIN: Nanos = 10 * SECOND;
 /// A cluster may be full once the chunks' copies take this share of all disks. The rest allows for
 /// reserves, indexes, spare copies, and servers that are away.
 const USABLE_SHARE: f64 = 0.5;
+/// The same for the copies on one server, where nothing need be allowed for the others.
+const USABLE_SHARE_OF_ONE: f64 = 0.75;
 const BLOCK_BYTES: u64 = 4096;
 
 /// Gathers when each chunk may have begun and ceased to take space.
 pub(crate) struct Space {
     /// Of one server.
-    usable_bytes: Option<f64>,
+    disk_bytes: Option<f64>,
     servers: u16,
     changes: Vec<(Nanos, i64)>,
     /// The same for the copies that each server was acknowledged to hold.
@@ -33,7 +35,7 @@ pub(crate) struct Fullness {
 impl Space {
     pub fn new(history: &History) -> Space {
         Space {
-            usable_bytes: history.header.disk_bytes.map(|each| each as f64 * USABLE_SHARE),
+            disk_bytes: history.header.disk_bytes.map(|each| each as f64),
             servers: history.header.servers,
             changes: Vec::new(),
             held: BTreeMap::new(),
@@ -42,7 +44,7 @@ impl Space {
 
     pub fn add(&mut self, story: &Story) {
         let largest = story.ops.iter().filter_map(|op| Some(op.sent()?.size)).max();
-        let (Some(_), Some(size)) = (self.usable_bytes, largest) else { return };
+        let (Some(_), Some(size)) = (self.disk_bytes, largest) else { return };
         let bytes = (u64::from(size) + 1).next_multiple_of(BLOCK_BYTES) as i64;
         let take = |changes: &mut Vec<(Nanos, i64)>, from: Nanos, bytes: i64| {
             changes.push((from, bytes));
@@ -61,10 +63,11 @@ impl Space {
     }
 
     pub fn into_fullness(self) -> Fullness {
-        let each = self.usable_bytes.unwrap_or(0.0);
-        let of_server = |(server, changes)| (server, times_above(each, changes));
+        let each = self.disk_bytes.unwrap_or(0.0);
+        let of_server =
+            |(server, changes)| (server, times_above(each * USABLE_SHARE_OF_ONE, changes));
         Fullness {
-            cluster: times_above(each * f64::from(self.servers), self.changes),
+            cluster: times_above(each * USABLE_SHARE * f64::from(self.servers), self.changes),
             servers: self.held.into_iter().map(of_server).collect(),
         }
     }

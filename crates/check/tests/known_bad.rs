@@ -468,13 +468,13 @@ fn servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_
         rules(&history)
     };
     let (two_full, broken) = ([1, 1, 20, 20], [Rule::WritesSettle]);
-    assert_eq!(judge([0, 1, 2], 8192, &two_full, &[]), []);
-    assert_eq!(judge([0, 1, 2], 8200, &two_full, &[]), broken, "they hold too little");
-    assert_eq!(judge([0, 2, 3], 8192, &two_full, &[]), broken, "one of them holds nothing");
-    assert_eq!(judge([0, 1, 2], 8192, &[1, 20, 20, 20], &[]), broken, "three have room");
-    assert_eq!(judge([0, 1, 2], 8192, &[], &[]), broken, "nobody saw them lack room");
+    assert_eq!(judge([0, 1, 2], 5460, &two_full, &[]), []);
+    assert_eq!(judge([0, 1, 2], 5464, &two_full, &[]), broken, "they hold too little");
+    assert_eq!(judge([0, 2, 3], 5460, &two_full, &[]), broken, "one of them holds nothing");
+    assert_eq!(judge([0, 1, 2], 5460, &[1, 20, 20, 20], &[]), broken, "three have room");
+    assert_eq!(judge([0, 1, 2], 5460, &[], &[]), broken, "nobody saw them lack room");
     let retired = [retire((2_000, 2_010), Retired)];
-    assert_eq!(judge([0, 1, 2], 8192, &two_full, &retired), broken, "their space is due back");
+    assert_eq!(judge([0, 1, 2], 5460, &two_full, &retired), broken, "their space is due back");
 }
 
 #[test]
