@@ -266,6 +266,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Dozens of writers on a lossy path waited for seconds](bug-many-writers-on-a-lossy-path.md)
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A file that was being written through a mapping got no wait](bug-mapped-writer-gets-no-wait.md)
+- [A client's cache hid a writer on the file server](bug-cache-hides-a-remote-writer.md)
 - [A file that had lost its part list could not be retired](bug-file-with-no-part-list-stays.md)
 - [A `put` that met a conflict ended after its timeout](bug-late-conflict.md)
 - [The checker expected writes on servers that had filled beside a full rack](bug-writes-wait-beside-a-full-rack.md)
@@ -286,4 +287,4 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
 - [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)
 - [A leader behind a slow link kept the lead](bug-slow-leader-keeps-the-lead.md)
-- [Equally starved voters handed the lead over](bug-starved-voters-hand-over.md)
+- [Equally starved voters handed the lead over (partly open)](bug-starved-voters-hand-over.md)

@@ -169,3 +169,37 @@ fn a_leader_keeps_the_lead_if_all_voters_are_as_starved() {
         assert_eq!(report.elections, Some(0), "equally starved voters held an election");
     }
 }
+
+/// The leader's link falls to 2 Mb/s for 8 s, and each voter stalls for 110 ms at its own times.
+fn assert_a_slow_leader_gives_way(period_ms: usize, seed: usize) {
+    let mut faults =
+        r#"{ at_s = 2, for_s = 8, kind = "slow_link", target = "leader", factor = 0.02 }"#
+            .to_owned();
+    for voter in 0..5 {
+        for at_ms in (1000 + 370 * seed * voter % period_ms..10_000).step_by(period_ms) {
+            let (at_s, target) = (at_ms as f64 / 1000.0, format!("server:{voter}"));
+            faults += &format!(
+                r#", {{ at_s = {at_s}, for_s = 0.11, kind = "pause", target = "{target}" }}"#
+            );
+        }
+    }
+    let (head, _) = SLOW_VOTERS.split_once("fault =").unwrap();
+    let settings = ["cluster.servers=8".into(), "duration_s=10".into(), format!("seed={seed}")];
+    let workload = Workload::parse(&format!("{head}fault = [{faults}]"), &settings).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!(report.first_violations, [], "with seed {seed}");
+    let gave_way = report.elections > Some(0) && report.frames_lost < 1000;
+    assert!(gave_way, "a slow leader kept the lead with seed {seed}: {report}");
+}
+
+#[test]
+fn a_slow_leader_gives_way_although_its_followers_stall_now_and_then() {
+    (1..=2).for_each(|seed| assert_a_slow_leader_gives_way(1900, seed));
+}
+
+// Known issue: followers that stall this often cannot tell its queue from their own delays.
+#[test]
+#[should_panic(expected = "a slow leader kept the lead")]
+fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
+    (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(300, seed));
+}
