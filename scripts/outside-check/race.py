@@ -25,25 +25,25 @@ class Race:
         """Python has no BLAKE3, but `put` tells it. The scenario retires the run `probe`."""
         return json.loads(self.c.cli("put", f"probe/{self.id}-{len(data)}", "-", "--json", "--timeout", 30, "--host", "writer:7", input=data).stdout)["digest"]
 
-    def begin(self):
+    def begin(self, *options):
         """Leaves the upload waiting for its last bytes."""
-        self.upload = self.c.spawn(BINARY, "put", self.id, "-", "--host", "writer:4", stdin=subprocess.PIPE, **QUIET)
+        self.upload = self.c.spawn(BINARY, "put", self.id, "-", *options, "--host", "writer:4", stdin=subprocess.PIPE, **QUIET)
         for _ in range(9):
             self.upload.stdin.write(PART)
         self.upload.stdin.flush()
         time.sleep(1)
 
+    def retire_part(self):
+        self.retirement = self.c.spawn(BINARY, "retire", self.part, "--chunk", "--yes", "--host", "reader:6", **QUIET)
+        return self.retirement
+
+    def end_upload(self):
+        self.upload.stdin.write(self.tail)
+        self.upload.stdin.close()
+        return self.upload
+
     def run(self):
-        def retire():
-            self.retirement = self.c.spawn(BINARY, "retire", self.part, "--chunk", "--yes", "--host", "reader:6", **QUIET)
-            return self.retirement
-
-        def end_upload():
-            self.upload.stdin.write(self.tail)
-            self.upload.stdin.close()
-            return self.upload
-
-        first, second = (end_upload, retire) if self.plan.endswith("put") else (retire, end_upload)
+        first, second = (self.end_upload, self.retire_part) if self.plan.endswith("put") else (self.retire_part, self.end_upload)
         victim = first()
         time.sleep(self.random.uniform(0, 0.2))
         if self.plan != "neither":
@@ -51,6 +51,28 @@ class Race:
         second().wait(90)
         victim.send_signal(signal.SIGCONT)
         victim.wait(90)
+
+    def pause_at_its_pins(self):
+        """Lets the upload end in small steps, and leaves it paused once the part has a pin."""
+        self.end_upload().send_signal(signal.SIGSTOP)
+        while self.upload.poll() is None and self.command("locate", f"{self.part}-pin").returncode != OK:
+            self.upload.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+            self.upload.send_signal(signal.SIGSTOP)
+
+    def is_absent(self):
+        return self.command("locate", self.id).returncode == NOT_FOUND
+
+    def give_up(self):
+        """The cluster is full, and the file is absent. Its ID can be retired."""
+        done = self.command("retire", self.id, "--chunk", "--yes")
+        self.c.expect("D10", "upload-is-given-up-when-full", done.returncode == OK, f"{self.id}: {done.returncode} {done.stderr.decode()[-200:]}")
+        return done.returncode == OK
+
+    def judge_given_up(self):
+        put, got = self.upload.returncode, self.command("get", self.id).returncode
+        self.c.expect("D10", "given-up-part-is-freed", self.retirement.returncode == OK, f"{self.id}: retire {self.retirement.returncode}")
+        self.c.expect("D12", "given-up-file-is-never-stored", put in (RETIRED, *TRANSIENT) and got == RETIRED, f"{self.id}: put {put}, get {got}")
 
     def command(self, *arguments, **options):
         return self.c.cli(*arguments, "--timeout", 30, "--host", OPERATOR, must=False, **options)
