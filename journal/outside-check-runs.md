@@ -212,3 +212,38 @@ It ran once, on a release build. Every scenario was staged, and none had wrong b
 | The others that were checked | no breach | |
 
 The 78 scripts, run once on b0b232e: 77 said `ok:`, none said `BUG:`, and `recover-fails-with-many-server-names` said `setup:`, as before.
+
+## On 9799efd
+
+| Run | Seed | Scenarios | The machine's load, on 32 cores |
+|---|---|---|---|
+| 16 | 501 | the 23 that the check had at fcecef5, with the judge of that time | 40 to 143 |
+| 17 | 501 | the five new ones, from `fenced-and-drained` to `retire-in-a-full-cluster` | 85 to 143 |
+| 18 | 501 | `upgrade`, `retired-parts`, the six older `recover-*`, and the second form of `retire-in-a-full-cluster` | 48 to 182 |
+
+Each ran once, on a release build, and upgrades were from 97fe7f1. All had the same 4 cores, half of what the check is made for, and two shared them at a time: 16 with 17 and 18, and then 18 with `--spoil` and the 78 scripts.
+Run 17 and the first three scenarios of run 18 had a lower priority. Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. These runs say nothing of later commits.
+
+| Promise | Run 16 | Run 17 | Run 18 | Where, and why |
+|---|---|---|---|---|
+| B8 | held | **1** of 72,414 | held | `upgrade-with-stale-voters`: a put of 4 MB was `busy` after its 5 s, although another writer had the same bytes acknowledged under that ID within 0.7 s. Two emptied voters were starting, and that client's other puts took up to 2.9 s. It may have lacked a processor; the cause is not known |
+| B10 | held | held | **1** of 6 | `upgrade`: a chunk that was committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). Run 16 had 683 such reads. All 9,557, 432 and 5,830 reads of acknowledged chunks held |
+| B11 | **6** of 100,805 | held | held | `starved`: new clients were told `no-majority`, [as when voters give no sign for 1.4 s](bug-slow-majority-or-none.md). Run 15 had 267, on other cores and with another seed |
+| D10 | held | **1** of 3 | held | `retire-in-a-full-cluster`, by a fault of its first form; see below |
+| D15 | held | held | **21** of 532,786 | `recover-with-full-disks` (20) and `recover-interrupted` (1): calls ended up to 3.5 s after their timeouts, 17 of them in processes that make a client for each call. Four of the 78 scripts shared the cores, the load was 120 to 182, and clients noted stalls of up to 2.3 s. Most likely they lacked a processor; that is not proved |
+| B1 to B7, B9, B14 to B16, B19, D2 to D9, D12 to D14, D18 | held | held | held | B15: 386,950, 97,964 and 147,672 chunks were read back |
+| B12, B13, B17, B18, D11, D16, D20, D22, D24, D25 | held | not checked | not checked | B18, D24 and D25 only in part |
+| D17 | not checked | held | not checked | `fenced-and-drained`: all 22 drains said to keep the disk |
+| D19 | held | held | not checked | |
+| D23 | held | held | held | only in part |
+| D1 | no breach | no breach | no breach | as above |
+| D21, D26 | not checked | not checked | not checked | |
+
+**`retire-in-a-full-cluster` was changed after run 17.** Its first form retired each file's part straight after its ID. Once two parts were freed, `status` said `healthy`, and `retire` refused to give up the third upload, as it is meant to while there is room.
+It now gives up all the IDs before it frees any part, and demands the same of each. The change has had no review.
+
+None of the five new scenarios was tried on a build without its fix, so they are not known to catch those bugs. No promise forbids an election, so `stalling-voters` does not count them.
+The judge caught all 49 lies of `--spoil`.
+
+The 78 scripts that the known bugs came with, unchanged, run once, four at a time: 76 said `ok:`, and none said `BUG:`. `recover-fails-with-many-server-names` said `setup:`, as before.
+So did `retire-stalls-voters`, which found the machine too busy to tell a stall.
