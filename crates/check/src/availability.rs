@@ -74,9 +74,11 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
             ack.placement().is_some_and(|acked| later.generation > acked.generation)
                 && !later.holders.contains(&number)
         });
-        let released = (replaced || end_is_unknown)
-            && faults.felt(since_ack).any(|blow| may_release(blow, holder, read, faults))
-            || replaced && a_retry_may_have_replaced(holder, ack, read, story, faults);
+        let released = faults.felt(since_ack).any(|blow| {
+            let may_have_moved = end_is_unknown && blow.fault.drained.contains(&holder);
+            (replaced || may_have_moved) && may_release(blow, holder, read, faults)
+        }) || replaced
+            && a_retry_may_have_replaced(holder, ack, read, story, faults);
         !released
             && read.outer().to < story.retirement.asked
             && !faults.felt(read.outer()).any(hides)

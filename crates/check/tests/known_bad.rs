@@ -251,6 +251,18 @@ fn a_drain_may_have_moved_a_chunk_that_was_retired_before_anybody_located_it() {
     assert_eq!(after_drain_of(vec![Server(6)], &unmoved), [Rule::HolderServes]);
     assert_eq!(after_drain_of(vec![Server(6)], &[]), [Rule::HolderServes]);
     assert_eq!(after_drain_of(Vec::new(), &retired), [Rule::HolderServes]);
+    assert_eq!(after_drain_of(vec![Server(5)], &retired), [Rule::HolderServes]);
+}
+
+#[test]
+fn a_retirement_does_not_excuse_a_holder_with_an_old_or_failed_disk() {
+    let ops = [acked(), get((25_000, 25_100), Unavailable), retire((41_000, 41_010), Retired)];
+    for (kind, failing) in [(FaultKind::Rollback, vec![]), (FaultKind::Kill, vec![Server(6)])] {
+        let brief = Fault { end_ns: Some(11 * SECOND), failing, ..fault(kind, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        let faults = [brief, Fault { start_ns: 20 * SECOND, ..cut }];
+        assert_eq!(rules(&history(&ops, &faults)), [Rule::HolderServes]);
+    }
 }
 
 #[test]
