@@ -109,10 +109,6 @@ impl Replica {
         let report = Body::Report { nonce, report: Box::new(self.report()) };
         let is_promise = !self.writes.vote_is_durable(self.hard_state());
         self.post(self.message(from.seat, report), is_promise);
-        // The shorter log cannot tell, and may hear nothing else from this voter.
-        if self.has_diverged(from.seat) {
-            self.send(from.seat, Body::Diverged { to_boot: from.boot });
-        }
     }
 
     pub(super) fn on_report(&mut self, from: Sender, nonce: u64, mut report: Report) {
@@ -127,7 +123,9 @@ impl Replica {
         }
         // No candidate of this history reaches a floor in another, so the second survey leaves that log
         // out. Its voter then vouches for nothing, and all the others must answer.
-        if self.has_diverged(from.seat) && matches!(self.standing, Standing::Below { .. }) {
+        // If this history has no commit of its own, the other's commits must still be kept.
+        let denies_commit = self.contacts.get(&from.seat).is_some_and(|it| it.denies_commit);
+        if denies_commit && matches!(self.standing, Standing::Below { .. }) {
             (report.last, report.commit, report.whole) = Default::default();
         }
         let now = self.now();
