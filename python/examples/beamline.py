@@ -155,7 +155,10 @@ def experiment(options, cluster: Path, dev) -> None:
         chunkcast.hdf5.export(
             client, RUN, path, frames=options.frames, shape=SHAPE, dtype=DTYPE, overwrite=True
         )
-        down = " and ".join(client.status().servers_down)
+        deadline = time.monotonic() + 60  # Only a leader knows which servers are down.
+        while (status := client.status()).short_of_copies is None and time.monotonic() < deadline:
+            time.sleep(0.1)
+        down = " and ".join(status.servers_down)
     print(f"Exported {path} with {down} down.")
     print(f"The detector's pixels had CRC-32 {checksum:08x}.")
 

@@ -102,7 +102,10 @@ def test_an_exception_keeps_its_details_between_processes():
 
 def test_the_environment_names_the_cluster(cluster, monkeypatch):
     monkeypatch.setenv("CHUNKCAST_CLUSTER", str(cluster.file))
-    status = chunkcast.Client(timeout=60).status()
+    client, deadline = chunkcast.Client(timeout=60), time.monotonic() + 60
+    # Only a leader knows of all servers, and a loaded machine can bring an election at any time.
+    while (status := client.status()).short_of_copies is None and time.monotonic() < deadline:
+        time.sleep(0.05)
     assert sorted(status.servers_up + status.servers_down) == [f"server:{n}" for n in range(8)]
 
 
