@@ -70,7 +70,7 @@ class Commit:
 class Status:
     """The cluster in brief. With no `leader`, it is one voter's view, and may be old.
 
-    With no leader, a server that this voter does not hear is in neither list.
+    Until a leader has answered and counted, a server that is not heard may be in neither list.
     `short_of_copies` is None while no leader has counted them.
     """
 

@@ -369,12 +369,12 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
-        let (mut down, mut has_leader) = (Vec::new(), true);
+        let (mut down, mut is_unknown) = (Vec::new(), false);
         if self.servers.is_empty() {
             // The copies of a fenced server no longer count, so there is nothing on it to verify.
-            let ClusterStatus { servers, leader, .. } = block_on(client.status())?;
-            has_leader = leader.is_some();
-            for server in servers.iter().filter(|it| !it.member.fenced) {
+            let status = block_on(client.status())?;
+            is_unknown = status.servers.iter().any(|it| status.is_unknown(it));
+            for server in status.servers.iter().filter(|it| !it.member.fenced) {
                 let list = if server.up { &mut self.servers } else { &mut down };
                 list.push(server.member.location.server);
             }
@@ -388,7 +388,7 @@ impl Scrub {
         }
         if !down.is_empty() {
             let down = output::list(down);
-            let state = if has_leader { "down" } else { "unknown with no leader" };
+            let state = if is_unknown { "unknown for now" } else { "down" };
             return Err(Error::Unavailable)
                 .context(format!("{state}, and so not verified: {down}"));
         }

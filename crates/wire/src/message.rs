@@ -374,9 +374,12 @@ pub struct ClusterStatus {
 
 impl ClusterStatus {
     /// Whether nothing is known of a server that is not up. Only a leader is told of all servers, so with
-    /// none it may be attached to another voter.
+    /// none it may be attached to another voter. A follower whose leader is late names it and gives its own
+    /// view, so only a count of copies shows that the view is a leader's.
     pub fn is_unknown(&self, server: &ServerStatus) -> bool {
-        self.leader.is_none() && !server.up && !server.member.fenced
+        let Healing { surveyed, short, .. } = self.healing;
+        let is_leaders_view = self.leader.is_some() && (surveyed || short != [0; 3]);
+        !is_leaders_view && !server.up && !server.member.fenced
     }
 }
 
