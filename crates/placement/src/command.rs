@@ -88,6 +88,8 @@ pub enum Command {
     Suspect(ChunkId, ServerId),
     /// The only server that has reported this chunk to a successor log has shown a voter its receipt.
     Proven(Chunk),
+    /// `RegisterAt`, but a disk that is mounted late makes no report due. Old logs have it.
+    OldRegisterAt(Registration, Vec<Option<Site>>),
     /// `Register`, with the site of each disk's store. It is refused if a mount is missing.
     RegisterAt(Registration, Vec<Option<Site>>),
 }

@@ -262,16 +262,21 @@ impl Ledger {
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
-            Command::Register(_) | Command::RegisterAt(..)
+            Command::Register(_) | Command::OldRegisterAt(..) | Command::RegisterAt(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
             Command::Register(registration) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
                 let admission = self.register(registration);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
+            Command::OldRegisterAt(registration, sites) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register_at(registration, &sites, false);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
             Command::RegisterAt(registration, sites) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
-                let admission = self.register_at(registration, &sites);
+                let admission = self.register_at(registration, &sites, true);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
             Command::Fence { server, session } => {
