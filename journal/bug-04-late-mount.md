@@ -46,6 +46,9 @@ That still denied last copies if the servers that knew of the mount came only af
 So a server keeps an earlier log's site whose mount the successor's lacks, and names it in its report. The voter takes no such report while a store runs without that mount, and takes it only in part while that store's server has yet to register.
 When the disk is mounted, its server owes a new report. A liar thus holds up only its own report, as it always could.
 
+That new report changed what a logged `RegisterAt` does. A voter that replayed an older release's log stayed shut where the others had opened, and dropped every later commit. So the command has a new code, and old entries apply as they did.
+And if the bare server had stopped, `recover` waited for the witnesses without saying why. It now names that server. A `recover` that began before the witnesses started still does not; their logs say to run it again.
+
 With the stamps, every start rewrote the lists, and 100 starts that failed on a port in use left 70 drafts behind. Each start now removes them, and of several drafts the longest counts.
 
 ## Cost
@@ -81,4 +84,5 @@ So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and
 `a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall` and `the_newest_sites_count_unless_one_copy_alone_contradicts_two` test the rules.
 `unmounted-disk-and-late-witnesses`, `a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost`, `drafts_of_starts_that_were_cut_short_neither_pile_up_nor_hide_the_list`
 and `a_site_that_has_changed_is_saved_at_once_but_a_mere_registration_costs_no_write` were seen to fail without their fixes.
+So were `a_late_mount_in_a_log_of_the_release_before_demands_no_report` and `unmounted-disk-on-a-stopped-server`.
 Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` shows what is left, and is expected to fail.

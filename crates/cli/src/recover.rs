@@ -131,6 +131,7 @@ impl Recover {
                 {
                     return Ok(());
                 }
+                name_stopped_servers_in_dispute(&census, status, founding, &servers);
             }
             progress(status, &offered.failed).inspect_err(|_| last_busy = Instant::now())?;
             let awaited = awaited_but_not_up(status);
@@ -366,6 +367,26 @@ fn only_mounts_are_awaited(
         ));
     }
     !witnesses.is_empty()
+}
+
+/// One that has stopped cannot say where its stores lay, so this is no proof, and the wait goes on.
+fn name_stopped_servers_in_dispute(
+    census: &Census,
+    status: &ClusterStatus,
+    founding: Founding,
+    lost: &[ServerId],
+) {
+    let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
+    let stopped = status.servers.iter().filter(|it| !it.up).map(|it| &it.member);
+    let registered = stopped.filter(|it| it.incarnations != Default::default());
+    for server in registered.map(|it| it.location.server).filter(|it| !lost.contains(it)) {
+        if reporting.iter().any(|&witness| census.recalls_silent(witness, server, founding)) {
+            output::note(format_args!(
+                "{server} has stopped, and may have run without a mount that others recall. If so, \
+                 their reports wait until it starts with its disks mounted, or is named in --lost."
+            ));
+        }
+    }
 }
 
 fn awaiting(status: &ClusterStatus) -> String {

@@ -179,6 +179,13 @@ impl Census {
         disputed.map(|(&disk, _)| disk).collect()
     }
 
+    /// Whether `server` did not answer, and `witness` still had its sites from before `founding`.
+    pub fn recalls_silent(&self, witness: ServerId, server: ServerId, founding: Founding) -> bool {
+        let mut recalled = self.servers.get(&witness).into_iter().flat_map(|it| &it.known_sites);
+        !self.servers.contains_key(&server)
+            && recalled.any(|it| it.server == server && it.session <= founding.counter_base())
+    }
+
     /// The operator has named this server, so it exists or did.
     pub fn confirm(&mut self, server: ServerId) {
         let named = self.rumoured.remove(&server);
