@@ -12,9 +12,16 @@ const REUSE_WITHIN: Nanos = 10 * SECOND;
 /// A cluster may be full once the chunks' copies take this share of all disks. The rest allows for
 /// reserves, indexes, spare copies, and servers that are away.
 const USABLE_SHARE: f64 = 0.5;
-/// The same for the copies on one server, where nothing need be allowed for the others.
-const USABLE_SHARE_OF_ONE: f64 = 0.75;
 const BLOCK_BYTES: u64 = 4096;
+/// The same for one server, by [`bytes_of_a_copy`]. The rest allows for copies that it was not
+/// acknowledged to hold.
+const USABLE_SHARE_OF_ONE: f64 = 0.9;
+/// A copy's header, padding and entry in the index.
+const RECORD_BYTES: f64 = 256.0;
+/// Even the smallest store has this many segments.
+const SEGMENTS: f64 = 16.0;
+/// However large the chunks, a server is not taken for full at much under three quarters of its disk.
+const MAX_UNUSED_SHARE: f64 = 0.2;
 
 /// Gathers when each chunk may have begun and ceased to take space.
 pub(crate) struct Space {
@@ -44,7 +51,7 @@ impl Space {
 
     pub fn add(&mut self, story: &Story) {
         let largest = story.ops.iter().filter_map(|op| Some(op.sent()?.size)).max();
-        let (Some(_), Some(size)) = (self.disk_bytes, largest) else { return };
+        let (Some(disk_bytes), Some(size)) = (self.disk_bytes, largest) else { return };
         let bytes = (u64::from(size) + 1).next_multiple_of(BLOCK_BYTES) as i64;
         let take = |changes: &mut Vec<(Nanos, i64)>, from: Nanos, bytes: i64| {
             changes.push((from, bytes));
@@ -56,6 +63,7 @@ impl Space {
         take(&mut self.changes, story.first_sent, bytes * REPLICAS as i64);
         let acks = story.ops.iter().filter(|op| matches!(op.outcome, Outcome::Acked(_)));
         if let Some(ack) = acks.min_by_key(|op| op.return_ns) {
+            let bytes = bytes_of_a_copy(size, disk_bytes);
             for &holder in ack.placement().iter().flat_map(|it| &it.holders) {
                 take(self.held.entry(holder).or_default(), ack.return_ns, bytes);
             }
@@ -71,6 +79,14 @@ impl Space {
             servers: self.held.into_iter().map(of_server).collect(),
         }
     }
+}
+
+/// What a copy takes of its disk. None spans two segments, so about a quarter of one stays unused at
+/// the end of each, after smaller ones have filled what they can.
+fn bytes_of_a_copy(size: u32, disk_bytes: f64) -> i64 {
+    let bytes = f64::from(size) + RECORD_BYTES;
+    let unused = SEGMENTS * bytes / 4.0;
+    (bytes * (1.0 + (unused / disk_bytes).min(MAX_UNUSED_SHARE))) as i64
 }
 
 fn times_above(usable_bytes: f64, mut changes: Vec<(Nanos, i64)>) -> Vec<Span> {

@@ -471,7 +471,8 @@ fn fullness_is_no_excuse_while_three_healthy_servers_had_room() {
 fn servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left() {
     let judge = |holders, disk_bytes, room_until_s: &[u64], retired: &[Op]| {
         let waiting = Op { id: "new/1".into(), ..put(B, (1_000, 20_000), Open) };
-        let ops = [&[put(A, (0, 10), Acked(at(1, holders))), waiting], retired].concat();
+        let stored = put(Content { size: 3840, ..A }, (0, 10), Acked(at(1, holders)));
+        let ops = [&[stored, waiting], retired].concat();
         let full = during((1, 20), FaultKind::DiskFull, &Vec::from_iter(4..12));
         let mut history = history(&ops, &[full]);
         history.header.disk_bytes = Some(disk_bytes);

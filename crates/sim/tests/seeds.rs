@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use chunkcast_check::{Call, Outcome, Rule, SECOND};
+use chunkcast_check::{Call, Outcome, Rule, SECOND, check};
 use chunkcast_lab::Workload;
 use chunkcast_sim::{
     FIRST_HEAVY_SEED, Hazards, Transport, draw, draw_hazards, run, run_with, transport_of,
@@ -663,5 +663,20 @@ fn writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_s
         assert_eq!(acknowledged(0.01, seed), 200);
         // Four disks hold about 165 chunks. All nine would be half full only with 220.
         assert!((150..200).contains(&acknowledged(0.003, seed)));
+    }
+}
+
+/// The checker is told of larger disks than the servers have, so they seem to stop too soon.
+#[test]
+fn servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught() {
+    for (size, chunks_per_s) in [(20_000, 12.5), (150_001, 2.0)] {
+        let load = format!("writers={{count=1, chunks_per_s={chunks_per_s}, sizes=[[{size}, 1]]}}");
+        let settings = ["cluster.disk_gb=0.003".into(), load];
+        let workload = Workload::parse(FULL_RACK, &settings).unwrap();
+        let (report, mut history) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!(report.first_violations, [], "with {settings:?}");
+        history.header.disk_bytes = history.header.disk_bytes.map(|bytes| bytes * 5 / 4);
+        let is_caught = check(&history).iter().any(|it| it.rule == Rule::WritesSettle);
+        assert!(is_caught, "a false `full` was excused with {settings:?}");
     }
 }
