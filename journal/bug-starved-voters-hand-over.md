@@ -17,8 +17,9 @@ On real processes, with stalls every second, the lead moved after 6 to 8 s with 
 **Still open.** A slow leader can keep the lead while most of its followers stall twice a second or more. With stalls of 110 ms every 500, over 2,000 frames were dropped on two seeds of four, and on one before the fix.
 To ignore the word for only 100 ms still left one such seed, and let starved voters hold elections again.
 On real processes, a leader that was itself stopped for 280 ms in every 300 often kept the lead too, beside followers that stalled once a second, and up to 60% of writes were late. So it did before the fix.
+In the simulator it kept the lead in three runs of six with those stalls, and in four of six without. With them, half of the writes took over 150 to 360 ms, and up to 89 of 2,000 frames were dropped. Without them none was. No fix was tried.
 
 **Cost.** An idle voter wakes at least 20 times a second, as heartbeats made it do already.
 
 **Test.** `a_leader_keeps_the_lead_if_all_voters_are_as_starved` in crates/sim/tests/slow_voters.rs fails without the fix, and `a_slow_leader_gives_way_although_its_followers_stall_now_and_then` with the 2 s.
-`a_slow_leader_gives_way_although_its_followers_stall_again_and_again` is expected to fail.
+`a_slow_leader_gives_way_although_its_followers_stall_again_and_again` and `a_leader_that_is_stopped_most_of_the_time_gives_way` are expected to fail.

@@ -170,11 +170,15 @@ fn a_leader_keeps_the_lead_if_all_voters_are_as_starved() {
     }
 }
 
-/// The leader's link falls to 2 Mb/s for 8 s, and each voter stalls for 110 ms at its own times.
-fn assert_a_slow_leader_gives_way(period_ms: usize, seed: usize) {
-    let mut faults =
-        r#"{ at_s = 2, for_s = 8, kind = "slow_link", target = "leader", factor = 0.02 }"#
-            .to_owned();
+/// The leader's link falls to 2 Mb/s for 8 s.
+const SLOW_LINK: &str =
+    r#"{ at_s = 2, for_s = 8, kind = "slow_link", target = "leader", factor = 0.02 }"#;
+const MOSTLY_STOPPED: &str =
+    r#"{ at_s = 2, for_s = 0.28, every_s = 0.3, kind = "pause", target = "leader" }"#;
+
+/// Besides the leader's fault, each voter stalls for 110 ms at its own times.
+fn assert_a_slow_leader_gives_way(leaders_fault: &str, period_ms: usize, seed: usize) {
+    let mut faults = leaders_fault.to_owned();
     for voter in 0..5 {
         for at_ms in (1000 + 370 * seed * voter % period_ms..10_000).step_by(period_ms) {
             let (at_s, target) = (at_ms as f64 / 1000.0, format!("server:{voter}"));
@@ -194,12 +198,20 @@ fn assert_a_slow_leader_gives_way(period_ms: usize, seed: usize) {
 
 #[test]
 fn a_slow_leader_gives_way_although_its_followers_stall_now_and_then() {
-    (1..=2).for_each(|seed| assert_a_slow_leader_gives_way(1900, seed));
+    (1..=2).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 1900, seed));
 }
 
 // Known issue: followers that stall this often cannot tell its queue from their own delays.
 #[test]
 #[should_panic(expected = "a slow leader kept the lead")]
 fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
-    (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(300, seed));
+    (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 300, seed));
+}
+
+// Known issue: it runs often enough to hold off an election, and its followers seldom blame it.
+// See journal/bug-starved-voters-hand-over.md.
+#[test]
+#[should_panic(expected = "a slow leader kept the lead")]
+fn a_leader_that_is_stopped_most_of_the_time_gives_way() {
+    (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(MOSTLY_STOPPED, 1000, seed));
 }
