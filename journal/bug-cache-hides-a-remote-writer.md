@@ -4,7 +4,7 @@
 
 **Cause.** Such a writer [changes no size and no time](bug-mapped-writer-gets-no-wait.md), so only the second reading can show it. That reading came from the cache that the first had filled.
 
-**Fix.** After the wait, the file's cached bytes are dropped, unless its file system is known to be local. NFS, SMB and Lustre were not tried. A file system that keeps a cache of its own, outside the kernel's, can still hide such a writer.
+**Fix.** After the wait, the file's cached bytes are dropped, unless its file system is known to be local. NFS, SMB and Lustre were not tried. A file system that keeps a cache of its own, outside the kernel's, can still hide such a writer. So may a program on this machine that has the file mapped, since the kernel keeps mapped pages; that was not tried.
 
 **Cost.** Such a file crosses the network once more, even if it fits in memory.
 
