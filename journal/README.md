@@ -236,7 +236,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [Voters that returned to three resumed ones denied chunks](bug-return-to-three-resumed-voters.md)
 - [After a power cut, voters of two histories elected nobody](bug-two-histories-elect-nobody.md)
 - [A resumed leader gave new entries the names of forgotten commits](bug-resumed-leader-forges-entries.md)
-- [With no leader, running servers were called down, and too many voters were blamed](bug-untrue-words-with-no-leader.md)
+- [With no leader, running servers were called down, and too many voters were blamed (partly open)](bug-untrue-words-with-no-leader.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)
 - [Two answers of the S3 gateway were not well-formed XML](bug-s3-malformed-xml.md)
 - [A server whose address changed went on running, out of reach](bug-server-gets-new-address.md)
