@@ -285,6 +285,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [The checker expected a drained server to serve a chunk that it had given up](bug-drained-chunk-that-was-retired.md)
 - [On a few heavy seeds a writer waits for seconds (open)](bug-slow-writers-on-heavy-seeds.md)
 - [One writer's slow link put off the repairs of the others](bug-anothers-queue-delays-repairs.md)
+- [A writer that was paused in a transfer then trickled for seconds](bug-unconfirmed-repairs-after-a-pause.md)
 - [A keeper whose port crawled was never replaced (partly open)](bug-crawling-keeper-paces-its-group.md)
 - [A leader behind a slow link kept the lead](bug-slow-leader-keeps-the-lead.md)
 - [Equally starved voters handed the lead over (partly open)](bug-starved-voters-hand-over.md)

@@ -68,3 +68,20 @@ fn a_writer_whose_own_link_crawls_replaces_no_keeper() {
         assert!(longest < 3 * SECOND, "with seed {seed}: {report}");
     }
 }
+
+/// The servers forget a transfer while its writer is paused, and then ask for all of it again.
+const PAUSED_IN_A_TRANSFER: &str = r#"
+duration_s = 1
+drain_s = 40
+cluster.servers = 6
+fabric = { writer_link_mbit = 1000, server_link_mbit = 1000, loss = 0.02, mtu = 9000 }
+writers = { count = 1, chunks_per_s = 2, sizes = [[4000000, 1]], rate_limit_mbit = 80 }
+fault = [{ at_s = 0.8, for_s = 6, kind = "pause", target = "writer:0" }]"#;
+
+#[test]
+fn repairs_to_a_member_that_was_left_behind_do_not_hold_up_a_writer_after_its_pause() {
+    for seed in 1..=8 {
+        let wait = longest_wait(PAUSED_IN_A_TRANSFER, seed, Transport::Multicast);
+        assert!(wait < 10.0, "a write took {wait} s with seed {seed}");
+    }
+}

@@ -286,6 +286,10 @@ impl Leg {
             shared.last_sent_to.push(member.server);
             shared.peers[member.server].on_burst(shared.due, wire_bytes);
         }
+        if shared.last_sent_to.is_empty() {
+            // It went to one member outside the pace set, and nobody else can confirm that it left.
+            shared.last_sent_to.extend(only_to);
+        }
         self.polls = 0;
         if !self.has_unsent() && (repair || !self.small) {
             self.owed = self.owed.max(Some(Occasion::Marker));
