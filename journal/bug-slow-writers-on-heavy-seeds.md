@@ -22,12 +22,16 @@ At 7589fd6, 1,498 of the 1,500 seeds from 16,000,000 passed. One failure was [th
 Three copies alone need 5.3 s, and two transfers in five go six wide. A writer's share of a port falls to 0.5 MB/s, so a chunk of 4 MB takes 8 s.
 A writer spends its share of a port on its oldest write. So a chunk of 3 kB that needed some of the same ports was not sent for those 8 s, while later ones went to other servers, which breaks `no-write-starves`. No fix was tried.
 
-At 02851ec, these heavy seeds from 17,000,000 broke `majority-writes`. Seed 17000474 was [a writer's pause](bug-unconfirmed-repairs-after-a-pause.md), and is fixed. The other two still fail. They pass on 97fe7f1, and are sorted by their reports, without a trace:
+At 02851ec, 9,995 of the 10,000 heavy seeds from 17,000,000 passed. Four broke `majority-writes`. Seed 17000474 was [a writer's pause](bug-unconfirmed-repairs-after-a-pause.md), and is fixed. The other three still fail, and of those only 17009116 fails on 97fe7f1. They are sorted by their reports, without a trace:
 
 | Seed | Like | Its workload on seeds 1 to 16, without its hazards |
 |---|---|---|
 | 17003439 | 12006166. 64 writers send three unicast copies over ports of 100 Mb/s that lose 5%, and one waits 4.1 s. | 3 fail, and 4 on 97fe7f1 |
 | 17003701 | 12003929. 32 writers overload starved servers, which say `busy` 989 times, and one waits 5.0 s. | none fails on either |
+| 17009116 | [A crawling keeper](bug-crawling-keeper-paces-its-group.md), probably. Five hosts' links crawl for 23 s with 5% loss, and the one writer waits 5.0 s (9.6 s on 97fe7f1). | not run |
+
+The fifth, 17009631, breaks `no-majority-has-cause`, here and on 97fe7f1. One of four voters was wiped and unseated, and then another was paused. [Three that have been four need all three](bug-reseating-leaves-two-a-majority.md),
+so `no-majority` was true. The checker takes two of the three for a majority. It was not changed.
 
 **Tests.** `dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds` and `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
 Since commits take one more round trip, 12003929 and 12006166 pass, by chance. So the second test goes on to run their workloads with other seeds.
