@@ -234,7 +234,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [A server that was resumed from a snapshot of its memory went back unnoticed](bug-resumed-server.md)
 - [Open: a voter that is resumed from a snapshot of its memory can lose a commit](bug-resumed-voter.md)
 - [Voters that returned to three resumed ones denied chunks](bug-return-to-three-resumed-voters.md)
-- [After a power cut, voters of two histories elected nobody](bug-two-histories-elect-nobody.md)
+- [Open: after a power cut, voters of two histories elect nobody](bug-two-histories-elect-nobody.md)
 - [A resumed leader gave new entries the names of forgotten commits](bug-resumed-leader-forges-entries.md)
 - [With no leader, running servers were called down, and too many voters were blamed (partly open)](bug-untrue-words-with-no-leader.md)
 - [A retirement that was lost with the journal's end was never carried out](bug-retirement-lost-with-the-journals-end.md)

@@ -22,7 +22,6 @@ Now the log itself tells two histories apart (`consensus/src/log.rs`).
 - **Each entry has a digest of itself and all before it**, a CRC-32C. The leader that makes the entry works it out, and others only copy it, so two copies of one entry cannot differ. Checkpoints and snapshots keep the digest of their last entry.
 - **Each message names its sender's last commit with its digest**, and an append also the entry that it follows. A voter that has another digest under any of the names in a message takes nothing from it, and the two hear each other no more.
   The side with the majority goes on, and replaces the others' seats. A voter that is too far behind to compare gets a snapshot.
-- After a power cut, [the other history's log is no floor](bug-two-histories-elect-nobody.md).
 - A leader confirms no read for a voter that has committed an entry which it lacks.
 
 Random terms would not have done. A resumed leader needs no election, and a resumed voter would draw the numbers that it drew before.
@@ -36,6 +35,7 @@ A sound voter may refuse a read that was under way when the log closed.
 ## What stays open
 
 The commits that the three forgot [are lost](bug-resumed-voter.md#what-stays-open), though the two have them. A digest shows that two logs differ, but not which is true.
+If all lose power before the two are replaced, there [may be no leader](bug-two-histories-elect-nobody.md).
 Entries from before the upgrade have no digest, and contradict none. Two histories have the same digest once in 2^32.
 
 ## Test

@@ -1,4 +1,4 @@
-# After a power cut, voters of two histories elected nobody
+# Open: after a power cut, voters of two histories elect nobody
 
 ## How it showed
 
@@ -9,20 +9,22 @@ All five lost power before those two were replaced. All came back, and `status` 
 
 Each voter took the longest log for its floor. The three could never reach it, and did not hear the two that did. Each further survey found the same floor.
 
-## Fix
+## Two fixes that were undone
 
-A voter that measures its floor again leaves out the log of a voter with other commits (`consensus/src/replica/recovery.rs`). That voter then counts as one that has not recovered, so all the others must answer.
-Only the longer log may show the difference, so a voter that sees it says so when it answers a survey.
+Both had a voter that measures its floor again leave out the log of a voter with other commits. Both could lose a commit, which is worse than having no leader.
 
-At first any difference was enough, and a review showed that this could lose a commit. A resumed leader had logged other entries, which nobody else got, and lost power.
-It left out the two voters with the commits, and was elected by the two that had neither. Now a log is left out only if it contradicts an entry that the asking voter knows to be committed.
+1. **Any difference was enough.** A resumed leader had logged other entries, which nobody else got, and lost power. It left out the two voters with the commits, and was elected by the two that had neither.
+2. **The log had to contradict an entry that the asking voter knew to be committed.** But the shorter log cannot tell, so it took the other's `Diverged` for that, and that message also answers anything else from a voter that is heard no more.
+   The same resumed leader asked each new leader for a read, got that answer, and was elected as before. Of 1,500 random schedules of cuts, kills and power cuts from that start, 128 changed a committed entry. None did without the fix.
+   It also left the stall in 7 of 8 staged cases, in which the three had no record that anything of their own was committed.
 
-## Cost
+A `Diverged` that says whose commit is contradicted might mend the second. It was not tried, and would leave those seven.
 
-If the three lose all record that anything of their own was committed, and the two have the longer log, there may still be no leader. That was not staged.
-None in a log with one history. With two, the side with the majority goes on and replaces the other's seats, as it would have without the power cut.
+## The way out
+
+Start the three resumed voters with `--trust-disk`. In the simulator they then went on in all eight cases. The commits that only the other two have [are lost](bug-resumed-voter.md#what-stays-open), as they would have been without the power cut.
 
 ## Test
 
-`a_power_cut_of_all_does_not_leave_two_histories_without_a_leader` in the log's scenarios. It fails without either part of the fix.
-`a_history_with_no_commit_of_its_own_does_not_replace_one_that_has_some` fails with the first form of it. `logs_of_another_history_vouch_for_no_old_disk` adds two old disks among the three.
+In the log's scenarios, `a_power_cut_of_all_does_not_leave_two_histories_without_a_leader` is expected to fail, and `an_operators_word_for_the_three_ends_the_stall_of_two_histories` shows the way out.
+`a_history_with_no_commit_of_its_own_does_not_replace_one_that_has_some` fails with either fix.

@@ -38,21 +38,14 @@ impl Replica {
         }
         let sender = Sender { seat: message.from, boot: message.boot, term: message.term };
         self.note_contact(sender, from);
-        let first_denied = message.marks().find(|mark| self.log().contradicts(*mark));
-        if let Some(mark) = first_denied {
-            self.on_diverged(sender.seat, mark.id.index <= self.commit_index());
+        if message.marks().any(|mark| self.log().contradicts(mark)) {
+            self.on_diverged(sender.seat);
         }
         match (message.body, &self.standing) {
-            (Body::Survey { nonce, promise }, _) => {
-                self.on_survey(sender, nonce, promise);
-                // The shorter log cannot tell, and may hear nothing else from this voter.
-                if first_denied.is_some() {
-                    self.send(sender.seat, Body::Diverged { to_boot: sender.boot });
-                }
-            }
+            (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
             (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
             (Body::Diverged { to_boot }, _) if to_boot == self.boot => {
-                self.on_diverged(sender.seat, true)
+                self.on_diverged(sender.seat)
             }
             (Body::Diverged { .. }, _) => {}
             _ if self.has_diverged(sender.seat) => {
@@ -78,13 +71,8 @@ impl Replica {
             self.contacts.retain(|seat, _| self.seats.server(*seat).is_some());
         }
         self.epochs += 1;
-        let contact = Contact {
-            server,
-            boot: sender.boot,
-            epoch: self.epochs,
-            has_diverged: false,
-            denies_commit: false,
-        };
+        let contact =
+            Contact { server, boot: sender.boot, epoch: self.epochs, has_diverged: false };
         self.contacts.insert(sender.seat, contact);
         self.forget_progress(sender.seat);
     }
@@ -95,9 +83,8 @@ impl Replica {
     }
 
     /// The seat is heard no more, so the side that has a majority goes on, and replaces the other.
-    pub(super) fn on_diverged(&mut self, seat: SeatId, denies_commit: bool) {
+    pub(super) fn on_diverged(&mut self, seat: SeatId) {
         let Some(contact) = self.contacts.get_mut(&seat) else { return };
-        contact.denies_commit |= denies_commit;
         if !std::mem::replace(&mut contact.has_diverged, true) {
             let server = contact.server;
             tracing::error!(%server, "that voter has other commits; was an old disk trusted?");

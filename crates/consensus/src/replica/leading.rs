@@ -444,7 +444,7 @@ impl Replica {
             | Body::AppendRefused { commit, .. }
                 if self.lacks(commit) =>
             {
-                return self.on_diverged(from.seat, false);
+                return self.on_diverged(from.seat);
             }
             Body::HeartbeatReply { round, commit, whole, sent_ns } => {
                 self.note_answer(from.seat, Time(sent_ns));

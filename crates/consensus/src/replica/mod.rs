@@ -94,8 +94,6 @@ struct Contact {
     epoch: u64,
     /// See [`Body::Diverged`].
     has_diverged: bool,
-    /// They differ in what this voter has committed, and not just in entries that it may yet drop.
-    denies_commit: bool,
 }
 
 impl Replica {

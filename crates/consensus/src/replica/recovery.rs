@@ -111,7 +111,7 @@ impl Replica {
         self.post(self.message(from.seat, report), is_promise);
     }
 
-    pub(super) fn on_report(&mut self, from: Sender, nonce: u64, mut report: Report) {
+    pub(super) fn on_report(&mut self, from: Sender, nonce: u64, report: Report) {
         // The longest log may be that of a learner which has yet to hear that it was promoted. It is
         // then the others' floor, so none of them stands, and nothing else would tell it.
         let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
@@ -120,13 +120,6 @@ impl Replica {
             self.raft.raft_log.commit_to(report.commit.index);
             self.on_commit_learnt(report.term);
             self.settle();
-        }
-        // No candidate of this history reaches a floor in another, so the second survey leaves that log
-        // out. Its voter then vouches for nothing, and all the others must answer.
-        // If this history has no commit of its own, the other's commits must still be kept.
-        let denies_commit = self.contacts.get(&from.seat).is_some_and(|it| it.denies_commit);
-        if denies_commit && matches!(self.standing, Standing::Below { .. }) {
-            (report.last, report.commit, report.whole) = Default::default();
         }
         let now = self.now();
         if let Some(survey) = self.standing.survey() {
