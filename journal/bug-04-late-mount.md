@@ -75,6 +75,9 @@ A late mount still hides chunks if nothing shows that a mount is missing:
 - **The machine has kept no list, and neither a voter's table nor any server that reports has its site.** Besides a new container and the loss of all five voters, that takes that every other server
   is empty or declared lost, or has been off since before that disk was first used. Nothing then says that there was a mount, so no fix is possible.
 
+During `recover`, [a rival can be adopted](bug-rival-beats-an-unmounted-disk.md) while the log waits for the mount, and [the wrong disk can be named](bug-recover-names-the-wrong-disk.md).
+`recover` asks the servers for their sites only when it begins, so it cannot name a disk that only later witnesses dispute. That was found by reading, and has no test.
+
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,

@@ -23,6 +23,8 @@ pub struct Guest {
     pub went_back: bool,
     /// The process stays attached, but asks for no session.
     pub holds_back: bool,
+    /// Where its store lies, if it says so.
+    pub site: Option<Site>,
     /// The first event after `Up` on each stream but the attached one.
     pub aside: BTreeMap<StreamId, StreamEvent>,
     net: NetOut,
@@ -55,6 +57,7 @@ impl Guest {
             position: None,
             went_back: false,
             holds_back: false,
+            site: None,
             aside: BTreeMap::new(),
             net: NetOut::default(),
             stream: None,
@@ -109,7 +112,7 @@ impl Guest {
             }
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
-                Admission::NotMounted { .. } => unreachable!("no guest names its sites"),
+                Admission::NotMounted { .. } => unreachable!("no guest loses a mount"),
                 Admission::Welcome { session, incarnations, .. } => {
                     let incarnation = incarnations.first();
                     (self.session, self.newest, self.incarnation) =
@@ -191,7 +194,11 @@ impl Guest {
                     replaces,
                     disks: vec![Some(DiskState { incarnation, mark })],
                 };
-                self.net.send(stream, Message::Register(request));
+                let message = match self.site {
+                    None => Message::Register(request),
+                    site => Message::RegisterAt(request, vec![site]),
+                };
+                self.net.send(stream, message);
             }
         }
         if now >= self.repeat_at {

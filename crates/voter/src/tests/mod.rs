@@ -7,6 +7,7 @@ mod foundings;
 mod full_disks;
 mod guest;
 mod history;
+mod late_mounts;
 mod own_disks;
 mod proofs;
 mod resumed;
