@@ -43,7 +43,7 @@ A container that was made anew has no list, and after the loss of all voters no 
 Where a surviving table differs, the site with the mount counts. The successor then refuses the bare folder, whether it is empty or has an old copy. `recover` names such a server, and founds the log on another.
 
 That still denied last copies if the servers that knew of the mount came only after the first `recover`, when the bare folder had registered and reported. But a successor opens only once every server has reported or is declared lost.
-So a server keeps an earlier log's site whose mount the successor's lacks, and names it in its report. The voter takes no such report while a store runs without that mount, and takes it only in part while that store's server has yet to register.
+So a server keeps an earlier log's site whose mount the successor's lacks, and names it in its report. The voter takes no such report while a store runs without that mount, [or its server has yet to register](bug-rival-beats-an-unmounted-disk.md).
 When the disk is mounted, its server owes a new report. A liar thus holds up only its own report, as it always could.
 
 That new report changed what a logged `RegisterAt` does. A voter that replayed an older release's log stayed shut where the others had opened, and dropped every later commit. So the command has a new code, and old entries apply as they did.
@@ -75,7 +75,7 @@ A late mount still hides chunks if nothing shows that a mount is missing:
 - **The machine has kept no list, and neither a voter's table nor any server that reports has its site.** Besides a new container and the loss of all five voters, that takes that every other server
   is empty or declared lost, or has been off since before that disk was first used. Nothing then says that there was a mount, so no fix is possible.
 
-During `recover`, [a rival can be adopted](bug-rival-beats-an-unmounted-disk.md) while the log waits for the mount, and [the wrong disk can be named](bug-recover-names-the-wrong-disk.md).
+During `recover`, [the wrong disk can be named](bug-recover-names-the-wrong-disk.md).
 `recover` asks the servers for their sites only when it begins, so it cannot name a disk that only later witnesses dispute. That was found by reading, and has no test.
 
 ## Test

@@ -13,7 +13,7 @@ A successor adopts a copy with no mark once no marked rival can appear.
 None is possible without losing data. Take a second history, in which the ID was new, the log committed these very bytes, a reader got them from a holder that had noted that, and the
 disks of the voters and of the other two holders were then lost. The disks that are left are the same in both: one unmarked copy, and no record. In the second history the copy must be adopted, or a chunk that was read is denied.
 
-A rival can no longer win while a server or a disk with a marked copy is merely [unheard](bug-17-recover-denies-an-absent-servers-chunks.md). It still can in one case where that disk is [not mounted](bug-rival-beats-an-unmounted-disk.md).
+A rival can no longer win while a server or a disk with a marked copy is merely [unheard](bug-17-recover-denies-an-absent-servers-chunks.md). Nor can it while that disk is [not mounted](bug-rival-beats-an-unmounted-disk.md) and a server recalls the mount.
 
 ## Cost
 

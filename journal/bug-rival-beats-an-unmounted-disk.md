@@ -1,4 +1,4 @@
-# Open: during `recover`, a rival can beat a last copy whose disk is not mounted
+# During `recover`, a rival could beat a last copy whose disk is not mounted
 
 ## How it showed
 
@@ -10,14 +10,17 @@ A server keeps such a copy, since it is marked, and logs `keeping a copy that th
 
 ## Cause
 
-While the disputed server has yet to register, the voter takes the witness's report in part (`on_reported` in `voter/src/node/recovery.rs`). That tells the log that the witness has no further marked copy, and is never taken back.
-Once the bare folder has reported too, every server has, so the log adopts unmarked copies. If the bare server registers first, no part of the witness's report is taken, and the rival waits.
+While the disputed server had yet to register, the voter took the witness's report in part (`on_reported` in `voter/src/node/recovery.rs`). That told the log that the witness had no further marked copy, and was never taken back.
+Once the bare folder had reported too, every server had, so the log adopted unmarked copies. If the bare server registered first, no part of the witness's report was taken, and the rival waited.
 
 ## Fix
 
-The voter could take no part of such a report, by returning on `may_admit_without` as it does on `has_admitted_without`. With that one line the test passes, but it came too late to be checked further, and was not kept.
-The witness would then count as reporting for as long as the other server is off, which would hold up healing.
+The voter takes no part of such a report, whichever of the two comes first.
+
+## Cost
+
+A witness that knows of a server's disks, which `recover` did not, counts as reporting until that server registers or is declared lost. That holds up healing, and reads of chunks with one copy left.
 
 ## Test
 
-`no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers`, which is expected to fail. `no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks` has the other order, and passes.
+`no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers` fails without the fix. `no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks` has the other order.

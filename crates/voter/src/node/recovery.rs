@@ -113,10 +113,10 @@ impl VoterCore {
             return;
         }
         // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
-        if sites.iter().any(|it| ledger.has_admitted_without(it)) {
+        // Not even a part of it is taken, since that would let unmarked copies be adopted.
+        if sites.iter().any(|it| ledger.has_admitted_without(it) || ledger.may_admit_without(it)) {
             return;
         }
-        let complete = complete && !sites.iter().any(|it| ledger.may_admit_without(it));
         if ledger.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !ledger.owes_report(server) {

@@ -81,9 +81,7 @@ fn no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks() {
     mount_late(false);
 }
 
-// Known issue: a report that was taken in part is never taken back. See journal/bug-rival-beats-an-unmounted-disk.md.
 #[test]
-#[should_panic(expected = "a reader got the rival's record, and the last copy got Conflict")]
 fn no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers() {
     mount_late(true);
 }
