@@ -6,8 +6,8 @@
 
 **Fix.** After the wait, the file's cached bytes are dropped, unless its file system is known to be local. NFS, SMB and Lustre were not tried. A file system that keeps a cache of its own, outside the kernel's, can still hide such a writer.
 
-**Still open.** The kernel keeps pages that a program on this machine has mapped. With another process holding a read-only mapping of the file, the script's `put` stored the unfinished bytes. When that process had unmapped it first, `put` refused the file. Each was run once, by hand, and CI has no test of it. No fix was tried; a second reading with `O_DIRECT` might be one.
+**Still open.** The kernel keeps pages that a program on this machine has mapped. With another process holding a read-only mapping of the file, the script's `put` stored the unfinished bytes. When that process had unmapped it first, `put` refused the file. No fix was tried; a second reading with `O_DIRECT` might be one.
 
 **Cost.** Such a file crosses the network once more, even if it fits in memory.
 
-**Test.** `scripts/repro/file-servers-bytes-are-cached`, which runs in CI and was seen to fail without the fix.
+**Test.** `scripts/repro/file-servers-bytes-are-cached`, which runs in CI and was seen to fail without the fix. `scripts/repro/file-servers-bytes-are-mapped` shows what is still open, and is expected to fail.
