@@ -27,4 +27,4 @@ Start the three resumed voters with `--trust-disk`. In the simulator they then w
 ## Test
 
 In the log's scenarios, `a_power_cut_of_all_does_not_leave_two_histories_without_a_leader` is expected to fail, and `an_operators_word_for_the_three_ends_the_stall_of_two_histories` shows the way out.
-`a_history_with_no_commit_of_its_own_does_not_replace_one_that_has_some` fails with either fix. `logs_of_another_history_vouch_for_no_old_disk` adds two old disks among the three, and no commit may change.
+`a_history_with_no_commit_of_its_own_does_not_replace_one_that_has_some` fails with either fix. `logs_of_another_history_vouch_for_no_old_disk` adds two old disks among the three, and no commit may change. `old_disks_beside_a_longer_history_elect_a_leader` demands progress there too, and is expected to fail.
