@@ -267,7 +267,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [`put` stored half a file whose writer paused](bug-paused-writer.md)
 - [A file that was being written through a mapping got no wait](bug-mapped-writer-gets-no-wait.md)
 - [A client's cache hid a writer on the file server (partly open)](bug-cache-hides-a-remote-writer.md)
-- [During `recover`, a rival could beat a last copy whose disk is not mounted](bug-rival-beats-an-unmounted-disk.md)
+- [During `recover`, a rival could beat a last copy whose disk is not mounted (partly open)](bug-rival-beats-an-unmounted-disk.md)
 - [Open: after a disk has failed, `recover` can name the wrong disk as not mounted](bug-recover-names-the-wrong-disk.md)
 - [Open: a map that could not be saved is not saved again](bug-map-is-not-saved-again.md)
 - [A file that had lost its part list could not be retired](bug-file-with-no-part-list-stays.md)

@@ -37,3 +37,12 @@ def recover_without(cluster, disk, erased):
     if not within(40, lambda: recover().returncode == 0 and cluster.cli("get", id).stdout == b"frame"):
         raise Bug(f"with its disk mounted, {id} gives {outcome(cluster.cli('get', id))}")
     return f"{id} was never denied"
+
+
+def has_saved_the_site(cluster, witness, server):
+    """The hash of the store's path within its file system is in the witness's map, seven bits to a byte."""
+    listed = cluster.data(server) / "mount-points"
+    entries = listed.read_bytes().split(b"\0") if listed.exists() else []
+    path = int(next((it for it in entries if it.startswith(b"site ")), b"site 0 0 0").split()[3])
+    coded = bytes(path >> at & 127 | 128 * (path >> at > 127) for at in range(0, path.bit_length(), 7))
+    return coded and coded in (cluster.data(witness) / "chunks/map").read_bytes()
