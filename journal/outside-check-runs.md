@@ -240,10 +240,54 @@ Run 17 and the first three scenarios of run 18 had a lower priority. Every scena
 | D21, D26 | not checked | not checked | not checked | |
 
 **`retire-in-a-full-cluster` was changed after run 17.** Its first form retired each file's part straight after its ID. Once two parts were freed, `status` said `healthy`, and `retire` refused to give up the third upload, as it is meant to while there is room.
-It now gives up all the IDs before it frees any part, and demands the same of each. The change has had no review.
+It now gives up all the IDs before it frees any part, and demands the same of each. It has since been [reviewed](#on-02851ec).
 
 None of the five new scenarios was tried on a build without its fix, so they are not known to catch those bugs. No promise forbids an election, so `stalling-voters` does not count them.
 The judge caught all 49 lies of `--spoil`.
 
 The 78 scripts that the known bugs came with, unchanged, run once, four at a time: 76 said `ok:`, and none said `BUG:`. `recover-fails-with-many-server-names` said `setup:`, as before.
 So did `retire-stalls-voters`, which found the machine too busy to tell a stall.
+
+## On 02851ec
+
+Run 19 had `full-disks`, `new-keys` and `retire-in-a-full-cluster`, once, with seed 502, on 4 cores and at a load of about 40 to 55. All were staged, no promise was broken, and 49,530 chunks were read back.
+The servers were a release build, but the clients were a debug build of the Python package from a slightly earlier commit.
+
+**A review of `retire-in-a-full-cluster`,** by someone who did not write it. The first form is not in the history, so it was judged by its record. **The change is fair.**
+The record has `status` say `healthy` from just after the second part was freed, and the third `retire` ran then. D10 and [the documents](../docs/files.md) promise to give an upload up only in a full cluster.
+The second form demands exit 0 of the same two commands for each file, and also asks to retire the parts of the uploads that were spared. It no longer demands that a part is freed while the cluster is surely full, except for the first.
+The record also shows that the cluster was `full` again 1.2 s later. So beside running writers, an operator who frees several uploads may be told `not-found` for one, and must try again. Nothing is retired or lost by that.
+
+**The `busy` of run 17** is still not explained for certain. In its 5 s, client processes stood still for up to 1.3 s, and writes of a few kilobytes took up to 2 s. The only other put of that moment that raced the same bytes took 3.5 s.
+So two clients were made to put 4 MB within 0.2 s of each other, under one ID or under two, on 8 servers and with a timeout of 5 s. The last three rows had three such pairs at once.
+
+| The servers | One ID | Two IDs |
+|---|---|---|
+| Run freely: as they are, with two voters emptied, also with a bound on one writer's rate, or with a delay of 20 ms | 480 puts, the slowest 0.5 s | 160, the slowest 0.5 s |
+| Are each stopped for 160 ms in 200, with and without two emptied voters | 106, the slowest 2.8 s | 106, the slowest 1.7 s |
+| The same, with no voter emptied | 242, **4** over 1.5 s | 252, none |
+| The same, with two emptied | 226, **5** over 1.5 s | 238, none |
+| Are each stopped for 300 ms in 340 | 132, 5 over 4 s, and **both puts of one pair `busy`** | 142, 2 over 4 s, none failed |
+
+On starved servers, then, a put that races the same bytes is slow more often than one that does not. Why was not traced, and run 17's very case, one put acknowledged early and the other `busy`, did not come back.
+`busy` is a fair answer from starved servers, and no put had another error. No test shows this.
+
+## On c6a2583
+
+| Run | Seed | Scenarios | The machine's load, on 32 cores |
+|---|---|---|---|
+| 20 | 502 | the 23 that the check had at fcecef5, with the judge of that time | 34 to 82 |
+| 21 | 503 | the same | the same |
+
+They ran once and side by side, each on 8 cores that other work could also use, and in a network namespace of its own. The program and the Python package were release builds of that commit.
+Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk. Both runs failed, by two known bugs.
+
+| Promise | Run 20 | Run 21 | Where, and why |
+|---|---|---|---|
+| B10 | **4** of 1,281 | **4** of 1,035 | `partitions` (three chunks) and `one-way-cuts` (one): committed at a cut and [never acknowledged](bug-unacknowledged-chunk-in-a-minority.md). All 22,479 and 22,601 reads of acknowledged chunks held |
+| B11 | **96** of 83,656 | **180** of 89,213 | `starved`: `no-majority`, [as when voters give no sign for 1.4 s](bug-slow-majority-or-none.md). Run 16 had 6, and run 15 had 267 |
+| B1 to B9, B12 to B19, D2 to D16, D18 to D20, D22 to D25 | held | held | B15: 595,232 and 620,123 chunks were read back. B18 and D23 to D25 only in part. B12, D23 and D24 have no rule of their own in that judge, and count under the others |
+| D1 | no breach | no breach | as above |
+| D17, D21, D26 | not checked | not checked | |
+
+The 78 scripts that the known bugs came with, unchanged, run once, four at a time: 77 said `ok:`, and none said `BUG:`. `recover-fails-with-many-server-names` said `setup:`, as before. `--spoil` was not run.
