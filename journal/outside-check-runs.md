@@ -291,3 +291,21 @@ Every scenario was staged, and none had wrong bytes, a second content, not-found
 | D17, D21, D26 | not checked | not checked | |
 
 The 78 scripts that the known bugs came with, unchanged, run once, four at a time: 77 said `ok:`, and none said `BUG:`. `recover-fails-with-many-server-names` said `setup:`, as before. `--spoil` was not run.
+
+## On e674347
+
+That commit changed `recover` after runs 20 and 21 had begun, so they say nothing of it. Run 22 had the eight scenarios whose names begin with `recover`, `upgrade-with-stale-voters` (from 97fe7f1) and `fenced-and-drained`.
+It ran once, with seed 504, in three parts on 8 cores each, at a load of 32 to 45. The program was a release build, and the clients were those of c6a2583, whose code is the same.
+Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, or a lost chunk.
+
+| Promise | Run 22 | Where, and why |
+|---|---|---|
+| B3 | **1** of 16,968 in that scenario | `recover-beside-the-log`: a generation went back. New, and open; see below |
+| B1, B2, B4 to B11, B14 to B16, B19, D2 to D10, D12 to D15, D17 to D19 | held | B15: 168,105 chunks were read back |
+| D1 | no breach | as above |
+| The others | not checked | |
+
+**An unconfirmed generation that is too high.** An admin had begun `recover` in a minority. A client on that side was told generation 1,128,498 with holders 5, 7 and 8, marked unconfirmed. Two seconds later the live log told another client
+generation 2 with holders 1, 3 and 5, confirmed. Only a successor's generations start so high, so the first answer is a placement of the successor, which was still shut. The size was right in both.
+[The promise](../docs/promises.md) that answers through a majority never go back held. But it allows an unconfirmed answer only to be of an *earlier* generation, so a client that keeps the highest one would prefer the shut successor's.
+The judge was not changed, and the scenario was not run again. Whether earlier commits do the same is not known. No fix was tried, and no test shows it but this scenario, by chance.
