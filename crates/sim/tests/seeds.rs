@@ -680,3 +680,17 @@ fn servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught() 
         assert!(is_caught, "a false `full` was excused with {settings:?}");
     }
 }
+
+// Known issue: see journal/bug-checker-demands-impossible-writes.md.
+#[test]
+#[should_panic(expected = "writes-settle")]
+fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
+    assert_each_seed_passes(&[4_004_514]);
+}
+
+// Known issue: see journal/bug-checker-demands-impossible-writes.md.
+#[test]
+#[should_panic(expected = "no-majority-has-cause")]
+fn a_run_with_one_of_four_voters_unseated_and_another_paused_passes() {
+    assert_each_seed_passes(&[17_009_631]);
+}
