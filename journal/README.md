@@ -270,6 +270,7 @@ These were found in commit fcecef5, or while mending it. The [README](../README.
 - [During `recover`, a rival could beat a last copy whose disk is not mounted (partly open)](bug-rival-beats-an-unmounted-disk.md)
 - [Open: after a disk has failed, `recover` can name the wrong disk as not mounted](bug-recover-names-the-wrong-disk.md)
 - [Open: a map that could not be saved is not saved again](bug-map-is-not-saved-again.md)
+- [Open: a shut successor gives generations above those of a log that is still live](bug-shut-successors-generation.md)
 - [Open: the checker demands writes that the cluster has reason to refuse](bug-checker-demands-impossible-writes.md)
 - [A file that had lost its part list could not be retired](bug-file-with-no-part-list-stays.md)
 - [A `put` that met a conflict ended after its timeout](bug-late-conflict.md)

@@ -308,4 +308,17 @@ Every scenario was staged, and none had wrong bytes, a second content, not-found
 **An unconfirmed generation that is too high.** An admin had begun `recover` in a minority. A client on that side was told generation 1,128,498 with holders 5, 7 and 8, marked unconfirmed. Two seconds later the live log told another client
 generation 2 with holders 1, 3 and 5, confirmed. Only a successor's generations start so high, so the first answer is a placement of the successor, which was still shut. The size was right in both.
 [The promise](../docs/promises.md) that answers through a majority never go back held. But it allows an unconfirmed answer only to be of an *earlier* generation, so a client that keeps the highest one would prefer the shut successor's.
-The judge was not changed, and the scenario was not run again. Whether earlier commits do the same is not known. No fix was tried, and no test shows it but this scenario, by chance.
+The judge was not changed, and the scenario was not run again. Whether earlier commits do the same is not known. It is [a known issue](bug-shut-successors-generation.md).
+
+## The other checks, on nearly the same code
+
+Each ran once, on a release build, beside other work.
+
+| Check | Commit | Result |
+|---|---|---|
+| `scripts/promise-check --seed 601` | 19302e9 | 19 of 19 scenarios |
+| `scripts/black-box` | 19302e9 | 21 of 21 |
+| `scripts/s3-tests` | 02851ec | 216 of 216 |
+| The README's demo and walk-through, from a fresh clone with no root | c9f24ba | passed. `scripts/test` was not run that way |
+| 10,000 simulator seeds from 4,000,000 | c6a2583 | 9,999; [the other](bug-checker-demands-impossible-writes.md) is a stall |
+| 10,000 heavy seeds from 17,000,000 | 02851ec | 9,995; [the others](bug-slow-writers-on-heavy-seeds.md) are stalls or refusals, and one has been mended since |

@@ -85,3 +85,19 @@ fn no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks() {
 fn no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers() {
     mount_late(true);
 }
+
+// Known issue: see journal/bug-shut-successors-generation.md.
+#[test]
+#[should_panic(expected = "above the old log's")]
+fn a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live() {
+    let mut cluster = successor();
+    let holders = [0, WITNESS, RIVAL];
+    let kind = ClaimKind::Inherited { marked: Some(holders.map(ServerId)), damaged: false };
+    holders.iter().for_each(|&holder| cluster.guest(holder).claim(chunk(0), kind));
+    cluster.run(3 * SECOND);
+    assert!(!cluster.voters[&0].core.ledger().knows_every_chunk(), "the log has opened");
+    if let Reply::Located(Some(record)) = cluster.ask(0, Request::Locate(chunk(0).id)) {
+        let generation = record.placement.generation;
+        assert!(generation <= 1, "generation {generation} is above the old log's");
+    }
+}
