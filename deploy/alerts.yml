@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. Each `runbook` is a heading of docs/runbooks.md.
+# Alert rules for Prometheus. Each `runbook` is a heading of docs/operate/runbooks.md.
 groups:
   - name: chunkcast-cluster # from `chunkcast status --listen`
     rules:

@@ -1,4 +1,4 @@
-"""Judges a recorded history against docs/promises.md, for scripts/promise-check.
+"""Judges a recorded history against docs/reference/promises.md, for scripts/promise-check.
 
 It was written from the documents, and shares no code with `chunkcast check`. Each rule is named after
 the number of its promise. Times are seconds. To judge a saved history: scripts/promise_judge.py FILE
@@ -12,7 +12,7 @@ REFUSE_WITHIN_S = 2  # Promise 8.
 LONGEST_STALL_S = 4  # Promise 7.
 HEARD_WITHIN_S = 2  # Promise 1.
 LINGER_S = 2  # How long after its end a fault may still cause a refusal.
-RESTART_S = 1  # How long a restarted server may take to start (docs/simulator.md).
+RESTART_S = 1  # How long a restarted server may take to start (docs/internals/simulator.md).
 REJOIN_S = RESTART_S + 2  # How long a restarted voter may then need the other voters (the same).
 RATE_WINDOW_S, RATE_BURST_BYTES = 0.1, 256 * 1024  # Promise 14.
 VOTER_RESERVE_BYTES = 192 << 20
@@ -220,7 +220,7 @@ class Judge:
         )
 
     def may_be_full(self, time):
-        """Open segments may take half of the room (docs/storage.md)."""
+        """Open segments may take half of the room (docs/internals/storage.md)."""
         sizes = {
             call.id: call.sent[1]
             for call in self.record.calls
@@ -398,7 +398,7 @@ class Judge:
     def judge_progress(self):
         """Promises 7 and 14: a writer that has a majority keeps having writes settled, whatever the load.
 
-        A full cluster may refuse them instead, but it may not be silent (docs/runbooks.md).
+        A full cluster may refuse them instead, but it may not be silent (docs/operate/runbooks.md).
         """
         puts = defaultdict(list)
         for call in self.record.calls:

@@ -1,4 +1,4 @@
-"""An upload of a file with no run, and a `retire --chunk` of one of its parts, which is named as docs/files.md says."""
+"""An upload of a file with no run, and a `retire --chunk` of one of its parts, which is named as docs/guide/files.md says."""
 
 import json
 import random

@@ -189,7 +189,7 @@ pub fn confirm(name: &str, describe: impl FnOnce() -> Result<String>) -> Result<
 #[command(after_help = "\
 A server keeps a committed copy that the log has no record of, or whose retirement has no valid
 signature, and `status` counts those. They may be the last copies of acknowledged chunks, so read
-docs/runbooks.md first. The server's log names each.")]
+docs/operate/runbooks.md first. The server's log names each.")]
 pub struct Discard {
     /// Such as server:3
     server: ServerId,

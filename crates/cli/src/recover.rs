@@ -43,7 +43,7 @@ const RESIGNS_WITHIN: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Use it when three or more voters' folders are gone for good. First start every server that can run,
-with empty folders where disks were lost, and do not run `init`. docs/runbooks.md has the steps.
+with empty folders where disks were lost, and do not run `init`. docs/operate/runbooks.md has the steps.
 
 It prints the ID of each chunk that the log knows and that has no good copy left. It exits 4 if any
 server or disk is unheard, because writes then stay refused; start it or pass --lost, and repeat this.")]

@@ -3,7 +3,7 @@
 //! raft-rs decides who leads and what is committed. Around it, [`Replica`] keeps the timers, the
 //! wire format, reads, and the rules for a voter that may have forgotten its promises. It does no
 //! I/O once open: [`LogWriter`] does the writing, on whatever thread suits the caller.
-//! `docs/consensus.md` gives the reasoning.
+//! `docs/internals/consensus.md` gives the reasoning.
 
 mod api;
 mod ballot;

@@ -1,4 +1,4 @@
-//! An exhaustive check of the rule for old disks, as `docs/consensus.md` states it.
+//! An exhaustive check of the rule for old disks, as `docs/internals/consensus.md` states it.
 //!
 //! This models the rule, not the code: the real replica has timers and queues that no exhaustive
 //! search could cover, and `tests/simulation` checks that it follows the rule.

@@ -2,7 +2,7 @@
 //!
 //! A file system that is mounted with `discard` tells the drive of every block that it frees, and
 //! syncs wait behind that. One file of 32 MiB held every sync on its disk for 7 ms, and five at once
-//! for 35 ms; a write needs three syncs in a row. `journal/freeing-files.md` has the figures.
+//! for 35 ms; a write needs three syncs in a row. `journal/decisions/freeing-files.md` has the figures.
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Mutex, PoisonError};

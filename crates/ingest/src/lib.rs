@@ -1,7 +1,7 @@
 //! Stores a DECTRIS detector's Stream V2 as it comes, on top of the client's public calls.
 //!
 //! Each message becomes the file `RUN/SERIES/start`, `RUN/SERIES/000017` or `RUN/SERIES/end`.
-//! `docs/detector.md` is the guide.
+//! `docs/guide/detector.md` is the guide.
 
 mod delivery;
 mod disk;

@@ -1,6 +1,6 @@
 //! A cluster's keys: one [`Authority`], and the [`Credential`]s that it issues, a file each.
 //!
-//! `docs/security.md` says what they protect.
+//! `docs/operate/security.md` says what they protect.
 
 mod authority;
 mod credential;

@@ -1,7 +1,7 @@
 //! An S3 gateway to a chunkcast cluster, for tools that exist already.
 //!
 //! `bucket/key` is the file's ID. The gateway keeps no state, not even for uploads under way, so any
-//! number of them can serve one cluster. `docs/s3.md` says what differs from other stores.
+//! number of them can serve one cluster. `docs/guide/s3.md` says what differs from other stores.
 
 mod asked;
 mod attributes;

@@ -1,7 +1,7 @@
 //! What each piece of work costs a processor.
 //!
 //! The figures come from profiles of real processes, on real multicast and tmpfs. They include the
-//! kernel's share. `journal/simulated-processors.md` tells how they were fitted, and how well.
+//! kernel's share. `journal/decisions/simulated-processors.md` tells how they were fitted, and how well.
 
 use std::time::Duration;
 

@@ -71,7 +71,7 @@ fn the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes() {
     }
 }
 
-// Known issue: by fanout they all settle. See journal/bug-slow-holders-are-sent-chunks-again.md.
+// Known issue: by fanout they all settle. See journal/bugs/transport/bug-slow-holders-are-sent-chunks-again.md.
 #[test]
 #[should_panic(expected = "the burst has not cleared")]
 fn a_larger_burst_of_dozens_of_writers_clears_by_multicast_too() {

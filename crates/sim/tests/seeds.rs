@@ -104,7 +104,7 @@ fn dozens_of_writers_on_a_lossy_path_wait_under_four_seconds() {
     }
 }
 
-// Known issue: see seed 16000500 in journal/bug-slow-writers-on-heavy-seeds.md.
+// Known issue: see seed 16000500 in journal/bugs/transport/bug-slow-writers-on-heavy-seeds.md.
 #[test]
 #[should_panic(expected = "majority-writes")]
 fn dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds() {
@@ -564,7 +564,7 @@ fault = [
 ]"#;
 
 // Known issue: nobody on the reader's side can tell these chunks from ones that were never committed.
-// journal/bug-unacknowledged-chunk-in-a-minority.md has the proof.
+// journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md has the proof.
 #[test]
 #[should_panic(expected = "a minority refused a committed chunk that it holds")]
 fn a_minority_serves_a_committed_chunk_although_nobody_there_has_heard_of_the_commit() {
@@ -681,14 +681,14 @@ fn servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught() 
     }
 }
 
-// Known issue: see journal/bug-checker-demands-impossible-writes.md.
+// Known issue: see journal/bugs/laboratory/bug-checker-demands-impossible-writes.md.
 #[test]
 #[should_panic(expected = "writes-settle")]
 fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
     assert_each_seed_passes(&[4_004_514]);
 }
 
-// Known issue: see journal/bug-checker-demands-impossible-writes.md.
+// Known issue: see journal/bugs/laboratory/bug-checker-demands-impossible-writes.md.
 #[test]
 #[should_panic(expected = "no-majority-has-cause")]
 fn a_run_with_one_of_four_voters_unseated_and_another_paused_passes() {

@@ -58,7 +58,7 @@ fn three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_one
 }
 
 // Known issue: writes wait for seconds behind a slow port, also once the leader has given way.
-// See journal/bug-slow-leader-keeps-the-lead.md.
+// See journal/bugs/consensus/bug-slow-leader-keeps-the-lead.md.
 #[test]
 #[should_panic(expected = "frames were lost")]
 fn no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones() {
@@ -209,7 +209,7 @@ fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
 }
 
 // Known issue: it runs often enough to hold off an election, and its followers seldom blame it.
-// See journal/bug-starved-voters-hand-over.md.
+// See journal/bugs/consensus/bug-starved-voters-hand-over.md.
 #[test]
 #[should_panic(expected = "a slow leader kept the lead")]
 fn a_leader_that_is_stopped_most_of_the_time_gives_way() {

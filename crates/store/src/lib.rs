@@ -3,7 +3,7 @@
 //! Bytes go into *segments*. Once they are synced, the *journal* records where they are, and that
 //! is the moment at which a copy exists. The *index* is the journal's outcome, checkpointed into a
 //! table so that a restart replays only a short tail. Each segment holds one run where it can, and
-//! is overwritten in place once that is retired. `docs/storage.md` has the formats.
+//! is overwritten in place once that is retired. `docs/internals/storage.md` has the formats.
 
 mod audit;
 mod buffer;

@@ -3,7 +3,7 @@
 //! An ordinary store fetches its cache line from memory before it overwrites it. For a chunk's
 //! buffer that fetch is wasted, and it more than doubles the cost of the copy. Non-temporal
 //! ("streaming") stores skip it. They must end with a fence, which costs more than they save on
-//! one small packet, so a whole run of packets is copied at once. journal/receive-path.md has the
+//! one small packet, so a whole run of packets is copied at once. journal/decisions/receive-path.md has the
 //! measurements.
 
 /// Fills `target` with `pieces`, end to end, bypassing the cache.

@@ -2,7 +2,7 @@
 //!
 //! A [`Sender`] gets each chunk to three keepers and learns the log's verdict from them. A
 //! [`Receiver`] puts chunks together, and tells every writer how much it may send and how fast.
-//! Neither does I/O or reads a clock. `docs/transfer.md` describes the protocol.
+//! Neither does I/O or reads a clock. `docs/internals/transfer.md` describes the protocol.
 
 mod bitmap;
 mod receiver;

@@ -2,7 +2,7 @@
 //!
 //! [`VoterCore`] joins a Raft replica to the placement rule and serves both to the servers and
 //! clients that attach to it. While it leads it also fences silent servers, expires unfinished
-//! claims, keeps the seats filled and advises servers what to rebuild. `docs/placement.md` lists
+//! claims, keeps the seats filled and advises servers what to rebuild. `docs/internals/placement.md` lists
 //! its messages and timers.
 //!
 //! The core writes nothing to disk itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read

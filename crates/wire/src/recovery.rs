@@ -1,4 +1,4 @@
-//! What `chunkcast recover` says to servers and voters. `journal/recovery.md` has the design.
+//! What `chunkcast recover` says to servers and voters. `journal/decisions/recovery.md` has the design.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The control packets of one transfer. `docs/transfer.md` says when each is sent.
+//! The control packets of one transfer. `docs/internals/transfer.md` says when each is sent.
 
 use serde::{Deserialize, Serialize};
 

@@ -139,7 +139,7 @@ impl Census {
         if !servers.values().all(belongs) {
             return Err(bad_input(format_args!(
                 "the servers belong to different foundings ({}); was `init` run twice? \
-                 docs/runbooks.md says what to do",
+                 docs/operate/runbooks.md says what to do",
                 describe_lineages(&servers)
             )));
         }

@@ -119,7 +119,7 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     if !status.foreign.is_empty() {
         lines.push(format!(
             "Foreign  {} hold chunks of another founding, so nothing is listed or called not-found. \
-             Was `init` run twice? See docs/runbooks.md",
+             Was `init` run twice? See docs/operate/runbooks.md",
             output::list(&status.foreign)
         ));
     }

@@ -136,7 +136,7 @@ fn after_a_power_cut_three_voters_say_what_they_wait_for_and_an_operator_ends_it
 }
 
 // Known issue: after a real power cut, three voters cannot tell whether a commit is missing. The
-// proof is in journal/bug-15-restart-with-two-dead-voters.md.
+// proof is in journal/bugs/consensus/bug-15-restart-with-two-dead-voters.md.
 #[test]
 #[should_panic(expected = "three of five voters run, and no write is taken")]
 fn three_voters_that_return_from_a_real_power_cut_take_writes() {

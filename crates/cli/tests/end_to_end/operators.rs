@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::lab::{Lab, eventually, finish, frame, has_namespaces, has_program};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
-const RUNBOOKS: &str = include_str!("../../../../docs/runbooks.md");
+const RUNBOOKS: &str = include_str!("../../../../docs/operate/runbooks.md");
 
 /// A command that runs until its test ends.
 struct Running(Child);

@@ -680,7 +680,7 @@ mod tests {
     }
 
     // The path is so slow that a handshake takes 700 ms. It is cut 3.5 s before the read's time is up.
-    // Known issue: a queue that grows looks the same. See journal/bug-overloaded-reader-is-told-unavailable.md.
+    // Known issue: a queue that grows looks the same. See journal/bugs/transport/bug-overloaded-reader-is-told-unavailable.md.
     #[test]
     #[should_panic(expected = "a reader that was cut off was told busy")]
     fn a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut() {
@@ -875,7 +875,7 @@ mod tests {
     }
 
     // Known issue: until a reader is told that every copy has a receipt, a lie looks like an old copy.
-    // See journal/bug-false-record-for-a-reader.md.
+    // See journal/bugs/security/bug-false-record-for-a-reader.md.
     #[test]
     #[should_panic(expected = "the reader took made-up bytes")]
     fn one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts() {

@@ -2,7 +2,7 @@
 //!
 //! Its users have a log or a journal of their own and gather changes in memory, so it has neither.
 //! A commit writes one sorted file, and a manifest says which *slices* of which files are in use.
-//! Two properties follow, and `journal/clearing-ranges.md` says why a library did not give them:
+//! Two properties follow, and `journal/decisions/clearing-ranges.md` says why a library did not give them:
 //!
 //! - **Clearing a range of keys edits the manifest.** It writes no tombstones, costs in proportion
 //!   to files rather than rows, and leaves nothing that a later read has to walk over.

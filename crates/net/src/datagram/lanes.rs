@@ -2,7 +2,7 @@
 //!
 //! One thread sends 1 to 1.5 GB/s, and nearly all of that time goes on the bytes and not on the
 //! protocol. So the core stays on one thread, with one token bucket and one view of the servers, and
-//! only the work for each byte moves. `journal/sending-lanes.md` compares this with a core for each
+//! only the work for each byte moves. `journal/decisions/sending-lanes.md` compares this with a core for each
 //! thread.
 //!
 //! The protocol infers loss and queues from the order of a writer's packets. Lanes keep that sound:

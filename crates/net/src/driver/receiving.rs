@@ -3,7 +3,7 @@
 //! Receiving has two stages of about equal cost, each under its own lock: reading a batch, and
 //! delivering it to the core. While one thread delivers, the other reads. A thread takes the core's
 //! lock before it lets go of the reader's, so the core gets every datagram in the order in which it
-//! was read, exactly as with one thread. journal/receive-path.md compares this with other designs.
+//! was read, exactly as with one thread. journal/decisions/receive-path.md compares this with other designs.
 //!
 //! **Lock order:** the reader, then the core. Nobody may ask for the reader while holding the core.
 

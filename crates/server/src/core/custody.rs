@@ -1,7 +1,7 @@
 //! The server's side of the rule that bytes leave a disk only on positive evidence.
 //!
 //! This joins the parts that decide whose word counts: the log that the disks are bound to, the
-//! signed retirements, and the count of copies that nothing explains. `docs/promises.md` lists every
+//! signed retirements, and the count of copies that nothing explains. `docs/reference/promises.md` lists every
 //! path by which a copy is deleted.
 
 use chunkcast_wire::timeouts::UNEXPLAINED_REPORT;

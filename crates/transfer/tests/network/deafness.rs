@@ -121,7 +121,7 @@ fn a_writer_does_without_servers_whose_own_ports_throttle_multicast() {
 }
 
 // Known issue: a writer does not split its load between groups and unicast, though only both
-// together could carry it (journal/bug-throttled-multicast.md).
+// together could carry it (journal/bugs/transport/bug-throttled-multicast.md).
 #[test]
 #[should_panic(expected = "a write is late")]
 fn a_throttle_makes_no_write_late_although_three_copies_overfill_the_link() {

@@ -86,7 +86,7 @@ fn no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers()
     mount_late(true);
 }
 
-// Known issue: see journal/bug-shut-successors-generation.md.
+// Known issue: see journal/bugs/recovery/bug-shut-successors-generation.md.
 #[test]
 #[should_panic(expected = "above the old log's")]
 fn a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live() {

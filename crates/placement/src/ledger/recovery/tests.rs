@@ -354,7 +354,7 @@ fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
 }
 
 // Known issue: with every copy and table of a chunk gone, nothing tells a refused rival from the last
-// copy of a chunk that was read. See journal/bug-recover-adopts-a-rival.md.
+// copy of a chunk that was read. See journal/bugs/recovery/bug-recover-adopts-a-rival.md.
 #[test]
 #[should_panic(expected = "a rival took the ID")]
 fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {

@@ -14,7 +14,7 @@
 //!    they are held back elsewhere, is offered to the others.
 //! 3. The **drain** holds the shares below that for as long as it takes to empty a standing queue.
 //!
-//! `journal/congestion-control.md` has the measurements behind the constants. Rates are in wire
+//! `journal/decisions/congestion-control.md` has the measurements behind the constants. Rates are in wire
 //! bytes a second.
 
 mod signal;

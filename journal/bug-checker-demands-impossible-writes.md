@@ -1,22 +1,0 @@
-# Open: the checker demands writes that the cluster has reason to refuse
-
-## How it showed
-
-Two simulator seeds break a promise about progress, on 97fe7f1 too. No chunk is lost and no answer is wrong.
-
-- **4004514**, the one failure among the 10,000 seeds from 4,000,000 on c6a2583, breaks `writes-settle`. Two of six servers are paused for 47 s. From 24.4 s on, two of the other four say that they are full, and no write settles until the pause ends.
-- **17009631** breaks `no-majority-has-cause`. One of four voters is wiped and unseated, and then another is paused.
-
-## Cause
-
-In the first, only two servers have room, so no chunk can get three copies. The checker does not excuse that wait. Whether the two were right to say that they were full was not checked.
-
-In the second, [three voters that have been four need all three](bug-reseating-leaves-two-a-majority.md), so `no-majority` is true. The checker takes two of the three for a majority.
-
-## Fix
-
-None was tried. A wider excuse needs a review that shows it hides nothing else.
-
-## Test
-
-`a_run_with_two_of_six_servers_paused_and_two_full_passes` and `a_run_with_one_of_four_voters_unseated_and_another_paused_passes` in crates/sim/tests/seeds.rs, which CI expects to fail.

@@ -1,41 +1,0 @@
-# Under storm control, a writer flooded its link with repairs
-
-## How it showed
-
-`scripts/repro/multicast-throttled`: the switch passes only so much of a writer's multicast. At 10 Mb/s, ten frames of 4 MB were all late, and the writer sent 6 GB for them.
-At 1 Mb/s, a single `put` failed after 10 s. With `--transport fanout` none was late.
-
-After a first fix, in the switch model, writes still took up to 4.4 s if the switch passed half of the load, and up to 14 s if it throttled only the ports of three servers of eight.
-
-## Cause
-
-Storm control drops packets and builds no queue, so the servers took the loss for the path's own and did not lower the pace enough. Some pieces got through, so no member was
-[deaf](bug-75-deaf-to-data.md), and the writer repaired for as long as it took.
-
-The first fix judged only whole groups. And any write that got through, at whatever cost, turned the writer back to groups.
-
-## Fix
-
-A transfer to a group is *throttled* once its repairs have cost more than unicast would: they have gone on for 250 ms, outnumber the pieces sent, and are over three times what the best member has.
-The write starts afresh by unicast, and the writer stays with that as in bug 75. The other writes under way that have needed repairs follow at once. Without that, 3 seeds of 40 still had late writes.
-
-A single keeper of which the same is true, while another member is whole, is dropped and avoided as a deaf one is. A write that gets through, but after 250 ms of repairs that came to over two more copies,
-also turns the writer to unicast. A write whose repairs outnumber its pieces does not turn it back.
-
-## Cost
-
-A path that loses over three quarters of all data, unicast too, gets three copies for a second or more. Each trial of a group wastes up to a second of one write. No format changed.
-
-Only repairs to the whole group count toward those copies: with all of them, a path that lost 30% at random went to unicast and fell behind. Such a path still turns to it for a moment on 1 seed of 4.
-A sound spare that has just been made a keeper may be dropped for the repairs of the one before it, and is then avoided for 2 s.
-
-## Still open
-
-A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.
-On real processes, with three copies at nine tenths of the link, the longest write of a run took 1.7 to 2.8 s, against under 1 s with `fanout`.
-`status` and `doctor` send too little to meet the limit, so keep storm control off as [deploy.md](../docs/deploy.md) says.
-
-## Test
-
-`a_writer_turns_to_unicast_while_multicast_is_throttled` and the other tests with `throttle` in their names in `crates/transfer/tests/network/deafness.rs`, and the script, which needs root.
-`a_throttle_makes_no_write_late_although_three_copies_overfill_the_link` is expected to fail.

@@ -1,0 +1,27 @@
+# A server that was resumed from a snapshot of its memory went back unnoticed
+
+## How it showed
+
+By reading, and then in the voter's tests. Such a server keeps its session and never registers again. The log went on counting copies that it no longer had, and dropped its claims as duplicates.
+
+## Cause
+
+Marks were compared only at a registration.
+
+## Fix
+
+Resuming breaks the server's streams, and on each new route it shows its marks and its last claim before it claims anything. If the log has had later ones in that session, the voter says so, and the
+server takes new incarnations and claims again what it has. Only the server can tell that the answer is to its latest message, so a delayed message raises no alarm.
+
+## Cost
+
+One message for each change of route. Not measured.
+
+## What remains
+
+It goes unnoticed if the server has stored and claimed as much between its resumption and its next attachment as it had lost. A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md).
+No real virtual machine was tried.
+
+## Test
+
+`a_server_that_is_resumed_from_a_snapshot_is_told_so` and `a_server_that_has_gone_back_gives_up_its_incarnation`.
