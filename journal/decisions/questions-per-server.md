@@ -5,7 +5,7 @@ All figures are from the simulator, with seeds 1 to 4 for each shape.
 ## The problem
 
 One seed in some tens of thousands said `no-majority` while three voters' links were slow. We made a scenario of it
-(`crates/sim/tests/slow_voters.rs`): three of five voters fall to 2 Mb/s for 5 s, behind 4 MiB of buffer. It was no rarity. With eight writers on five
+(`lab/sim/tests/slow_voters.rs`): three of five voters fall to 2 Mb/s for 5 s, behind 4 MiB of buffer. It was no rarity. With eight writers on five
 servers, every run refused about 9,000 calls and lost its leader.
 
 Our first guess was that the proofs of a majority waited behind data, and should get the switches' priority. They had it already. We then counted the bytes of each kind

@@ -85,7 +85,7 @@ violations are gone. The last workload, run again with slices:
 So the old protocol still collapses after it has begun to recover, but for 3 s in the time that we watched, and with no violation.
 
 With slices and three unicasts, turning off only the window of writes no longer stops goodput. In
-`crates/sim/tests/overload.rs`, after 4 s with no majority, on three seeds:
+`lab/sim/tests/overload.rs`, after 4 s with no majority, on three seeds:
 
 | | Caught up after | Best second, at 9.6 MB/s offered | Messages a decision |
 |---|---|---|---|

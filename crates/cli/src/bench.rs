@@ -11,9 +11,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use chunkcast_lab::{Chart, Page, Step, Workload};
 use chunkcast_testbed::bench::{Outcome, Progress, Settings};
 use chunkcast_testbed::{BadInput, FabricKind, TransportKind};
+use chunkcast_workload::{Chart, Page, Step, Workload};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 use self::search::SearchArguments;

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_check::ROLLBACK_NS;
-use chunkcast_lab::{Council, FaultKind, Host, Target, Targets};
 use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, council, status};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, ServerId};
+use chunkcast_workload::{Council, FaultKind, Host, Target, Targets};
 use clap::value_parser;
 use serde::Serialize;
 
@@ -317,7 +317,7 @@ impl Break {
             }
         }
         let seed = self.seed.unwrap_or_else(rand::random);
-        let targets = chunkcast_lab::resolve(&aim, servers, racks, &council, seed);
+        let targets = chunkcast_workload::resolve(&aim, servers, racks, &council, seed);
         if targets.is_empty() {
             return Err(bad_input(format_args!("{:?} names nobody; see `dev list`", self.target)));
         }

@@ -57,7 +57,7 @@ fn code(error: &anyhow::Error) -> u8 {
         || error.is::<ClusterFileError>()
         || error.is::<KeyError>()
         || error.is::<chunkcast_wire::BadChunk>()
-        || error.is::<chunkcast_lab::BadWorkload>()
+        || error.is::<chunkcast_workload::BadWorkload>()
         || error.is::<chunkcast_check::ReadError>();
     if is_bad_input { BAD_INPUT } else { OTHER }
 }

@@ -9,11 +9,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use chunkcast_check::{History, Judgement};
 use chunkcast_client::Options;
-use chunkcast_lab::{Host, MILLISECOND, Measured, Report, Workload};
 use chunkcast_server::ServerFile;
 use chunkcast_testbed::load::Runner;
 use chunkcast_testbed::{Clock, TransportKind, aftermath, block_on};
 use chunkcast_wire::relay::Place;
+use chunkcast_workload::{Host, MILLISECOND, Measured, Report, Workload};
 use serde_json::json;
 
 use crate::bench::WorkloadArguments;

@@ -7,9 +7,9 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use chunkcast_lab::Workload;
 use chunkcast_sim::{Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
 use chunkcast_testbed::bench::Outcome;
+use chunkcast_workload::Workload;
 use indicatif::ProgressBar;
 use serde::Serialize;
 

@@ -11,4 +11,4 @@ Either half alone gained nothing. Together, the backlog takes 3.6 to 4.2 s on th
 
 **Cost.** After an outage a write may wait for the other servers although three beside the voters would take it, for 2 s at most. Nothing is spared if those are over a fifth of the cluster. No format changed. Real processes were not measured.
 
-**Test.** `the_backlog_of_an_outage_keeps_away_from_the_voters_machine` in crates/sim/tests/overload.rs: 7.5 s without the fix.
+**Test.** `the_backlog_of_an_outage_keeps_away_from_the_voters_machine` in lab/sim/tests/overload.rs: 7.5 s without the fix.

@@ -22,6 +22,6 @@ A leader whose host alone is starved over two probes, 200 ms apart, may now hand
 
 On real processes behind plain queues of 2 Mb/s, with no priority for heartbeats, the lead moved with or without this fix, and under 5 of 3,000 writes were late.
 
-**Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in crates/sim/tests/slow_voters.rs fails without the fix.
+**Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in lab/sim/tests/slow_voters.rs fails without the fix.
 `a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) covers leaving a slow voter, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.
 `no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones` shows what is left, and is expected to fail.

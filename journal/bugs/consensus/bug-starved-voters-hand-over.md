@@ -21,5 +21,5 @@ In the simulator it kept the lead in three runs of six with those stalls, and in
 
 **Cost.** An idle voter wakes at least 20 times a second, as heartbeats made it do already.
 
-**Test.** `a_leader_keeps_the_lead_if_all_voters_are_as_starved` in crates/sim/tests/slow_voters.rs fails without the fix, and `a_slow_leader_gives_way_although_its_followers_stall_now_and_then` with the 2 s.
+**Test.** `a_leader_keeps_the_lead_if_all_voters_are_as_starved` in lab/sim/tests/slow_voters.rs fails without the fix, and `a_slow_leader_gives_way_although_its_followers_stall_now_and_then` with the 2 s.
 `a_slow_leader_gives_way_although_its_followers_stall_again_and_again` and `a_leader_that_is_stopped_most_of_the_time_gives_way` are expected to fail.

@@ -19,4 +19,4 @@ None was tried. A wider excuse needs a review that shows it hides nothing else.
 
 ## Test
 
-`a_run_with_two_of_six_servers_paused_and_two_full_passes` and `a_run_with_one_of_four_voters_unseated_and_another_paused_passes` in crates/sim/tests/seeds.rs, which CI expects to fail.
+`a_run_with_two_of_six_servers_paused_and_two_full_passes` and `a_run_with_one_of_four_voters_unseated_and_another_paused_passes` in lab/sim/tests/seeds.rs, which CI expects to fail.

@@ -10,4 +10,4 @@ A review took out the same excuse for failed and old disks, which no run has nee
 
 **Cost.** For such chunks, the checker would miss a drained holder that still has its copy and does not serve it.
 
-**Test.** `a_drain_may_have_moved_a_chunk_that_was_retired_before_anybody_located_it` and `a_retirement_does_not_excuse_a_holder_with_an_old_or_failed_disk` in crates/check/tests/known_bad.rs. The seed's recorded history now passes.
+**Test.** `a_drain_may_have_moved_a_chunk_that_was_retired_before_anybody_located_it` and `a_retirement_does_not_excuse_a_holder_with_an_old_or_failed_disk` in lab/check/tests/known_bad.rs. The seed's recorded history now passes.

@@ -7,4 +7,4 @@ With four real servers and one frozen file system, 3 and 25 of 600 writes were l
 
 **Tried.** With 1 s in its place, no frame was lost on 16 seeds. It was not kept, since a shorter wait [sends overloaded holders their chunks again](../transport/bug-slow-holders-are-sent-chunks-again.md). In that file's burst of 2,500 chunks it was slower on all of 12 seeds, and one of them left 747 writes unsettled, against none.
 
-**Test.** `no_write_waits_two_seconds_for_a_holder_whose_disk_hangs` in crates/sim/tests/slow_disk.rs, which CI expects to fail.
+**Test.** `no_write_waits_two_seconds_for_a_holder_whose_disk_hangs` in lab/sim/tests/slow_disk.rs, which CI expects to fail.

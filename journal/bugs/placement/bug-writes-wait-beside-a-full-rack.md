@@ -13,6 +13,6 @@ Three healthy servers with room still leave no excuse. Histories of real process
 Those at 80% passed while the bound was three quarters of the disk, in whole blocks. By the present count, the two fullest servers came to 93% or more in 24 runs with four mixes of sizes, and to under 90% if they stopped at 80%.
 A false `full` in the last tenth is still excused, which the first checker refused along with the true ones. So is any, as it always was, once the chunks that were offered would fill half of the whole cluster.
 
-**Tests.** `servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left` in crates/check/tests/known_bad.rs has the nearest histories that must still be refused.
-`writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers` in crates/sim/tests/seeds.rs demands every write while there is room. `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` runs the seed.
+**Tests.** `servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left` in lab/check/tests/known_bad.rs has the nearest histories that must still be refused.
+`writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers` in lab/sim/tests/seeds.rs demands every write while there is room. `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` runs the seed.
 `servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught` fails with the bound of three quarters.

@@ -19,7 +19,7 @@ Keys for each pair of server and client would have needed every key to be issued
 ## Cost
 
 No format changed. An acknowledgement takes a round trip to the voter more, in parallel with the last two holders' verdicts, and a round of the log if that voter is behind. Each write costs a voter one lookup.
-A writer that loses its voter now waits for the next before it acknowledges. In the simulator, the large backlog of `crates/sim/tests/overload.rs` cleared after 5.1 to 8.7 s on four seeds, against 4.6 to 7.0 s without the lookup.
+A writer that loses its voter now waits for the next before it acknowledges. In the simulator, the large backlog of `lab/sim/tests/overload.rs` cleared after 5.1 to 8.7 s on four seeds, against 4.6 to 7.0 s without the lookup.
 Speed on real processes was not measured.
 
 The thief can still make a write fail, though [not with a wrong answer](bug-forged-conflict.md), and can confirm for a holder that the log names and that has just died.

@@ -21,4 +21,4 @@ If a keeper's disk hangs and no other server can take the chunk, the write begin
 
 ## Test
 
-Both tests in `crates/sim/tests/slow_disk.rs`.
+Both tests in `lab/sim/tests/slow_disk.rs`.

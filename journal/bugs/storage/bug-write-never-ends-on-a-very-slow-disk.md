@@ -22,4 +22,4 @@ If a disk hangs and no other server can take the chunk, a write's later attempts
 
 ## Test
 
-`a_write_ends_although_a_disk_takes_a_minute_for_it` in `crates/sim/tests/slow_disk.rs`.
+`a_write_ends_although_a_disk_takes_a_minute_for_it` in `lab/sim/tests/slow_disk.rs`.

@@ -10,7 +10,7 @@ were idle (`scripts/repro/slow-receiver-throttles-its-half`). Simulator seed 701
 
 **Cost.** What was sent to the half is sent again. No format changed.
 
-**Test.** `writes_leave_a_half_whose_shared_port_crawls` in crates/sim/tests/routing.rs: 23 violations without the fix.
+**Test.** `writes_leave_a_half_whose_shared_port_crawls` in lab/sim/tests/routing.rs: 23 violations without the fix.
 Reviewed independently: after later changes its two cases passed without the fix too. Two with seed 3 were added, which have 22 and 30 violations without it.
 
 Reviewed independently: the test kept its two cases and gained two, so it is stricter.

@@ -20,4 +20,4 @@ shares that ports granted, which said that a link was full while an eighth of it
 **Cost.** While a server is missing and ports are busy, writers send up to three times the bytes. The longest wait rose in some of these runs, at worst from
 112 to 166 ms. No format changed.
 
-**Test.** `dead_servers_leave_nine_tenths_of_the_goodput_of_unicast` in crates/sim/tests/routing.rs: 0.43 without the fix.
+**Test.** `dead_servers_leave_nine_tenths_of_the_goodput_of_unicast` in lab/sim/tests/routing.rs: 0.43 without the fix.

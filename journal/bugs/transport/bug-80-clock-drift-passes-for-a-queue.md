@@ -13,4 +13,4 @@ On 24 seeds with drift, goodput is 12.0 to 12.4 MB/s.
 **Cost.** About 200 bytes for each writer at each server, for at most 4,096 writers. No message changed. It takes three offers to show a skew, so a writer's first chunk to a server can still
 be slow: 0.7 s in place of 0.36 s on four of those seeds. A change of skew takes about 2 s to follow. Real machines were not measured.
 
-**Test.** `the_drift_that_seeds_draw_does_not_slow_chunks_of_4_mb` and `a_queue_is_still_seen_with_drift` in crates/sim/tests/clock_drift.rs, and the tests of `skew.rs`.
+**Test.** `the_drift_that_seeds_draw_does_not_slow_chunks_of_4_mb` and `a_queue_is_still_seen_with_drift` in lab/sim/tests/clock_drift.rs, and the tests of `skew.rs`.

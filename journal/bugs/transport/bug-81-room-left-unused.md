@@ -9,4 +9,4 @@ after a survey, which chunks under 240 KiB and fast links never get.
 
 **Cost.** More unicast while a server is missing: see [bug 72](bug-72-dead-server-halves-goodput.md).
 
-**Test.** `servers_whose_partners_are_full_are_filled_too` in crates/sim/tests/routing.rs: 0.77 without the fix.
+**Test.** `servers_whose_partners_are_full_are_filled_too` in lab/sim/tests/routing.rs: 0.77 without the fix.

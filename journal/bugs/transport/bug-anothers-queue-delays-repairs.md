@@ -10,5 +10,5 @@ The second term grows with each repair, so a queue that has really grown is not 
 
 **Cost.** If a queue grows by more than 200 ms at once, a member may ask for pieces that are still on their way.
 
-**Test.** `a_queue_at_one_writers_link_does_not_put_off_the_repairs_of_another` in crates/sim/tests/slow_writers.rs: the longest wait falls from 5.8 s to under 0.7.
+**Test.** `a_queue_at_one_writers_link_does_not_put_off_the_repairs_of_another` in lab/sim/tests/slow_writers.rs: the longest wait falls from 5.8 s to under 0.7.
 That seed's workload, with seeds 1 to 24, failed on three before, and on none with this fix.

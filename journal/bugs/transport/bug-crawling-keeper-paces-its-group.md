@@ -20,7 +20,7 @@ Before that second change, 3 of the workload's first 30 seeds had a write of ove
 
 **Left.** If all the members that set the pace crawl, as in a half of three such servers, none is replaced. And a stand-in may crawl too, since a port that is left alone soon reports its full rate again. That seed's workload still fails on 2 of seeds 1 to 48, against 12 of seeds 1 to 24 before. Those are these two cases.
 
-**Test.** `a_keeper_that_holds_its_group_to_a_crawl_is_replaced` in crates/sim/tests/slow_writers.rs: the longest wait falls from 11 to 19 s to under 1.5.
+**Test.** `a_keeper_that_holds_its_group_to_a_crawl_is_replaced` in lab/sim/tests/slow_writers.rs: the longest wait falls from 11 to 19 s to under 1.5.
 
 ## A stand-in can crawl too
 

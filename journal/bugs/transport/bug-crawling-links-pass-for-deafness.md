@@ -21,4 +21,4 @@ without data that makes a member deaf is 200 times what its round trip has grown
 **Cost.** A server that is both deaf and slow to answer is found after up to 2 s. A port that delivers none of a writer's data for over 2 s still counts as deaf, and avoiding it is right. While multicast really
 loses data, up to three more writes try it at first. No format changed.
 
-**Test.** `links_that_crawl_for_less_than_the_deadline_make_few_frames_late` and `writers_soon_go_back_to_multicast_after_links_have_crawled` in crates/sim/tests/routing.rs.
+**Test.** `links_that_crawl_for_less_than_the_deadline_make_few_frames_late` and `writers_soon_go_back_to_multicast_after_links_have_crawled` in lab/sim/tests/routing.rs.

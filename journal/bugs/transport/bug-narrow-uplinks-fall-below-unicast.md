@@ -15,4 +15,4 @@ That writer's weakness is older, and this does not mend it: of 150 seeds it fail
 
 **Cost.** Fewer writes have spares behind full uplinks. Writers with no bound do not weight the loads. No message changed. Real machines were not measured.
 
-**Test.** `narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in crates/sim/tests/routing.rs.
+**Test.** `narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in lab/sim/tests/routing.rs.

@@ -16,7 +16,7 @@ With no majority, only signs of life from after the missing proof was due count,
 **The other way round.** A reader behind 2 Mb/s that was cut off in the middle of a reply was told `busy` 6.5 s later, as it was before this fix. Its own queue had delayed a pong, and a read that had once seen such strain stayed `busy`, however long its timeout.
 Strain now counts for 6 s, as a holder's sign of life does. `strain_that_is_long_past_does_not_make_a_read_busy` (crates/client) fails without that. Within those 6 s a cut still looks like slow holders.
 
-**Tests.** These fail without the fix: `reads_that_wait_behind_the_readers_other_reads_are_busy` (crates/sim/tests/busy_readers.rs),
+**Tests.** These fail without the fix: `reads_that_wait_behind_the_readers_other_reads_are_busy` (lab/sim/tests/busy_readers.rs),
 `a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy` (crates/client), and the three seeds in `an_overloaded_reader_is_told_busy`.
 `an_overloaded_reader_that_is_cut_off_is_told_unavailable` guards the other side.
 
@@ -26,7 +26,7 @@ Behind a slow link, a full queue and a cut both show as silence, and only its le
 
 - A reader whose link has been slow is told `busy` for up to 6 s after a cut. `a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut` (crates/client) is expected to fail.
 - A reader that asks for 16 times what its 2 Mb/s carry is told `unavailable` for about a quarter of its reads, with no cut.
-  `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (crates/sim/tests/busy_readers.rs) is expected to fail.
+  `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (lab/sim/tests/busy_readers.rs) is expected to fail.
 
 On real processes, a lone read of 8 MB behind 256 kb/s with a queue of 8 s was told `unavailable` in 2 of 10 tries with no cut. With shorter queues or faster links none of 38 was.
 

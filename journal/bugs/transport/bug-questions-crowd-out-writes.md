@@ -28,4 +28,4 @@ None of the first 48 such seeds now breaks a promise.
 
 **Cost.** A server that dies just after a slow answer is found silent up to 1.3 s later, and one that is slow and deaf to its group only as a late or starved keeper. After a lost question to a slow server, the next waits up to 640 ms. No format changed.
 
-**Test.** `the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes` in crates/sim/tests/overload.rs. Without the fix, 60 and 151 of 2,500 writes are acknowledged. crates/sim/tests/seeds.rs now runs heavy seeds too.
+**Test.** `the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes` in lab/sim/tests/overload.rs. Without the fix, 60 and 151 of 2,500 writes are acknowledged. lab/sim/tests/seeds.rs now runs heavy seeds too.

@@ -38,4 +38,4 @@ On real processes, writes around a frozen server took at most 1.3 s, with the se
 
 **Tests.** `holders_get_longer_to_confirm_only_if_most_of_them_answer_slowly` in crates/client/src/core/roll_call.rs,
 and `slow_holders_gain_the_third_a_bounded_time_while_they_are_slow_and_none_if_it_is_silent` in put.rs beside it.
-`a_larger_burst_of_dozens_of_writers_clears_by_multicast_too` in crates/sim/tests/overload.rs is expected to fail.
+`a_larger_burst_of_dozens_of_writers_clears_by_multicast_too` in lab/sim/tests/overload.rs is expected to fail.

@@ -35,5 +35,5 @@ so `no-majority` was true. The checker takes two of the three for a majority. It
 
 At 8 to 10% loss with chunks of 4 MB, while one writer has a slow link, another now and then waits 4.1 to 5.7 s. That showed in 3 of 20 runs on real processes and 17 of 240 simulated ones, before and after 2a97aa9 alike. It was not traced, and has no test of its own.
 
-**Tests.** `dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds` and `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in crates/sim/tests/seeds.rs, which CI expects to fail.
+**Tests.** `dozens_of_writers_with_large_chunks_on_slow_ports_wait_under_four_seconds` and `no_writer_of_the_slowest_heavy_seeds_waits_four_seconds` in lab/sim/tests/seeds.rs, which CI expects to fail.
 Since commits take one more round trip, 12003929 and 12006166 pass, by chance. So the second test goes on to run their workloads with other seeds.

@@ -13,4 +13,4 @@ and all its writes trickled until the next keepalive, twice a second. The round 
 
 **Not changed.** The writer still believes that such a member has what it had before it forgot, so it sends the chunk again to each member singly. That is the likely reason for the 3 s that a write may take beyond the pause.
 
-**Test.** `repairs_to_a_member_that_was_left_behind_do_not_hold_up_a_writer_after_its_pause` in crates/sim/tests/slow_writers.rs.
+**Test.** `repairs_to_a_member_that_was_left_behind_do_not_hold_up_a_writer_after_its_pause` in lab/sim/tests/slow_writers.rs.

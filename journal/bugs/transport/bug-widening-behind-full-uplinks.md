@@ -16,4 +16,4 @@ That filled the uplinks further: only half of the transfers were narrowed, again
 **Cost.** A port between 0.2 and 0.3 of its partners counts with its whole capacity again. Bug 71's workload has no violation with its link at 0.05, 0.1, 0.15 or 0.2.
 No format changed. Real machines were not measured.
 
-**Test.** `full_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in crates/sim/tests/routing.rs.
+**Test.** `full_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` in lab/sim/tests/routing.rs.

@@ -10,4 +10,4 @@ Unless writes take under 50 ms, the ceiling needs seconds to grow back.
 
 **Cost.** None known. No format changed.
 
-**Test.** `a_writer_does_not_take_its_own_stalls_for_a_queue_at_the_voters` in crates/sim/tests/slow_voters.rs.
+**Test.** `a_writer_does_not_take_its_own_stalls_for_a_queue_at_the_voters` in lab/sim/tests/slow_voters.rs.

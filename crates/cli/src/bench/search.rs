@@ -9,8 +9,8 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use chunkcast_lab::{RateSearch, Workload, backlog_grew};
 use chunkcast_testbed::interrupt;
+use chunkcast_workload::{RateSearch, Workload, backlog_grew};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 

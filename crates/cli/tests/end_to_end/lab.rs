@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-use chunkcast_lab::Payload;
+use chunkcast_workload::Payload;
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;

@@ -1,0 +1,165 @@
+//! A server's chunk folder: the real store on a simulated disk, or a hollow one.
+
+use chunkcast_disk::sim::{SimDisk, Snapshot};
+use chunkcast_store::{self as store, Done, Failure, Job, Recovered, Store, StoreConfig};
+use chunkcast_wire::{Assembler, Chunk, ServerId};
+use chunkcast_workload::mix;
+
+use crate::hollow::{self, HollowStore};
+use crate::machine::CLUSTER;
+
+pub struct ChunkDisk {
+    config: StoreConfig,
+    /// Stays empty under a hollow store, which takes only its faults from it.
+    pub folder: SimDisk,
+    store: Contents,
+    full: bool,
+    /// To chunk files, by stores that are closed and by a hollow one.
+    bytes_written: u64,
+}
+
+enum Contents {
+    Closed,
+    Open(Box<Store>),
+    Hollow(HollowStore),
+}
+
+#[derive(Clone)]
+pub struct ChunkSnapshot(Snapshot, Option<HollowStore>);
+
+impl ChunkDisk {
+    pub fn new(
+        server: ServerId,
+        hollow: bool,
+        capacity_bytes: Option<u64>,
+        seed: u64,
+    ) -> ChunkDisk {
+        let store =
+            if hollow { Contents::Hollow(HollowStore::default()) } else { Contents::Closed };
+        let mut config = StoreConfig { capacity_bytes, ..StoreConfig::new(CLUSTER, server) };
+        if seed.is_multiple_of(2) {
+            // Half the stores do in a short run what others do once in a gigabyte.
+            (config.segment_bytes, config.checkpoint_changes) = (256 << 10, 32);
+        }
+        ChunkDisk { config, folder: SimDisk::new(seed), store, full: false, bytes_written: 0 }
+    }
+
+    pub fn assembler(&self) -> Assembler {
+        match self.store {
+            Contents::Hollow(_) => hollow::assembler(),
+            _ => Box::new(|size| Box::new(vec![0; size])),
+        }
+    }
+
+    pub fn open(&mut self) -> Result<Recovered, String> {
+        if let Contents::Hollow(store) = &self.store {
+            return Ok(store.recovered());
+        }
+        self.bytes_written = self.bytes_written();
+        self.store = Contents::Closed;
+        let (store, recovered) = self.open_on(&self.folder)?;
+        self.store = Contents::Open(Box::new(store));
+        Ok(recovered)
+    }
+
+    fn open_on(&self, folder: &SimDisk) -> Result<(Store, Recovered), String> {
+        Store::open(folder.shared(), self.config.clone()).map_err(|why| why.to_string())
+    }
+
+    pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Result<Done, Failure>> {
+        let capacity = if self.full { 0 } else { self.config.capacity_bytes.unwrap_or(1 << 50) };
+        match &mut self.store {
+            Contents::Closed => Vec::new(),
+            Contents::Open(store) => store.run(jobs),
+            Contents::Hollow(store) => jobs
+                .into_iter()
+                .map(|job| store.run(job, capacity, &mut self.bytes_written))
+                .collect(),
+        }
+    }
+
+    pub fn bytes_written(&self) -> u64 {
+        let open =
+            if let Contents::Open(store) = &self.store { store.meter().bytes_written() } else { 0 };
+        self.bytes_written + open
+    }
+
+    /// The space that the folder takes, or that a real store's would.
+    pub fn used_bytes(&self) -> u64 {
+        match &self.store {
+            Contents::Hollow(store) => store.used_bytes,
+            _ => self.folder.used_bytes(),
+        }
+    }
+
+    pub fn set_full(&mut self, full: bool) {
+        self.full = full;
+        self.folder.set_full(full);
+    }
+
+    pub fn snapshot(&self) -> ChunkSnapshot {
+        let hollow =
+            if let Contents::Hollow(store) = &self.store { Some(store.clone()) } else { None };
+        ChunkSnapshot(self.folder.snapshot(), hollow)
+    }
+
+    pub fn restore(&mut self, ChunkSnapshot(folder, hollow): ChunkSnapshot) {
+        self.folder.restore(&folder);
+        if let Some(store) = hollow {
+            self.store = Contents::Hollow(store);
+        }
+    }
+
+    pub fn wipe(&mut self) {
+        self.folder.wipe();
+        if let Contents::Hollow(store) = &mut self.store {
+            *store = HollowStore::default();
+        }
+    }
+
+    /// Flips a bit in a tenth of the chunks.
+    pub fn rot(&mut self, seed: u64) -> Result<(), String> {
+        if let Contents::Hollow(store) = &mut self.store {
+            for (number, held) in (0..).zip(store.copies.values_mut()) {
+                held.rotten |= mix(&[seed, number]).is_multiple_of(10);
+            }
+            return Ok(());
+        }
+        store::rot(&self.folder, seed).map(drop).map_err(|why| why.to_string())
+    }
+
+    /// Whether a good copy and its note would be there after the worst power cut, if that came now.
+    pub fn has_synced(&self, chunk: &Chunk) -> bool {
+        if let Contents::Hollow(store) = &self.store {
+            return store.good(chunk).is_ok_and(|held| held.noted.is_some());
+        }
+        let copy = self.copy();
+        copy.drop_unsynced();
+        self.open_on(&copy).is_ok_and(|(store, _)| {
+            matches!(
+                store.run(vec![Job::Read(chunk.clone())])[0],
+                Ok(store::Done::Read { noted: true, .. })
+            )
+        })
+    }
+
+    /// Every copy, and whether it is good.
+    pub fn audit(&self) -> Result<Vec<(Chunk, bool)>, String> {
+        if let Contents::Hollow(store) = &self.store {
+            return Ok(store
+                .copies
+                .iter()
+                .map(|(chunk, held)| (chunk.clone(), !held.rotten))
+                .collect());
+        }
+        let audit = store::audit(&self.copy()).map_err(|why| why.to_string())?;
+        Ok(audit.copies.into_iter().map(|copy| (copy.chunk, copy.sound)).collect())
+    }
+
+    /// Looking at a copy leaves the run as it would have been without the look.
+    fn copy(&self) -> SimDisk {
+        let copy = SimDisk::new(0);
+        copy.restore(&self.folder.snapshot());
+        copy
+    }
+}

@@ -1,0 +1,213 @@
+//! The time that a machine's disk takes.
+//!
+//! Work takes effect when its time is over. A crash before then runs a random part of it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use chunkcast_server::JobDone;
+use chunkcast_store::Job;
+use chunkcast_voter::{LANES, VoterInput, Work};
+use chunkcast_wire::{Core, DiskNumber};
+use chunkcast_workload::Host;
+use rand::Rng;
+
+use crate::costs::{Bill, Cost};
+use crate::machine::Machine;
+use crate::process::{Due, Pid, Program};
+use crate::world::World;
+
+/// As in the store's own workers, so that a note or a lookup never stands behind megabytes. Each
+/// lane has the disk's whole speed.
+const KEEPS: usize = 0;
+const CHANGES: usize = 1;
+const READS: usize = 2;
+const LOOKUPS: usize = 3;
+/// By lane. A chunk is synced in its segment, and then in the journal.
+const SYNCS: [u32; 4] = [2, 1, 0, 0];
+
+const MAX_BATCH_BYTES: u64 = 4 << 20;
+const ACCESS_TIME: Duration = Duration::from_micros(30);
+
+#[derive(Default)]
+pub struct Queues {
+    jobs: [JobLane; 4],
+    /// In each of the voter's lanes, the first is under way.
+    pub work: [VecDeque<Work>; LANES],
+}
+
+pub struct Task {
+    pub tag: u64,
+    pub disk: DiskNumber,
+    pub job: Job,
+}
+
+/// A machine's disks share each lane.
+#[derive(Default)]
+struct JobLane {
+    waiting: VecDeque<Task>,
+    under_way: Vec<Task>,
+}
+
+fn lane_and_bytes(job: &Job) -> (usize, u64) {
+    match job {
+        Job::Keep { .. } | Job::WriteAhead { .. } => (KEEPS, job.new_bytes() as u64),
+        Job::Note(_)
+        | Job::NoteAt(..)
+        | Job::SavePosition(_)
+        | Job::Free(_)
+        | Job::Retire(_)
+        | Job::SaveIdentity(_)
+        | Job::SaveMap(_)
+        | Job::SaveScrubCursor(_)
+        | Job::ClearArchive
+        | Job::SaveStanding { .. } => (CHANGES, 0),
+        Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
+        Job::Lookup(_)
+        | Job::ReadArchive { .. }
+        | Job::List { .. }
+        | Job::Walk { .. }
+        | Job::Measure => (LOOKUPS, 0),
+    }
+}
+
+impl Machine {
+    /// Each disk's share is one batch.
+    fn run_tasks(&mut self, mut tasks: Vec<Task>) -> Vec<JobDone> {
+        let mut done = Vec::new();
+        for (number, disk) in (0..).zip(&mut self.chunks) {
+            let own = tasks.extract_if(.., |task| task.disk == number);
+            let (tags, jobs): (Vec<u64>, Vec<Job>) = own.map(|task| (task.tag, task.job)).unzip();
+            if !jobs.is_empty() {
+                let results = tags.into_iter().zip(disk.run(jobs));
+                done.extend(results.map(|(tag, result)| JobDone { tag, result }));
+            }
+        }
+        done
+    }
+
+    /// Runs the work that is under way, on folders that have been told to fail in the middle of it.
+    pub fn run_work_under_way(&mut self) {
+        let jobs = self.queues.jobs.iter_mut().flat_map(|lane| lane.under_way.drain(..));
+        let tasks = jobs.collect();
+        self.run_tasks(tasks);
+        if let Some((_, disk)) = &self.voter {
+            for work in self.queues.work.iter_mut().filter_map(VecDeque::pop_front) {
+                disk.run(work);
+            }
+        }
+    }
+}
+
+impl World {
+    pub fn submit_job(&mut self, number: u16, pid: Pid, task: Task) {
+        let (lane, _) = lane_and_bytes(&task.job);
+        self.machine(number).queues.jobs[lane].waiting.push_back(task);
+        self.start_jobs(number, pid, lane);
+    }
+
+    pub fn submit_work(&mut self, number: u16, pid: Pid, work: Work) {
+        let lane = work.lane();
+        let queue = &mut self.machine(number).queues.work[lane];
+        queue.push_back(work);
+        if queue.len() == 1 {
+            self.occupy(number, pid, lane, 1, 0, 1);
+        }
+    }
+
+    fn start_jobs(&mut self, number: u16, pid: Pid, lane: usize) {
+        let JobLane { waiting, under_way } = &mut self.machine(number).queues.jobs[lane];
+        if !under_way.is_empty() || waiting.is_empty() {
+            return;
+        }
+        let mut bytes = 0;
+        while let Some(task) = waiting.pop_front_if(|_| bytes < MAX_BATCH_BYTES) {
+            bytes += lane_and_bytes(&task.job).1;
+            under_way.push(task);
+        }
+        let jobs = under_way.len();
+        let needs_sync = under_way.iter().any(|task| !matches!(task.job, Job::WriteAhead { .. }));
+        self.occupy(number, pid, lane, jobs, bytes, if needs_sync { SYNCS[lane] } else { 0 });
+    }
+
+    /// Keeps a lane busy for as long as the workload's disk takes, give or take a tenth, and
+    /// until a worker has had the processor time for it.
+    fn occupy(&mut self, number: u16, pid: Pid, lane: usize, jobs: usize, bytes: u64, syncs: u32) {
+        let disk = &self.workload.disk;
+        let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
+        let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
+        let takes =
+            normal.mul_f64(self.rng.random_range(0.9..1.1) / self.machine(number).disk_speed);
+        let mut bill = Bill::default();
+        bill.add(Cost::DiskBatch, 1);
+        bill.add(Cost::DiskJob, jobs);
+        bill.add(Cost::DiskByte, bytes as usize);
+        self.start_worker(pid, &bill, Some((takes, Due::Disk(lane))));
+    }
+
+    pub fn resume_disk_work(&mut self, pid: Pid, lane: usize) {
+        self.schedule(ACCESS_TIME, pid, Due::Disk(lane));
+    }
+
+    pub fn finish_disk_work(&mut self, pid: Pid, lane: usize) {
+        let Some(Host::Server(number)) = self.process(pid).map(|process| process.host) else {
+            return;
+        };
+        if let Some(hung) = &mut self.machine(number).ailments.hung {
+            hung.push((pid, lane));
+        } else if self.machine(number).server == Some(pid) {
+            self.finish_jobs(number, pid, lane);
+        } else {
+            self.finish_work(number, pid, lane);
+        }
+    }
+
+    fn finish_jobs(&mut self, number: u16, pid: Pid, lane: usize) {
+        let (now, machine) = (self.now, self.machine(number));
+        let tasks = std::mem::take(&mut machine.queues.jobs[lane].under_way);
+        tasks.iter().for_each(|task| trace(&task.job));
+        let results = machine.run_tasks(tasks);
+        let Some(process) = self.process_mut(pid) else { return };
+        let (now, Program::Server(server)) = (process.clock.read(now), &mut process.program) else {
+            return;
+        };
+        for done in results {
+            if let Err(failure) = &done.result {
+                tracing::debug!("a job fails: {failure}");
+            }
+            server.core.on_input(now, done, &mut server.out);
+        }
+        self.start_jobs(number, pid, lane);
+    }
+
+    fn finish_work(&mut self, number: u16, pid: Pid, lane: usize) {
+        let (now, machine) = (self.now, self.machine(number));
+        let queue = &mut machine.queues.work[lane];
+        let (Some((_, disk)), Some(work)) = (&machine.voter, queue.pop_front()) else { return };
+        let worked = disk.run(work);
+        machine.met_full_disk |= machine.full;
+        if !queue.is_empty() {
+            self.occupy(number, pid, lane, 1, 0, 1);
+        }
+        let Some(process) = self.process_mut(pid) else { return };
+        if let Program::Voter(voter) = &mut process.program {
+            voter.core.on_input(
+                process.clock.read(now),
+                VoterInput::Worked(worked),
+                &mut voter.out,
+            );
+        }
+    }
+}
+
+fn trace(job: &Job) {
+    match job {
+        Job::Keep { chunk, .. } => tracing::debug!("runs Keep({chunk:?})"),
+        Job::WriteAhead { chunk, prefix, .. } => {
+            tracing::debug!("runs WriteAhead({chunk:?}, {})", prefix.len());
+        }
+        Job::Measure => {}
+        Job::SaveMap(_) => tracing::debug!("runs SaveMap"),
+        _ => tracing::debug!("runs {job:?}"),
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs many drawn workloads side by side.
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+
+use chunkcast_transfer::Transport;
+use chunkcast_workload::Report;
+
+use crate::{draw, draw_hazards, run_with};
+
+/// A run that breaks a promise still has a report. This is for one that never got so far.
+pub type Crash = String;
+
+/// Most seeds use the default transport.
+pub fn transport_of(seed: u64) -> Transport {
+    match seed % 8 {
+        6 => Transport::Wide,
+        7 => Transport::Fanout,
+        _ => Transport::Multicast,
+    }
+}
+
+/// Runs the workload that `seed` draws. A panic in the code under test is a result like any other.
+pub fn try_seed(seed: u64) -> Result<Report, Crash> {
+    match catch_unwind(|| run_with(&draw(seed), transport_of(seed), draw_hazards(seed))) {
+        Ok(outcome) => outcome.map(|(report, _)| report).map_err(|why| why.to_string()),
+        Err(panic) => {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied());
+            Err(format!("panicked: {}", text.unwrap_or("with no message")))
+        }
+    }
+}
+
+/// Calls `on_result` from any of the threads, in no fixed order.
+pub fn try_seeds(
+    seeds: Range<u64>,
+    threads: usize,
+    on_result: impl Fn(u64, Result<Report, Crash>) + Sync,
+) {
+    let seeds = Mutex::new(seeds);
+    let next = || seeds.lock().ok()?.next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                std::iter::from_fn(next).for_each(|seed| on_result(seed, try_seed(seed)))
+            });
+        }
+    });
+}

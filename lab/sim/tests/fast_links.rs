@@ -1,0 +1,25 @@
+//! Behind 100 Gb/s links the bottleneck is a thread, and not a port.
+
+use chunkcast_sim::{Transport, run};
+use chunkcast_workload::Workload;
+
+/// Each writer and each server has the load that it has in `larkspur-dense.toml`.
+const DENSE: &str = r#"
+duration_s = 1.5
+warmup_s = 0.2
+cluster = { servers = 12, racks = 6 }
+processors = { cores = 16, socket_kib = 16384 }
+fabric = { writer_link_mbit = 100000, server_link_mbit = 100000, buffer_kib = 32768, delay_us = 10 }
+disk = { write_mb_s = 4500, fsync_us = 100 }
+writers = { count = 3, chunks_per_s = 1875 }"#;
+
+/// This needs the writers' lanes, which their rate bound must not keep idle. It also needs the
+/// servers to report their busy threads, since none can receive six copies' worth.
+#[test]
+fn writers_send_2500_mb_a_second_each_and_spare_the_servers_threads() {
+    let (report, _) = run(&Workload::parse(DENSE, &[]).unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    assert!(report.ack_ms.as_ref().unwrap().p50 < 100.0, "{report}");
+    assert!(report.narrowed_share.unwrap() > 0.2, "{report}");
+    assert!(report.rate_over_bound.unwrap() <= 1.0, "{report}");
+}

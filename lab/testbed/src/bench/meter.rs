@@ -1,0 +1,183 @@
+//! The figures of a run that come from outside the protocol: the fabric, the disks and `/proc`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use chunkcast_check::{History, Peak};
+use chunkcast_client::Client;
+use chunkcast_fabric::{Counters, Tally};
+use chunkcast_wire::ClusterStatus;
+use chunkcast_wire::relay::Place;
+use chunkcast_workload::{Host, Measured, Nanos, Sample, TICK_NS, Workload};
+
+use super::Settings;
+use super::clients::Effort;
+use super::device::DeviceMeter;
+use super::space::SpaceMeter;
+use crate::process::Usage;
+use crate::{Clock, Cluster, FabricKind, lab_disk, status};
+
+/// The bridge's counters, which cannot be reset.
+#[derive(Clone, Copy, Default)]
+struct BridgeTotals {
+    writer_bytes: u64,
+    drops: u64,
+}
+
+impl BridgeTotals {
+    fn read(cluster: &Cluster) -> Result<BridgeTotals> {
+        let bridge = cluster.bridge()?;
+        let mut totals = BridgeTotals { writer_bytes: 0, drops: bridge.socket_drops()? };
+        for (place, port) in bridge.counters()? {
+            totals.drops += port.drops;
+            totals.writer_bytes +=
+                port.from_host_bytes * u64::from(matches!(place, Place::Writer(_)));
+        }
+        Ok(totals)
+    }
+}
+
+#[derive(Default)]
+pub struct Meter {
+    /// The last reading of each life of each server, by number and process ID.
+    usage: BTreeMap<(u16, u32), Usage>,
+    cpu_before: Duration,
+    disk_bytes_before: u64,
+    bridge_before: BridgeTotals,
+    status_before: Option<ClusterStatus>,
+    space: Option<SpaceMeter>,
+    device: Option<DeviceMeter>,
+    measured: Measured,
+    peaks: Vec<Peak>,
+}
+
+impl Meter {
+    /// Takes the readings that the others are counted from, and returns as the load starts.
+    pub fn start(cluster: &Cluster, admin: &Client, clock: Clock) -> Result<Meter> {
+        let mut meter = Meter { status_before: status(admin), ..Meter::default() };
+        meter.sample(cluster, &cluster.servers());
+        meter.cpu_before = meter.server_cpu();
+        meter.disk_bytes_before = disk_bytes(cluster);
+        let folders = (0..cluster.plan.servers_max).map(|server| cluster.data(server));
+        meter.space = Some(SpaceMeter::start(folders.collect()));
+        match cluster.plan.fabric {
+            FabricKind::Multicast => meter.bridge_before = BridgeTotals::read(cluster)?,
+            FabricKind::Relay => {
+                let mut relay = cluster.relay()?;
+                // A little early: otherwise the first packets could go uncounted.
+                std::thread::sleep(clock.until(0).saturating_sub(Duration::from_millis(2)));
+                relay.reset_counters()?;
+            }
+        }
+        std::thread::sleep(clock.until(0));
+        meter.device = DeviceMeter::start(&cluster.data(0));
+        Ok(meter)
+    }
+
+    pub fn sample(&mut self, cluster: &Cluster, servers: &[u16]) {
+        for &server in servers {
+            let Some(process) = cluster.slot(Host::Server(server)).running() else { continue };
+            self.usage.extend(process.usage().map(|usage| ((server, process.pid), usage)));
+        }
+    }
+
+    pub fn on_status(&mut self, at: Nanos, status: &ClusterStatus) {
+        self.measured.rebuilds.observe(at, status.healing.rebuilt);
+        self.measured.rebuilds.observe_last_copies(at, &status.healing);
+    }
+
+    fn server_cpu(&self) -> Duration {
+        self.usage.values().map(|usage| usage.cpu).sum()
+    }
+
+    /// Takes the readings at the end of the load.
+    pub fn stop(&mut self, cluster: &Cluster, workload: &Workload) -> Result<()> {
+        self.sample(cluster, &cluster.servers());
+        self.measured.notes.extend(self.device.take().into_iter().flat_map(DeviceMeter::stop));
+        self.measured.disk_used_bytes_max = self.space.take().and_then(SpaceMeter::stop);
+        std::thread::sleep(2 * lab_disk::METER_LAG);
+        self.measured.disk_bytes = Some(disk_bytes(cluster).saturating_sub(self.disk_bytes_before));
+        match cluster.plan.fabric {
+            FabricKind::Relay => self.take_from_relay(&cluster.relay()?.counters()?, workload),
+            FabricKind::Multicast => {
+                let (before, after) = (self.bridge_before, BridgeTotals::read(cluster)?);
+                self.measured.writer_bytes = Some(after.writer_bytes - before.writer_bytes);
+                self.measured.host_drops = Some(after.drops - before.drops);
+                let note = "Interface counters see one IP and UDP header for each GSO batch.";
+                self.measured.notes.push(note.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn take_from_relay(&mut self, counters: &Counters, workload: &Workload) {
+        let (total, measured) = (counters.total, &mut self.measured);
+        measured.writer_bytes = Some(total.writer_bytes);
+        measured.lossy_transfers = Some(total.lossy_transfers);
+        measured.lost_bytes = Some(total.lost_bytes);
+        measured.nack_packets = Some(total.nack_packets);
+        measured.repair_bytes = Some(total.repair_bytes);
+        measured.injected_drops = Some(total.injected_drops);
+        measured.overflow_drops = Some(total.overflow_drops);
+        measured.host_drops = Some(total.host_drops);
+        let mut sum = Tally::default();
+        for (ticks, &tick) in (1..).zip(&counters.timeline) {
+            sum += tick;
+            let Tally { nack_packets, injected_drops, overflow_drops, .. } = sum;
+            let at_ns = ticks * TICK_NS;
+            measured.samples.push(Sample { at_ns, nack_packets, injected_drops, overflow_drops });
+        }
+        let Some(bound_bits_per_s) = workload.writer_bound_bits() else { return };
+        self.peaks.extend(counters.writers.iter().map(|(&number, writer)| Peak {
+            host: Host::Writer(number),
+            bytes: writer.peak_bytes,
+            bound_bits_per_s,
+        }));
+    }
+
+    /// Adds what the clients and the log say. The log's word needs a cluster that has healed.
+    pub fn finish(
+        self,
+        admin: &Client,
+        efforts: &[Effort],
+        settings: &Settings,
+        history: &mut History,
+    ) -> Measured {
+        let writers = || efforts.iter().filter(|effort| matches!(effort.host, Host::Writer(_)));
+        let cpu =
+            self.server_cpu() - self.cpu_before + writers().map(|it| it.cpu).sum::<Duration>();
+        let rss_bytes = self.usage.values().map(|usage| usage.peak_rss_bytes).max();
+        let log = self.status_before.zip(status(admin));
+        let grown = |count: fn(&ClusterStatus) -> u64| {
+            log.as_ref().map(|(before, after)| count(after).saturating_sub(count(before)))
+        };
+        history.peaks = self.peaks;
+        let mut measured = Measured {
+            fabric: format!("{:?}", settings.fabric).to_lowercase(),
+            transport: format!("{:?}", settings.transport).to_lowercase(),
+            told_busy: writers().map(|it| it.told_busy).sum(),
+            narrowed_share: ratio(
+                writers().map(|it| it.narrowed).sum(),
+                writers().map(|it| it.transfers).sum(),
+            ),
+            decisions_per_batch: (grown(|log| log.commits).zip(grown(|log| log.batches)))
+                .and_then(|(commits, batches)| ratio(commits, batches)),
+            elections: grown(|log| log.leaders),
+            cpu_s: Some(cpu.as_secs_f64()),
+            server_rss_mib_max: rss_bytes.map(|bytes| bytes as f64 / f64::from(1 << 20)),
+            ..self.measured
+        };
+        let disk = settings.parent.display();
+        measured.notes.push(format!("All servers shared the real disk under {disk}, not [disk]."));
+        measured
+    }
+}
+
+fn ratio(above: u64, below: u64) -> Option<f64> {
+    (below > 0).then(|| above as f64 / below as f64)
+}
+
+fn disk_bytes(cluster: &Cluster) -> u64 {
+    cluster.slots_of(&cluster.servers()).iter().map(lab_disk::bytes_written).sum()
+}
