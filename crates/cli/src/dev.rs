@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_check::ROLLBACK_NS;
-use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, council, status};
+use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, membership, status};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, ServerId};
-use chunkcast_workload::{Council, FaultKind, Host, Target, Targets};
+use chunkcast_workload::{FaultKind, Host, Membership, Target, Targets};
 use clap::value_parser;
 use serde::Serialize;
 
@@ -185,17 +185,17 @@ struct Listed {
 }
 
 /// Who leads and votes now; or, if no voter answers, who voted at the founding.
-fn current_council(cluster: &Cluster) -> Result<Council> {
+fn current_membership(cluster: &Cluster) -> Result<Membership> {
     let status = if cluster.is_up() { status(&cluster.connect()?) } else { None };
-    let founders = || Council {
+    let founders = || Membership {
         voters: cluster.file.voters.iter().map(|it| it.0).collect(),
-        ..Council::default()
+        ..Membership::default()
     };
-    Ok(status.as_ref().map_or_else(founders, council))
+    Ok(status.as_ref().map_or_else(founders, membership))
 }
 
 fn list(cluster: &Cluster, json: bool) -> Result<()> {
-    let council = current_council(cluster)?;
+    let membership = current_membership(cluster)?;
     let describe = |number| {
         let slot = cluster.slot(Host::Server(number));
         let process = slot.running();
@@ -204,8 +204,8 @@ fn list(cluster: &Cluster, json: bool) -> Result<()> {
             pid: process.as_ref().map(|process| process.pid),
             data: cluster.data(number),
             rack: cluster.plan.rack_of(number),
-            voter: council.voters.contains(&number),
-            leader: council.leader == Some(number) && process.is_some(),
+            voter: membership.voters.contains(&number),
+            leader: membership.leader == Some(number) && process.is_some(),
             state: process
                 .map_or("stopped", |it| if it.is_paused() { "paused" } else { "running" }),
             config: cluster.server_file(number),
@@ -301,7 +301,7 @@ impl Break {
         }
         let aim: Targets = self.target.parse().map_err(bad_input)?;
         let of_network = [FaultKind::Partition, FaultKind::SlowLink, FaultKind::BurstLoss];
-        let mut council = Council::default();
+        let mut membership = Membership::default();
         for &target in &aim.0 {
             match target {
                 Target::Host(Host::Server(number)) => require_server(cluster, number)?,
@@ -311,13 +311,13 @@ impl Break {
                     )));
                 }
                 Target::Leader | Target::Voters(_) | Target::NonLeaders(_) => {
-                    council = council_with_leader(cluster)?;
+                    membership = membership_with_leader(cluster)?;
                 }
                 _ => {}
             }
         }
         let seed = self.seed.unwrap_or_else(rand::random);
-        let targets = chunkcast_workload::resolve(&aim, servers, racks, &council, seed);
+        let targets = chunkcast_workload::resolve(&aim, servers, racks, &membership, seed);
         if targets.is_empty() {
             return Err(bad_input(format_args!("{:?} names nobody; see `dev list`", self.target)));
         }
@@ -325,12 +325,12 @@ impl Break {
     }
 }
 
-fn council_with_leader(cluster: &Cluster) -> Result<Council> {
+fn membership_with_leader(cluster: &Cluster) -> Result<Membership> {
     for _ in 0..LEADER_LOOKS {
-        let council = current_council(cluster)?;
+        let membership = current_membership(cluster)?;
         let is_alive = |leader| cluster.slot(Host::Server(leader)).running().is_some();
-        if council.leader.is_some_and(is_alive) {
-            return Ok(council);
+        if membership.leader.is_some_and(is_alive) {
+            return Ok(membership);
         }
         std::thread::sleep(Duration::from_millis(100));
     }

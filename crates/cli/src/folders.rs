@@ -73,7 +73,7 @@ pub fn put(
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
     let mut copying = Copying::new(files.iter().map(|file| file.stamp.size).sum(), how)?;
-    let tally = &copying.tally;
+    let summary = &copying.summary;
     let looks = Mutex::new(BTreeMap::new());
     for_each(files.iter().map(Ok), &mut copying.jobs, |file| {
         if let Some(look) = Look::ahead(&file.path) {
@@ -97,13 +97,13 @@ pub fn put(
             lock(&recorded).push(*file);
             return Ok(());
         }
-        write(file).map(|written| tally.count(written.size, true))
+        write(file).map(|written| summary.count(written.size, true))
     });
     // A record does not show that its holders are alive, and the user may delete the folder next.
     // Only a write has three holders confirm their copies.
     let outcome = outcome.and_then(|()| {
         for_each(lock(&recorded).iter().map(Ok), &mut copying.jobs, |file| {
-            write(file).map(|written| tally.count(written.size, false))
+            write(file).map(|written| summary.count(written.size, false))
         })
     });
     let outcome = outcome.and_then(|()| match files_in(folder, run)? == files {
@@ -156,7 +156,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         }
         let above = path.ancestors().skip(1).take_while(|it| it.starts_with(top));
         lock(&folders).extend(above.map(Path::to_owned));
-        copying.tally.count(file.size, !is_saved);
+        copying.summary.count(file.size, !is_saved);
         Ok(())
     };
     let outcome = for_each(listed(), &mut copying.jobs, |file| {
@@ -259,16 +259,16 @@ fn for_each<T: Send>(
 struct Copying {
     jobs: usize,
     total_bytes: u64,
-    tally: Tally,
+    summary: Summary,
 }
 
-struct Tally {
+struct Summary {
     bar: ProgressBar,
     copied: AtomicU64,
     skipped: AtomicU64,
 }
 
-impl Tally {
+impl Summary {
     fn count(&self, size: u64, was_copied: bool) {
         (if was_copied { &self.copied } else { &self.skipped }).fetch_add(1, Relaxed);
         self.bar.inc(size);
@@ -278,12 +278,12 @@ impl Tally {
 impl Copying {
     fn new(total_bytes: u64, how: &Parallel) -> Result<Copying> {
         let bar = ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(BAR)?);
-        let tally = Tally { bar, copied: AtomicU64::new(0), skipped: AtomicU64::new(0) };
-        Ok(Copying { jobs: how.jobs.into(), total_bytes, tally })
+        let summary = Summary { bar, copied: AtomicU64::new(0), skipped: AtomicU64::new(0) };
+        Ok(Copying { jobs: how.jobs.into(), total_bytes, summary })
     }
 
     fn report(self, outcome: Result<()>, json: bool) -> Result<()> {
-        let Copying { total_bytes, tally: Tally { bar, copied, skipped }, .. } = self;
+        let Copying { total_bytes, summary: Summary { bar, copied, skipped }, .. } = self;
         bar.finish_and_clear();
         let (copied, skipped) = (copied.into_inner(), skipped.into_inner());
         if outcome.is_err() {

@@ -54,20 +54,20 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         }
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
     };
-    let survey = find_series(for_each_name, expectation)?;
-    let gaps = gaps_of(&survey);
+    let gap_scan = find_series(for_each_name, expectation)?;
+    let gaps = gaps_of(&gap_scan);
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));
         }
-        if survey.series.is_empty() {
+        if gap_scan.series.is_empty() {
             return Err(bad_input(match &expectation.pattern {
                 Some(pattern) => format!("no name in {run} matches {pattern}; check the pattern"),
                 None => format!("no name in {run} has a number, so nothing could be checked"),
             }));
         }
-        if let Some((name, likely)) = survey.ambiguous {
+        if let Some((name, likely)) = gap_scan.ambiguous {
             return Err(bad_input(format_args!(
                 "--expect may mean more than one of the numbers in {name}; say which with --pattern, \
                  as in --pattern '{likely}'"
@@ -75,7 +75,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         }
     }
     let describe = |Gap { series: name, first, last }: &Gap| {
-        let is_only = survey.series.keys().all(|(pattern, _)| pattern == name);
+        let is_only = gap_scan.series.keys().all(|(pattern, _)| pattern == name);
         let name = if is_only { String::new() } else { format!("{name}\t") };
         if first == last { format!("{name}{first}\n") } else { format!("{name}{first}-{last}\n") }
     };
@@ -91,21 +91,21 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         return Err(Error::NotFound).context(format!("{run} has files that cannot be read whole"));
     }
     if !gaps.is_empty() {
-        if survey.series.len() > 1 {
+        if gap_scan.series.len() > 1 {
             output::note("If the series are meant to differ, give a --pattern that matches one.");
         }
         return Err(Error::NotFound).context(format!("{run} has gaps"));
     }
     if expectation.expect.is_none() {
         output::note("No gaps. Only --expect can show that the first or last frames are missing.");
-    } else if survey.series.len() > 1 {
+    } else if gap_scan.series.len() > 1 {
         output::note("No gaps. Names cannot show that the first or last series is missing.");
     }
     printed
 }
 
 #[derive(Default)]
-struct Survey {
+struct GapScan {
     /// By pattern, and then by shape, because a name may hold a `#` or a `*` of its own.
     series: BTreeMap<(String, String), Series>,
     /// Numbers of several shapes together, in case those are one series whose text varies. They
@@ -120,7 +120,7 @@ struct Series {
     expected: RangeInclusive<u64>,
 }
 
-impl Survey {
+impl GapScan {
     fn add(&mut self, pattern: String, shape: &str, index: u64, expected: RangeInclusive<u64>) {
         let series = self.series.entry((pattern, shape.into()));
         let series = series.or_insert(Series { indices: Indices::default(), expected });
@@ -215,7 +215,7 @@ impl Grid {
 fn find_series(
     for_each_name: impl Fn(&mut dyn FnMut(&str)) -> Result<()>,
     Expectation { expect, pattern }: &Expectation,
-) -> Result<Survey> {
+) -> Result<GapScan> {
     if let Some(pattern) = pattern {
         return find_by_pattern(for_each_name, pattern, expect);
     }
@@ -224,35 +224,35 @@ fn find_series(
         let name = Name::parse(name);
         grids.entry(name.shape()).or_default().add(&name);
     })?;
-    let mut survey = Survey::default();
+    let mut gap_scan = GapScan::default();
     for_each_name(&mut |name| {
         let name = Name::parse(name);
         // A shape that is new since the first pass belongs to chunks that are newer than the check.
         if let Some(grid) = grids.get(&name.shape()) {
-            place(&mut survey, &name, grid, expect.as_ref());
+            place(&mut gap_scan, &name, grid, expect.as_ref());
         }
     })?;
-    Ok(survey)
+    Ok(gap_scan)
 }
 
 /// Adds a name to one series for each side of its grid.
-fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInclusive<u64>>) {
+fn place(gap_scan: &mut GapScan, name: &Name, grid: &Grid, expect: Option<&RangeInclusive<u64>>) {
     let (shape, values) = (name.shape(), name.values());
     let positions = grid.positions(name);
     let Some(&last) = positions.iter().max_by_key(|&&it| grid.varies(it)) else { return };
-    survey.add_to_pools(name, positions.iter().copied());
+    gap_scan.add_to_pools(name, positions.iter().copied());
     if !grid.varies(last) && expect.is_none() {
         for &position in &positions {
-            survey.pools.entry((IRREGULAR.into(), position)).or_default().add(values[position]);
+            gap_scan.pools.entry((IRREGULAR.into(), position)).or_default().add(values[position]);
         }
-        return survey.add(IRREGULAR.into(), "", values[last], values[last]..=values[last]);
+        return gap_scan.add(IRREGULAR.into(), "", values[last], values[last]..=values[last]);
     }
 
     let is_ambiguous = expect.is_some_and(|expect| {
         positions.iter().any(|&other| other != last && grid.is_rival(other, last, expect))
     });
-    if is_ambiguous && survey.ambiguous.is_none() {
-        survey.ambiguous = Some((name.text.into(), name.pattern(last, |it| grid.varies(it))));
+    if is_ambiguous && gap_scan.ambiguous.is_none() {
+        gap_scan.ambiguous = Some((name.text.into(), name.pattern(last, |it| grid.varies(it))));
     }
     // Without `--expect`, the choice of the index decides little but how the gaps are written.
     let most_values = positions.iter().copied().max_by_key(|&it| grid.sides[it].values.count);
@@ -262,15 +262,15 @@ fn place(survey: &mut Survey, name: &Name, grid: &Grid, expect: Option<&RangeInc
         Some(expect) if !is_ambiguous => widen(span, expect),
         _ => span.clone(),
     };
-    survey.add(name.pattern(index, |_| false), &shape, values[index], expected);
-    survey.add_other_sides(name, grid, index);
+    gap_scan.add(name.pattern(index, |_| false), &shape, values[index], expected);
+    gap_scan.add_other_sides(name, grid, index);
 }
 
 fn find_by_pattern(
     for_each_name: impl Fn(&mut dyn FnMut(&str)) -> Result<()>,
     pattern: &str,
     expect: &Option<RangeInclusive<u64>>,
-) -> Result<Survey> {
+) -> Result<GapScan> {
     let for_each_match = |visit: &mut dyn FnMut(&Name, usize, u64)| {
         for_each_name(&mut |name| {
             let name = Name::parse(name);
@@ -279,7 +279,7 @@ fn find_by_pattern(
             }
         })
     };
-    let (mut all, mut matched) = (Survey::default(), 0);
+    let (mut all, mut matched) = (GapScan::default(), 0);
     let mut grids = BTreeMap::<String, Grid>::new();
     for_each_match(&mut |name, _, value| {
         grids.entry(name.shape()).or_default().add(name);
@@ -290,7 +290,7 @@ fn find_by_pattern(
         return Ok(all);
     };
     // An index came twice, so one series could fill the gaps of another.
-    let mut apart = Survey::default();
+    let mut apart = GapScan::default();
     for_each_match(&mut |name, index, value| {
         apart.add(name.pattern(index, |_| false), &name.shape(), value, pooled.expected.clone());
         if let Some(grid) = grids.get(&name.shape()) {
@@ -301,17 +301,17 @@ fn find_by_pattern(
     Ok(apart)
 }
 
-fn gaps_of(survey: &Survey) -> Vec<Gap> {
+fn gaps_of(gap_scan: &GapScan) -> Vec<Gap> {
     let in_series = |pattern: &str, indices: &Indices, expected| {
         let gap = |(first, last)| Gap { series: pattern.into(), first, last };
         Vec::from_iter(indices.gaps(expected).into_iter().map(gap))
     };
     let mut gaps = Vec::new();
-    for ((pattern, _), Series { indices, expected }) in &survey.series {
+    for ((pattern, _), Series { indices, expected }) in &gap_scan.series {
         gaps.extend(in_series(pattern, indices, Some(expected.clone())));
     }
     if gaps.is_empty() {
-        gaps.extend(survey.pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
+        gaps.extend(gap_scan.pools.iter().flat_map(|(key, pool)| in_series(&key.0, pool, None)));
     }
     gaps
 }
@@ -463,9 +463,9 @@ mod tests {
             Ok(())
         };
         let expectation = Expectation { expect, pattern: pattern.map(String::from) };
-        let survey = find_series(for_each_name, &expectation).unwrap();
-        let gaps = gaps_of(&survey);
-        if gaps.is_empty() && survey.ambiguous.is_some() {
+        let gap_scan = find_series(for_each_name, &expectation).unwrap();
+        let gaps = gaps_of(&gap_scan);
+        if gaps.is_empty() && gap_scan.ambiguous.is_some() {
             return ASKS.into();
         }
         output::list(gaps.iter().map(|it| format!("{} {}-{}", it.series, it.first, it.last)))

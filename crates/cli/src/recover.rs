@@ -208,7 +208,7 @@ impl Recover {
         let founding = census.founding.successor(nonce).context("too many recoveries")?;
         let mut map = census.map_as_of_now(client, founder)?.for_successor(founding, founder);
         map.count_is_in_doubt |= self.may_lack_servers(census);
-        map.warrants.push(client.warrant(founding, founder));
+        map.voter_certificates.push(client.voter_certificate(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let addr = census.servers[&founder].location.addr;
         run_tasks(switch(client, addr, &map, from_table, self.timeout)).context(founder)?;

@@ -12,7 +12,7 @@ use crate::message::Boot;
 /// A voter could vote, come back on an old disk, ask voters that have not yet heard of the term,
 /// and so break its word while the vote is still on its way. So the candidate first gathers a
 /// majority's votes, and then asks the same boots to confirm. A vote that counts was thus given
-/// when a whole majority had the term on disk, and every later survey meets one of them.
+/// when a whole majority had the term on disk, and every later recovery round meets one of them.
 #[derive(Default)]
 pub(crate) struct Ballot {
     term: u64,

@@ -14,10 +14,10 @@ mod note;
 mod paged_queue;
 mod proof;
 mod reads;
+mod recovery_round;
 mod replica;
 mod seats;
 mod segments;
-mod survey;
 mod timing;
 mod writes;
 

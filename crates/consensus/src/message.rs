@@ -84,8 +84,8 @@ pub(crate) enum Body {
         round: u64,
     },
 
-    /// See [`Survey`](crate::survey::Survey). The receiver first raises its term to `promise`.
-    Survey {
+    /// See [`RecoveryRound`](crate::recovery round::Recovery round). The receiver first raises its term to `promise`.
+    RecoveryRound {
         nonce: u64,
         promise: u64,
     },
@@ -201,7 +201,7 @@ impl PeerMessage {
                     && entries.iter().filter_map(|entry| entry.seats.as_deref()).all(Seats::is_sane)
             }
             Body::AppendRefused { hint, .. } => hint.index < MAX_NUMBER,
-            Body::Survey { promise, .. } => *promise < MAX_NUMBER,
+            Body::RecoveryRound { promise, .. } => *promise < MAX_NUMBER,
             Body::Report { report, .. } => report.term < MAX_NUMBER,
             _ => true,
         };

@@ -50,7 +50,7 @@ enum Role {
 
 /// What a restarted voter has been told so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Survey {
+struct RecoveryRound {
     /// Those who report first raise their terms to this.
     promise: Option<u8>,
     reported: Voters,
@@ -79,10 +79,10 @@ enum Progress {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Standing {
+enum RecoveryState {
     Whole,
-    Asking(Survey),
-    BelowFloor { floor: u8, again: Option<Survey> },
+    Asking(RecoveryRound),
+    BelowFloor { floor: u8, again: Option<RecoveryRound> },
     Empty,
 }
 
@@ -98,7 +98,7 @@ struct Voter {
     /// For each term, the last entries' terms with which it has asked for votes.
     requests: [u8; TERMS],
     role: Role,
-    standing: Standing,
+    recovery_state: RecoveryState,
     /// At most one voter.
     vote: Voters,
 }
@@ -185,7 +185,7 @@ struct Rule {
     omits: Option<Omission>,
 }
 
-impl Survey {
+impl RecoveryRound {
     fn has_promise(&self) -> bool {
         self.promise.is_some() && self.promise_for.is_none_or(|it| it == self.change)
     }
@@ -206,18 +206,18 @@ impl Voter {
     }
 
     fn has_floor_above(&self, last: u8) -> bool {
-        matches!(self.standing, Standing::BelowFloor { floor, .. } if last < floor)
+        matches!(self.recovery_state, RecoveryState::BelowFloor { floor, .. } if last < floor)
     }
 
     fn takes_part(&self) -> bool {
-        !matches!(self.standing, Standing::Asking(_) | Standing::Empty)
+        !matches!(self.recovery_state, RecoveryState::Asking(_) | RecoveryState::Empty)
     }
 
-    fn survey(&mut self) -> Option<&mut Survey> {
-        match &mut self.standing {
-            Standing::Asking(survey) => Some(survey),
-            Standing::BelowFloor { again, .. } => again.as_mut(),
-            Standing::Whole | Standing::Empty => None,
+    fn recovery_round(&mut self) -> Option<&mut RecoveryRound> {
+        match &mut self.recovery_state {
+            RecoveryState::Asking(recovery_round) => Some(recovery_round),
+            RecoveryState::BelowFloor { again, .. } => again.as_mut(),
+            RecoveryState::Whole | RecoveryState::Empty => None,
         }
     }
 
@@ -233,10 +233,10 @@ impl Voter {
             }
             Role::Leader { acknowledged } => change(acknowledged),
         }
-        if let Some(survey) = self.survey() {
-            change(&mut survey.reported);
-            change(&mut survey.unsure);
-            change(&mut survey.emptied);
+        if let Some(recovery_round) = self.recovery_round() {
+            change(&mut recovery_round.reported);
+            change(&mut recovery_round.unsure);
+            change(&mut recovery_round.emptied);
         }
     }
 }
@@ -281,11 +281,11 @@ impl Rule {
     }
 
     /// Whether every majority has a voter that has reported and whose disk is good, if two are bad.
-    fn is_cover(&self, survey: &Survey, me: usize) -> bool {
-        self.electorates(survey.change).iter().all(|all| {
-            let useless = all & !survey.reported;
-            let second_may_be_old = all & survey.unsure != 0
-                && all & survey.emptied == 0
+    fn is_cover(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
+        self.electorates(recovery_round.change).iter().all(|all| {
+            let useless = all & !recovery_round.reported;
+            let second_may_be_old = all & recovery_round.unsure != 0
+                && all & recovery_round.emptied == 0
                 && self.has(Omission::RecoveredWitnesses);
             useless & !bit(me) == 0
                 || useless.count_ones() + u32::from(second_may_be_old) <= all.count_ones() / 2
@@ -300,7 +300,7 @@ impl Rule {
                 let voter = &mut voters[me];
                 let leads = matches!(voter.role, Role::Leader { .. });
                 let votes = self.electorates(self.progress(voter))[0] & bit(me) != 0;
-                (voter.standing == Standing::Whole && votes && !leads).then_some(())?;
+                (voter.recovery_state == RecoveryState::Whole && votes && !leads).then_some(())?;
                 voter.raise_term(Some(voter.term + 1).filter(|&term| term <= self.last_term)?);
                 world.candidacies =
                     Some(world.candidacies + 1).filter(|&it| it <= self.candidacies)?;
@@ -355,22 +355,28 @@ impl Rule {
             Action::AppendArrives { voter: me, term } => self.append(world, me, term)?,
             Action::Restart(me, disk) => self.restart(world, me, disk)?,
             Action::Report { voter: me, to } => {
-                let heard = |it: &Survey| (it.reported | it.emptied) & bit(me) != 0;
-                let mut survey = *voters[to].survey().filter(|it| !heard(it))?;
-                let is_asked = self.electorates(survey.change).iter().any(|all| all & bit(me) != 0);
-                (is_asked && !self.is_finished(&survey, to)).then_some(())?;
-                self.report(&mut voters[me], me, to, &mut survey);
-                *voters[to].survey()? = survey;
+                let heard = |it: &RecoveryRound| (it.reported | it.emptied) & bit(me) != 0;
+                let mut recovery_round = *voters[to].recovery_round().filter(|it| !heard(it))?;
+                let is_asked =
+                    self.electorates(recovery_round.change).iter().any(|all| all & bit(me) != 0);
+                (is_asked && !self.is_finished(&recovery_round, to)).then_some(())?;
+                self.report(&mut voters[me], me, to, &mut recovery_round);
+                *voters[to].recovery_round()? = recovery_round;
             }
             Action::AskForPromise(me) => {
                 let own_term = voters[me].term;
-                let survey = voters[me].survey()?;
-                (!survey.has_promise() && self.is_cover(survey, me)).then_some(())?;
-                let term =
-                    Some(survey.term.max(own_term) + 1).filter(|&it| it <= self.last_term)?;
-                let (promise, change) = (Some(term), survey.change);
-                *survey =
-                    Survey { promise, change, promise_for: Some(change), ..Survey::default() };
+                let recovery_round = voters[me].recovery_round()?;
+                (!recovery_round.has_promise() && self.is_cover(recovery_round, me))
+                    .then_some(())?;
+                let term = Some(recovery_round.term.max(own_term) + 1)
+                    .filter(|&it| it <= self.last_term)?;
+                let (promise, change) = (Some(term), recovery_round.change);
+                *recovery_round = RecoveryRound {
+                    promise,
+                    change,
+                    promise_for: Some(change),
+                    ..RecoveryRound::default()
+                };
             }
             Action::LearnOfChange(me) => {
                 let has_it = |term: usize| world.leaders[term] & bit(1u8) != 0;
@@ -387,48 +393,53 @@ impl Rule {
             Action::Conclude(me) => self.conclude(&mut voters[me], me)?,
             Action::MeasureAgain(me) => {
                 let (promise, change) = (Some(voters[me].term), self.own_progress(&voters[me]));
-                let Standing::BelowFloor { again: again @ None, .. } = &mut voters[me].standing
+                let RecoveryState::BelowFloor { again: again @ None, .. } =
+                    &mut voters[me].recovery_state
                 else {
                     return None;
                 };
-                *again = Some(Survey { promise, change, ..Survey::default() });
+                *again = Some(RecoveryRound { promise, change, ..RecoveryRound::default() });
             }
         }
         Some(())
     }
 
-    /// A survey takes pending seats only from reports.
+    /// A recovery round takes pending seats only from reports.
     fn own_progress(&self, voter: &Voter) -> Progress {
         if voter.knows_of_change { Progress::Committed } else { Progress::Unheard }
     }
 
     /// Whether further reports could only raise the term and the floor.
-    fn is_finished(&self, survey: &Survey, me: usize) -> bool {
-        self.is_cover(survey, me) && (self.change.is_none() || survey.change == Progress::Committed)
+    fn is_finished(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
+        self.is_cover(recovery_round, me)
+            && (self.change.is_none() || recovery_round.change == Progress::Committed)
     }
 
-    fn report(&self, voter: &mut Voter, me: usize, to: usize, survey: &mut Survey) {
-        if voter.standing == Standing::Empty {
-            survey.emptied |= bit(me);
+    fn report(&self, voter: &mut Voter, me: usize, to: usize, recovery_round: &mut RecoveryRound) {
+        if voter.recovery_state == RecoveryState::Empty {
+            recovery_round.emptied |= bit(me);
             return;
         }
-        voter.raise_term(survey.promise.unwrap_or(0));
+        voter.raise_term(recovery_round.promise.unwrap_or(0));
         if let Role::Leader { acknowledged } = &mut voter.role
             && self.has(Omission::LeaderForgetsOldBoot)
         {
             *acknowledged &= !bit(to);
         }
-        if voter.term >= survey.term {
-            survey.leader_of_term_reported &= voter.term == survey.term;
-            survey.leader_of_term_reported |= matches!(voter.role, Role::Leader { .. });
-            survey.term = voter.term;
+        if voter.term >= recovery_round.term {
+            recovery_round.leader_of_term_reported &= voter.term == recovery_round.term;
+            recovery_round.leader_of_term_reported |= matches!(voter.role, Role::Leader { .. });
+            recovery_round.term = voter.term;
         }
-        survey.reported |= bit(me);
-        survey.unsure |= if voter.standing == Standing::Whole { 0 } else { bit(me) };
-        survey.change = survey.change.max(self.progress(voter));
+        recovery_round.reported |= bit(me);
+        recovery_round.unsure |=
+            if voter.recovery_state == RecoveryState::Whole { 0 } else { bit(me) };
+        recovery_round.change = recovery_round.change.max(self.progress(voter));
         match self.mover() == bit(me) {
-            true => survey.movers_log = last_term(voter.log),
-            false => survey.newest_log = survey.newest_log.max(last_term(voter.log)),
+            true => recovery_round.movers_log = last_term(voter.log),
+            false => {
+                recovery_round.newest_log = recovery_round.newest_log.max(last_term(voter.log))
+            }
         }
     }
 
@@ -456,9 +467,9 @@ impl Rule {
 
     fn restart(&self, world: &mut World, me: usize, disk: Disk) -> Option<()> {
         let others_old = (0..self.voters).filter(|&it| it != me && world.voters[it].was_old);
-        let is_allowed = match (disk, world.voters[me].standing) {
-            (_, Standing::Empty) => false,
-            (Disk::Noted, standing) => standing == Standing::Whole,
+        let is_allowed = match (disk, world.voters[me].recovery_state) {
+            (_, RecoveryState::Empty) => false,
+            (Disk::Noted, recovery_state) => recovery_state == RecoveryState::Whole,
             (Disk::Intact, _) => true,
             _ => others_old.count() < self.old_disks,
         };
@@ -483,10 +494,13 @@ impl Rule {
         }
         // What an append said of the commit is in the same record. Anything else may be lost.
         voter.knows_of_change = voter.log & world.informed != 0;
-        voter.standing = match disk {
-            Disk::Noted => Standing::Whole,
-            Disk::Empty => Standing::Empty,
-            _ => Standing::Asking(Survey { change: self.own_progress(voter), ..Survey::default() }),
+        voter.recovery_state = match disk {
+            Disk::Noted => RecoveryState::Whole,
+            Disk::Empty => RecoveryState::Empty,
+            _ => RecoveryState::Asking(RecoveryRound {
+                change: self.own_progress(voter),
+                ..RecoveryRound::default()
+            }),
         };
         if !matches!(disk, Disk::Noted | Disk::Intact) {
             voter.term = last_term(voter.log);
@@ -497,22 +511,25 @@ impl Rule {
     }
 
     fn conclude(&self, voter: &mut Voter, me: usize) -> Option<()> {
-        let survey = *voter.survey().filter(|survey| self.is_cover(survey, me))?;
-        let old_boot_is_shut_out = survey.leader_of_term_reported || survey.has_promise();
+        let recovery_round =
+            *voter.recovery_round().filter(|recovery_round| self.is_cover(recovery_round, me))?;
+        let old_boot_is_shut_out =
+            recovery_round.leader_of_term_reported || recovery_round.has_promise();
         (old_boot_is_shut_out || !self.has(Omission::LeaderOrPromise)).then_some(())?;
-        let mover_votes = self.electorates(survey.change)[0] & self.mover() != 0;
-        let newest_log = survey.newest_log.max(if mover_votes { survey.movers_log } else { 0 });
-        let newest_log = newest_log.max((survey.change == Progress::Committed).into());
+        let mover_votes = self.electorates(recovery_round.change)[0] & self.mover() != 0;
+        let newest_log =
+            recovery_round.newest_log.max(if mover_votes { recovery_round.movers_log } else { 0 });
+        let newest_log = newest_log.max((recovery_round.change == Progress::Committed).into());
         let mut floor = if self.has(Omission::Floor) { newest_log } else { 0 };
-        if let Standing::BelowFloor { floor: earlier, .. } = voter.standing {
+        if let RecoveryState::BelowFloor { floor: earlier, .. } = voter.recovery_state {
             floor = floor.min(earlier);
         } else {
-            voter.raise_term(survey.term);
+            voter.raise_term(recovery_round.term);
             if self.has(Omission::SpentVote) {
                 voter.vote = bit(me);
             }
         }
-        voter.standing = Standing::BelowFloor { floor, again: None };
+        voter.recovery_state = RecoveryState::BelowFloor { floor, again: None };
         Some(())
     }
 
@@ -534,8 +551,11 @@ impl Rule {
             }
             _ => {}
         }
-        if let Some(survey) = voter.survey().filter(|survey| self.is_finished(survey, me)) {
-            (survey.reported, survey.unsure, survey.emptied) = (others, 0, 0);
+        if let Some(recovery_round) =
+            voter.recovery_round().filter(|recovery_round| self.is_finished(recovery_round, me))
+        {
+            (recovery_round.reported, recovery_round.unsure, recovery_round.emptied) =
+                (others, 0, 0);
         }
     }
 
@@ -575,7 +595,7 @@ impl Model for Rule {
             knows_of_change: false,
             requests: [0; TERMS],
             role: Role::Follower,
-            standing: Standing::Whole,
+            recovery_state: RecoveryState::Whole,
             vote: 0,
         };
         let mut world = World {
@@ -634,10 +654,10 @@ impl Model for Rule {
         self.act(&mut next, action)?;
         for (number, voter) in next.voters.iter_mut().enumerate().take(self.voters) {
             self.forget_names(voter, number);
-            if let Standing::BelowFloor { floor, .. } = voter.standing
+            if let RecoveryState::BelowFloor { floor, .. } = voter.recovery_state
                 && last_term(voter.log) >= floor
             {
-                voter.standing = Standing::Whole;
+                voter.recovery_state = RecoveryState::Whole;
                 voter.is_old = false;
             }
         }

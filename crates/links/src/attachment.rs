@@ -14,7 +14,7 @@
 //! # Whose map counts
 //!
 //! Only a voter's, and a successor's only if an admin has signed for it. The map of any other server
-//! is hearsay. It says where to look, for voters whose warrants it shows and for chunks in a
+//! is gossip. It says where to look, for voters whose voter certificates it shows and for chunks in a
 //! minority, and is forgotten as soon as there is a leader.
 
 mod link;
@@ -48,8 +48,8 @@ pub struct Attachment {
     map_changed: bool,
     trust: Option<Trust>,
     /// The last map of a server that is no voter, if it claims to be newer than `map`.
-    hearsay: Option<ClusterMap>,
-    /// The voters that such maps have named and shown warrants for, and where they are said to be.
+    gossip: Option<ClusterMap>,
+    /// The voters that such maps have named and shown voter certificates for, and where they are said to be.
     rumoured: BTreeMap<ServerId, Addr>,
     own_server: Option<ServerId>,
     spread: usize,
@@ -105,7 +105,7 @@ impl Attachment {
             map,
             map_changed: true,
             trust: None,
-            hearsay: None,
+            gossip: None,
             rumoured: BTreeMap::new(),
             own_server,
             spread,
@@ -128,7 +128,7 @@ impl Attachment {
         attachment
     }
 
-    /// Without this no warrant can be checked, so the node hears only the voters of its own map, and
+    /// Without this no voter certificate can be checked, so the node hears only the voters of its own map, and
     /// follows no successor.
     pub fn with_trust(self, trust: Trust) -> Self {
         Attachment { trust: Some(trust), ..self }
@@ -152,7 +152,8 @@ impl Attachment {
 
     /// Whether this map is of the node's log, or of a successor that an admin has ordered.
     pub fn may_follow(&self, update: &MapUpdate) -> bool {
-        let is_ordered = |trust: &Trust| trust.is_ordered(update.founding, &update.warrants);
+        let is_ordered =
+            |trust: &Trust| trust.is_ordered(update.founding, &update.voter_certificates);
         self.map.is_continued_by(update)
             && (self.map.founding.is_none_or(|own| Some(own) == update.founding)
                 || self.trust.as_ref().is_some_and(is_ordered))
@@ -161,7 +162,7 @@ impl Attachment {
     /// Where servers are said to be. With no leader in reach that may be any server's word, so it is
     /// good only for finding bytes that are verified anyway.
     pub fn directory(&self) -> &ClusterMap {
-        self.hearsay.as_ref().unwrap_or(&self.map)
+        self.gossip.as_ref().unwrap_or(&self.map)
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -474,7 +475,7 @@ impl Attachment {
                 connection.ask(now, Message::Ping, net);
             }
         }
-        if self.leaderless_since.is_none() && self.hearsay.take().is_some() {
+        if self.leaderless_since.is_none() && self.gossip.take().is_some() {
             self.rumoured.clear();
             self.map_changed = true;
             self.follow_seats(now, net);
@@ -660,7 +661,7 @@ impl Attachment {
     /// Who may be taken for a voter of the update's log, by what the node knows and the update shows.
     fn voters_by(&self, update: &MapUpdate) -> BTreeSet<ServerId> {
         match &self.trust {
-            Some(trust) => trust.voters(&self.map, update.founding, &update.warrants),
+            Some(trust) => trust.voters(&self.map, update.founding, &update.voter_certificates),
             None => self.map.seats.iter().map(|seat| seat.server).collect(),
         }
     }
@@ -673,15 +674,15 @@ impl Attachment {
         if voters.contains(&from) {
             return self.apply(now, update, None, net);
         }
-        let mut hearsay = self.map.clone();
-        hearsay.apply(update);
+        let mut gossip = self.map.clone();
+        gossip.apply(update);
         for (&server, &member) in &self.map.members {
-            hearsay.members.entry(server).or_insert(member);
+            gossip.members.entry(server).or_insert(member);
         }
-        let seated = hearsay.seats.iter().filter(|seat| voters.contains(&seat.server));
-        let locations = seated.filter_map(|seat| hearsay.location(seat.server));
+        let seated = gossip.seats.iter().filter(|seat| voters.contains(&seat.server));
+        let locations = seated.filter_map(|seat| gossip.location(seat.server));
         self.rumoured.extend(locations.map(|at| (at.server, at.voter_addr())));
-        (self.hearsay, self.map_changed) = (Some(hearsay), true);
+        (self.gossip, self.map_changed) = (Some(gossip), true);
         self.follow_seats(now, net);
     }
 
@@ -692,9 +693,9 @@ impl Attachment {
             return;
         }
         self.map_changed = true;
-        self.hearsay
+        self.gossip
             .take_if(|it| it.founding != self.map.founding || it.version <= self.map.version);
-        if self.hearsay.is_none() {
+        if self.gossip.is_none() {
             self.rumoured.clear();
         }
         // Voters that have answered so far belong to the log that was just replaced.

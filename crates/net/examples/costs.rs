@@ -87,7 +87,7 @@ fn streams(cluster: &ClusterFile) -> Result<()> {
         if bytes > 0 {
             println!("TLS, 4 MiB replies: read {reader}\n    served {server}");
         } else {
-            let each = |tally: Tally| tally.cpu / tally.streams;
+            let each = |summary: Summary| summary.cpu / summary.streams;
             println!("TLS handshake: {:.0?} to open, {:.0?} to accept", each(reader), each(server));
         }
     }
@@ -99,9 +99,9 @@ fn timers(cluster: &ClusterFile) -> Result<()> {
         let start = |n| Node::start(cluster, Role::Server(ServerId(n)), Job::Tick(period, now()));
         let (began, servers) = (now(), (0..nodes).map(start).collect::<Result<Vec<_>>>()?);
         thread::sleep(3 * SPELL);
-        let tallies: Vec<Tally> = servers.into_iter().map(Node::finish).collect();
-        let cpu: Duration = tallies.iter().map(|tally| tally.cpu).sum();
-        let late: Duration = tallies.iter().map(|tally| tally.late / tally.ticks).sum();
+        let tallies: Vec<Summary> = servers.into_iter().map(Node::finish).collect();
+        let cpu: Duration = tallies.iter().map(|summary| summary.cpu).sum();
+        let late: Duration = tallies.iter().map(|summary| summary.late / summary.ticks).sum();
         let (cores, late) = (cpu.div_duration_f64(now() - began), late / u32::from(nodes));
         println!("{nodes} woken every {period:?}: {late:.0?} late on average, {cores:.3} cores");
     }
@@ -109,7 +109,7 @@ fn timers(cluster: &ClusterFile) -> Result<()> {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct Summary {
     bytes: usize,
     streams: u32,
     ticks: u32,
@@ -117,7 +117,7 @@ struct Tally {
     cpu: Duration,
 }
 
-impl std::fmt::Display for Tally {
+impl std::fmt::Display for Summary {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let gb = self.bytes as f64 / 1e9;
         let (rate, cost) = (gb / SPELL.as_secs_f64(), self.cpu.as_secs_f64() / gb);
@@ -139,7 +139,7 @@ struct Worker {
     job: Job,
     reply: Bytes,
     stream: Option<StreamId>,
-    tally: Tally,
+    summary: Summary,
 }
 
 impl Core for Worker {
@@ -151,13 +151,13 @@ impl Core for Worker {
     fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, out: &mut Outbox<()>) {
         match event {
             StreamEvent::Up { .. } => {
-                self.tally.streams += 1;
+                self.summary.streams += 1;
                 if let Job::Read(_) | Job::Connect(_) = self.job {
                     (0..2).for_each(|_| out.net.send(stream, Message::Ping));
                 }
             }
             StreamEvent::Message(Message::Reply { reply: Reply::Bytes(bytes), .. }) => {
-                self.tally.bytes += bytes.len();
+                self.summary.bytes += bytes.len();
                 out.net.send(stream, Message::Ping);
                 if let Job::Connect(_) = self.job {
                     out.net.close(stream);
@@ -168,20 +168,20 @@ impl Core for Worker {
                 let reply = Reply::Bytes(self.reply.clone());
                 out.net.send(stream, Message::Reply { number: 0, reply });
             }
-            StreamEvent::BytesSent(bytes) => self.tally.bytes += bytes,
+            StreamEvent::BytesSent(bytes) => self.summary.bytes += bytes,
             StreamEvent::Closed { .. } => {}
         }
     }
 
     fn on_data(&mut self, _: Time, _: Source, pieces: &[Data<'_>], _: &mut NetOut) {
-        self.tally.bytes += pieces.iter().map(|data| data.payload.len()).sum::<usize>();
+        self.summary.bytes += pieces.iter().map(|data| data.payload.len()).sum::<usize>();
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<()>) -> Time {
         match &mut self.job {
             Job::Serve(joins) => out.net.joins = joins.take(),
             Job::Flood(to, burst) => {
-                self.tally.bytes += burst.payload.len();
+                self.summary.bytes += burst.payload.len();
                 out.net.burst(*to, burst.clone());
                 return now;
             }
@@ -190,8 +190,8 @@ impl Core for Worker {
             }
             Job::Tick(period, due) => {
                 if now >= *due {
-                    self.tally.ticks += 1;
-                    self.tally.late += now - *due;
+                    self.summary.ticks += 1;
+                    self.summary.late += now - *due;
                     *due = now + *period;
                 }
                 return *due;
@@ -205,7 +205,7 @@ impl Core for Worker {
 struct Node {
     addr: Addr,
     handle: Handle<()>,
-    tally: mpsc::Receiver<Tally>,
+    summary: mpsc::Receiver<Summary>,
 }
 
 impl Node {
@@ -214,20 +214,20 @@ impl Node {
         let config = EndpointConfig { listen, datagrams: true, ..Default::default() };
         let endpoint = Endpoint::bind(cluster, &cluster.credential(role)?, config)?;
         let addr = endpoint.addr().ok_or("the endpoint has no address")?;
-        let (driver, (report, tally)) = (Driver::new(endpoint), mpsc::channel());
+        let (driver, (report, summary)) = (Driver::new(endpoint), mpsc::channel());
         let handle = driver.handle();
         let reply = vec![7; if let Job::Reply(bytes) = job { bytes } else { 0 }].into();
-        let worker = Worker { job, reply, stream: None, tally: Tally::default() };
+        let worker = Worker { job, reply, stream: None, summary: Summary::default() };
         thread::spawn(move || {
-            let tally = driver.run(worker, |()| {}).expect("the driver runs").tally;
-            report.send(Tally { cpu: thread_cpu().unwrap_or_default(), ..tally })
+            let summary = driver.run(worker, |()| {}).expect("the driver runs").summary;
+            report.send(Summary { cpu: thread_cpu().unwrap_or_default(), ..summary })
         });
-        Ok(Node { addr, handle, tally })
+        Ok(Node { addr, handle, summary })
     }
 
-    fn finish(self) -> Tally {
+    fn finish(self) -> Summary {
         self.handle.stop();
-        self.tally.recv().expect("the driver reports")
+        self.summary.recv().expect("the driver reports")
     }
 }
 

@@ -15,7 +15,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chunkcast_disk::{Disk, RealDisk};
-use chunkcast_placement::{Command, Condition, Ledger, RecordStore, Records, scan_table};
+use chunkcast_placement::{Command, Condition, RecordStore, Records, StateMachine, scan_table};
 use chunkcast_wire::*;
 
 const SERVERS: u16 = 600;
@@ -34,7 +34,7 @@ enum Names {
 
 /// Applies entries and takes checkpoints as a voter does.
 struct Voter {
-    ledger: Ledger,
+    state_machine: StateMachine,
     records: RecordStore,
     writing: Option<JoinHandle<io::Result<()>>>,
     /// The time spent on the voter's own thread, in all and for the slowest entry.
@@ -46,9 +46,13 @@ impl Voter {
     fn apply(&mut self, entry: &[u8]) -> io::Result<()> {
         let start = Instant::now();
         let mut notices = Vec::new();
-        self.ledger.begin_entry(self.ledger.index() + 1, 1);
+        self.state_machine.begin_entry(self.state_machine.index() + 1, 1);
         for command in Command::read_batch(entry) {
-            self.ledger.apply(command.expect("just encoded"), &mut self.records, &mut notices)?;
+            self.state_machine.apply(
+                command.expect("just encoded"),
+                &mut self.records,
+                &mut notices,
+            )?;
         }
         self.busy += start.elapsed();
         self.slowest = self.slowest.max(start.elapsed());
@@ -57,7 +61,8 @@ impl Voter {
 
     fn checkpoint(&mut self) -> io::Result<()> {
         self.finish_checkpoint()?;
-        let checkpoint = self.records.begin_checkpoint(&self.ledger).expect("the last has ended");
+        let checkpoint =
+            self.records.begin_checkpoint(&self.state_machine).expect("the last has ended");
         self.writing = Some(thread::spawn(move || checkpoint.write(Vec::new())));
         Ok(())
     }
@@ -86,16 +91,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let start = Instant::now();
     let disk = RealDisk::open(Path::new(folder))?;
     let mut records = RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?);
-    let ledger = records.saved_ledger()?.map_or_else(|| found(&mut records), Ok)?;
-    println!("opened {} records in {:.2?}", ledger.counters().chunks, start.elapsed());
+    let state_machine = records.saved_state_machine()?.map_or_else(|| found(&mut records), Ok)?;
+    println!("opened {} records in {:.2?}", state_machine.counters().chunks, start.elapsed());
     let (busy, slowest) = Default::default();
-    let mut voter = Voter { ledger, records, writing: None, busy, slowest };
+    let mut voter = Voter { state_machine, records, writing: None, busy, slowest };
     fill(&mut voter, millions.parse::<u64>()? * 1_000_000, names)?;
 
     let start = Instant::now();
     let mut settled = 0;
     scan_table(&**voter.records.table(), Bound::Unbounded, |_, entry| {
-        settled += u64::from(entry.condition(voter.ledger.map()) == Condition::Settled);
+        settled += u64::from(entry.condition(voter.state_machine.map()) == Condition::Settled);
         ControlFlow::Continue(())
     })?;
     println!("surveyed {settled} records in {:.2?}", start.elapsed());
@@ -105,21 +110,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn found(records: &mut RecordStore) -> io::Result<Ledger> {
+fn found(records: &mut RecordStore) -> io::Result<StateMachine> {
     let addr = Addr::new([10, 0, 0, 1].into(), 7000);
     let servers: Vec<_> =
         (0..SERVERS).map(|n| Location { server: ServerId(n), rack: n % 30, addr }).collect();
-    let mut ledger = Ledger::found(ClusterMap::seed(addr, &servers, &[]));
+    let mut state_machine = StateMachine::found(ClusterMap::seed(addr, &servers, &[]));
     for location in servers {
         let request =
             Registration { location, nonce: 1, replaces: 0, disks: vec![Some(Default::default())] };
-        ledger.apply(Command::Register(request), records, &mut Vec::new())?;
+        state_machine.apply(Command::Register(request), records, &mut Vec::new())?;
     }
-    Ok(ledger)
+    Ok(state_machine)
 }
 
 fn fill(voter: &mut Voter, total: u64, names: Names) -> io::Result<()> {
-    let first = voter.ledger.counters().commits;
+    let first = voter.state_machine.counters().commits;
     let mut lap = Instant::now();
     for done in (1..=total / CHUNKS_PER_ENTRY).map(|entries| entries * CHUNKS_PER_ENTRY) {
         voter.apply(&entry(first + done - CHUNKS_PER_ENTRY..first + done, names))?;
@@ -130,7 +135,7 @@ fn fill(voter: &mut Voter, total: u64, names: Names) -> io::Result<()> {
             let rate = |took: Duration| (total / 5) as f64 / took.as_secs_f64();
             println!(
                 "{} records in {} MB: {:.0} decisions a second, {:.0} for applying alone; the slowest entry took {:.1?}",
-                voter.ledger.counters().chunks,
+                voter.state_machine.counters().chunks,
                 voter.megabytes(),
                 rate(std::mem::replace(&mut lap, Instant::now()).elapsed()),
                 rate(std::mem::take(&mut voter.busy)),

@@ -16,7 +16,7 @@ pub(crate) struct Account {
     /// The highest mark on which a claim of each disk's present incarnation rests.
     pub marks: [Mark; MAX_DISKS],
     pub last_incarnation: Incarnation,
-    pub lapses: u32,
+    pub expiries: u32,
 }
 
 impl Account {
@@ -52,7 +52,7 @@ impl Account {
                 new.0[place] = self.last_incarnation;
             }
         }
-        self.lapses += u32::from(!first_time && self.last_incarnation != last_before);
+        self.expiries += u32::from(!first_time && self.last_incarnation != last_before);
         new
     }
 }
@@ -72,7 +72,7 @@ mod tests {
         account.witness(0, Mark { session: 1, writes: 10 });
         account.witness(1, Mark { session: 1, writes: 20 });
         let new = account.admit(old, disks);
-        ([new.0[0], new.0[1]], account.lapses)
+        ([new.0[0], new.0[1]], account.expiries)
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, RecoveryStep, Registration,
-    Retirable, Retirement, Run, ServerId, Session, Site, Warrant,
+    Retirable, Retirement, Run, ServerId, Session, Site, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +57,8 @@ pub enum Command {
         server: ServerId,
         complete: bool,
     },
-    /// A voter signs for another. Those who are shown the warrant check its signature.
-    Warrant(Warrant),
+    /// A voter signs for another. Those who are shown the voter certificate check its signature.
+    VoterCertificate(VoterCertificate),
     /// `Found`, for a log that then waits to hear from its servers. Old logs have `Found`.
     FoundAnew(Founding),
     /// `Reported`, for the disks with which the server opened this session. Old logs have that.

@@ -19,7 +19,7 @@ pub struct Entry {
     pub size: u32,
     pub placement: Placement,
     /// Bit `i` is set while holder `i` says that its copy is damaged. The two highest bits are the
-    /// [`Testimony`].
+    /// [`Evidence`].
     pub(crate) damaged: u8,
     /// Set by [`RecordStore`](crate::RecordStore), and never read by the rule. In a row it follows
     /// the other fields if there is one, so rows from before times were kept are still valid.
@@ -29,7 +29,7 @@ pub struct Entry {
 
 /// On whose word a record names its bytes. Only a successor log makes records on less than enough.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Testimony {
+pub(crate) enum Evidence {
     Enough = 0,
     /// On that of its first holder alone.
     Lone = 1,
@@ -37,12 +37,12 @@ pub(crate) enum Testimony {
     Disputed = 2,
 }
 
-const TESTIMONY_SHIFT: u32 = 6;
-const DAMAGE_BITS: u8 = (1 << TESTIMONY_SHIFT) - 1;
+const EVIDENCE_SHIFT: u32 = 6;
+const DAMAGE_BITS: u8 = (1 << EVIDENCE_SHIFT) - 1;
 
 /// How far one holder's copy can be counted on, from worst to best. The worst is replaced first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum CopyHealth {
     /// Damaged, or on a disk that has since been wiped or rolled back.
     Lost,
     /// Its server is away, and may yet return with it.
@@ -51,9 +51,9 @@ pub enum Standing {
     Settled,
 }
 
-impl Standing {
+impl CopyHealth {
     pub fn is_sound(self) -> bool {
-        self >= Standing::Draining
+        self >= CopyHealth::Draining
     }
 }
 
@@ -77,37 +77,39 @@ impl Entry {
         self.damaged & DAMAGE_BITS != 0
     }
 
-    pub(crate) fn testimony(&self) -> Testimony {
-        match self.damaged >> TESTIMONY_SHIFT {
-            0 => Testimony::Enough,
-            1 => Testimony::Lone,
-            _ => Testimony::Disputed,
+    pub(crate) fn evidence(&self) -> Evidence {
+        match self.damaged >> EVIDENCE_SHIFT {
+            0 => Evidence::Enough,
+            1 => Evidence::Lone,
+            _ => Evidence::Disputed,
         }
     }
 
-    pub(crate) fn with_testimony(self, testimony: Testimony) -> Entry {
-        Entry { damaged: self.damaged & DAMAGE_BITS | (testimony as u8) << TESTIMONY_SHIFT, ..self }
+    pub(crate) fn with_evidence(self, evidence: Evidence) -> Entry {
+        Entry { damaged: self.damaged & DAMAGE_BITS | (evidence as u8) << EVIDENCE_SHIFT, ..self }
     }
 
     /// Judged from the map each time, so that a fence rewrites no record.
-    pub fn standings(&self, map: &ClusterMap) -> [Standing; REPLICAS] {
+    pub fn standings(&self, map: &ClusterMap) -> [CopyHealth; REPLICAS] {
         std::array::from_fn(|place| {
             let holder = self.placement.holders[place];
             match map.members.get(&holder.server) {
-                _ if self.damaged & (1 << place) != 0 => Standing::Lost,
-                Some(member) if !member.incarnations.contains(holder.incarnation) => Standing::Lost,
-                Some(member) if member.fenced => Standing::Fenced,
-                Some(member) if member.draining => Standing::Draining,
-                Some(_) => Standing::Settled,
-                None => Standing::Lost,
+                _ if self.damaged & (1 << place) != 0 => CopyHealth::Lost,
+                Some(member) if !member.incarnations.contains(holder.incarnation) => {
+                    CopyHealth::Lost
+                }
+                Some(member) if member.fenced => CopyHealth::Fenced,
+                Some(member) if member.draining => CopyHealth::Draining,
+                Some(_) => CopyHealth::Settled,
+                None => CopyHealth::Lost,
             }
         })
     }
 
     pub fn condition(&self, map: &ClusterMap) -> Condition {
         let standings = self.standings(map);
-        match standings.iter().filter(|standing| standing.is_sound()).count() {
-            REPLICAS if standings.contains(&Standing::Draining) => Condition::ToMove,
+        match standings.iter().filter(|copy_health| copy_health.is_sound()).count() {
+            REPLICAS if standings.contains(&CopyHealth::Draining) => Condition::ToMove,
             REPLICAS => Condition::Settled,
             sound => Condition::Short(sound as u8),
         }

@@ -1,4 +1,4 @@
-//! The ledger as format 3 saved it, when retired runs were in the map and logs had no identity.
+//! The state machine as format 3 saved it, when retired runs were in the map and logs had no identity.
 //!
 //! The encoding has no field tags, so these definitions must never change.
 
@@ -14,10 +14,10 @@ use crate::pending::Pending;
 pub(crate) const VERSION: u8 = 3;
 
 #[derive(Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct StateMachine {
     pub index: u64,
     pub term: u64,
-    pub atlas: Atlas,
+    pub map_history: MapHistory,
     pub accounts: BTreeMap<ServerId, Account>,
     pub pending: Pending,
     pub to_purge: VecDeque<(Run, Option<ChunkId>)>,
@@ -28,7 +28,7 @@ pub(crate) struct Ledger {
 }
 
 #[derive(Deserialize)]
-pub(crate) struct Atlas {
+pub(crate) struct MapHistory {
     pub version: u64,
     pub multicast: Addr,
     pub members: BTreeMap<ServerId, Member>,

@@ -1,4 +1,4 @@
-//! The ledger as format 4 saved it, when the map had no warrants.
+//! The state machine as format 4 saved it, when the map had no voter certificates.
 //!
 //! The encoding has no field tags, so these definitions must never change.
 
@@ -11,17 +11,17 @@ use serde::Deserialize;
 
 use crate::Counters;
 use crate::account::Account;
-use crate::atlas::Change;
-use crate::ledger::Custody;
+use crate::map_history::Change;
 use crate::pending::Pending;
+use crate::state_machine::Custody;
 
 pub(crate) const VERSION: u8 = 4;
 
 #[derive(Deserialize)]
-pub(crate) struct Ledger {
+pub(crate) struct StateMachine {
     pub index: u64,
     pub term: u64,
-    pub atlas: Atlas,
+    pub map_history: MapHistory,
     pub accounts: BTreeMap<ServerId, Account>,
     pub pending: Pending,
     pub counters: Counters,
@@ -35,7 +35,7 @@ pub(crate) struct Ledger {
 }
 
 #[derive(Deserialize)]
-pub(crate) struct Atlas {
+pub(crate) struct MapHistory {
     pub version: u64,
     pub multicast: Addr,
     pub members: BTreeMap<ServerId, Member>,

@@ -1,14 +1,13 @@
 //! The rule that turns claims into placements.
 //!
-//! Every voter feeds the same [`Command`]s, in the log's order, to its own [`Ledger`], and so
+//! Every voter feeds the same [`Command`]s, in the log's order, to its own [`StateMachine`], and so
 //! reaches the same decisions. Nothing here reads a clock or draws a random number.
 //!
-//! The ledger is the small part of the state and lives in memory. The large part, one [`Entry`] for
+//! The state machine is the small part of the state and lives in memory. The large part, one [`Entry`] for
 //! each committed chunk, is behind [`Records`]; a voter uses [`RecordStore`], which saves both parts
 //! together in a [`Checkpoint`].
 
 mod account;
-mod atlas;
 mod command;
 mod entry;
 mod feed;
@@ -16,19 +15,20 @@ mod fingerprint;
 mod format3;
 mod format4;
 mod groups;
-mod ledger;
+mod map_history;
 mod pending;
 mod retirements;
+mod state_machine;
 mod store;
 mod totals;
 mod vacancies;
 
-pub use atlas::Atlas;
 pub use command::{Command, Notice};
-pub use entry::{Condition, Confirmed, Entry, MemoryRecords, Records, Standing};
+pub use entry::{Condition, Confirmed, CopyHealth, Entry, MemoryRecords, Records};
 pub use feed::oldest_in_feed;
-pub use ledger::{Counters, Ledger, VOTERS_TO_OPEN, is_pinned};
+pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;
 pub use retirements::{SignatureHash, signature_hash};
+pub use state_machine::{Counters, StateMachine, VOTERS_TO_OPEN, is_pinned};
 pub use store::{Checkpoint, RecordStore, TableEdit, scan_table};
 pub use totals::Totals;

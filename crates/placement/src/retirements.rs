@@ -168,7 +168,7 @@ mod tests {
     use chunkcast_wire::{ClusterId, ClusterMap, Founding, Run, SimulatedAdmin};
 
     use super::*;
-    use crate::{Command, Ledger, RecordStore, Records};
+    use crate::{Command, RecordStore, Records, StateMachine};
 
     #[test]
     fn a_deep_id_takes_few_reads_and_is_still_retired_with_a_deep_run() {
@@ -192,7 +192,7 @@ mod tests {
 
     /// The names take 10 MB, and once 4 MiB were all that could be retired.
     #[test]
-    fn any_number_of_runs_can_be_retired_and_the_ledger_does_not_grow() {
+    fn any_number_of_runs_can_be_retired_and_the_state_machine_does_not_grow() {
         const RUNS: u64 = 50_000;
         let retirement = |number| {
             let run = Run::new(&format!("{number:0>200}")).unwrap();
@@ -200,20 +200,23 @@ mod tests {
         };
         let table = SimDisk::new(1).shared().table("t", 0).unwrap();
         let mut records = RecordStore::new(table.clone());
-        let mut ledger = Ledger::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
-        ledger.apply(Command::Found(Founding::first(1)), &mut records, &mut Vec::new()).unwrap();
-        let map = ledger.map().clone();
+        let mut state_machine =
+            StateMachine::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
+        state_machine
+            .apply(Command::Found(Founding::first(1)), &mut records, &mut Vec::new())
+            .unwrap();
+        let map = state_machine.map().clone();
         for number in 0..RUNS {
-            ledger
+            state_machine
                 .apply(Command::Retire(retirement(number)), &mut records, &mut Vec::new())
                 .unwrap();
             if number % 5000 == 4999 {
-                records.begin_checkpoint(&ledger).unwrap().write(Vec::new()).unwrap();
+                records.begin_checkpoint(&state_machine).unwrap().write(Vec::new()).unwrap();
                 records.end_checkpoint();
             }
         }
-        assert_eq!((ledger.map(), ledger.retirements()), (&map, RUNS));
-        assert!(codec::encode(&ledger).len() < 200);
+        assert_eq!((state_machine.map(), state_machine.retirements()), (&map, RUNS));
+        assert!(codec::encode(&state_machine).len() < 200);
 
         let records = RecordStore::new(table);
         for number in [0, 777, RUNS - 1] {

@@ -1,6 +1,6 @@
 //! Records on disk: an ordered table, under two layers of what changed since the last checkpoint.
 //!
-//! A record's key is its ID. The ledger's key is one zero byte, which sorts before every ID, and the
+//! A record's key is its ID. The state machine's key is one zero byte, which sorts before every ID, and the
 //! keys of all other rows start with that byte. So the table alone is a whole snapshot, and one
 //! atomic write moves it from one log index to the next.
 //!
@@ -24,18 +24,18 @@ use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Confirmed, Entry, Ledger, Records, SignatureHash, feed, format3, format4};
+use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine, feed, format3, format4};
 
-const LEDGER_KEY: &[u8] = &[0];
+const STATE_MACHINE_KEY: &[u8] = &[0];
 /// No ID sorts before this.
 const FIRST_RECORD_KEY: &str = "\u{1}";
-/// Of the ledger and of every entry in its table.
+/// Of the state machine and of every entry in its table.
 const FORMAT_VERSION: u8 = 8;
 /// The same, but the log's position beside it has no digest.
 const FORMAT_7: u8 = 7;
-/// Its ledger lacks the last field, which is empty.
+/// Its state machine lacks the last field, which is empty.
 const FORMAT_6: u8 = 6;
-/// Its ledger also lacks the field before that, which is false.
+/// Its state machine also lacks the field before that, which is false.
 const FORMAT_5: u8 = 5;
 
 /// Inherited records go to the table this many at a time.
@@ -64,7 +64,7 @@ pub struct RecordStore {
 /// The state as of one log index, to be written on any thread.
 pub struct Checkpoint {
     table: Arc<dyn Table>,
-    ledger: Ledger,
+    state_machine: StateMachine,
     layer: Arc<Layer>,
     retirements: RetirementChanges,
     _previous_layer: Option<Arc<Layer>>,
@@ -92,13 +92,13 @@ impl RecordStore {
         }
     }
 
-    /// The ledger of the last checkpoint, if there was one. A table of format 3 is first upgraded,
+    /// The state machine of the last checkpoint, if there was one. A table of format 3 is first upgraded,
     /// which reads all its records once.
-    pub fn saved_ledger(&self) -> io::Result<Option<Ledger>> {
-        let Some(row) = self.table.get(LEDGER_KEY)? else { return Ok(None) };
+    pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
+        let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&(FORMAT_VERSION | FORMAT_7), ledger)) => {
-                codec::decode(ledger).map(Some).map_err(damaged)
+            Some((&(FORMAT_VERSION | FORMAT_7), state_machine)) => {
+                codec::decode(state_machine).map(Some).map_err(damaged)
             }
             Some((&version @ (FORMAT_5 | FORMAT_6), old)) => {
                 // Both false and an empty map are one zero.
@@ -106,7 +106,7 @@ impl RecordStore {
                 codec::decode(&[old, &lacking].concat()).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {
-                codec::decode(old).map(Ledger::from_format4).map(Some).map_err(damaged)
+                codec::decode(old).map(StateMachine::from_format4).map(Some).map_err(damaged)
             }
             Some((&format3::VERSION, old)) => {
                 self.upgrade(codec::decode(old).map_err(damaged)?).map(Some)
@@ -119,20 +119,20 @@ impl RecordStore {
     }
 
     /// Format 3 had no totals, and removed the records of retired runs a few at a time. The new
-    /// ledger is written last, so a crash only makes this start over.
-    fn upgrade(&self, old: format3::Ledger) -> io::Result<Ledger> {
+    /// state machine is written last, so a crash only makes this start over.
+    fn upgrade(&self, old: format3::StateMachine) -> io::Result<StateMachine> {
         let retired = old.to_purge.iter().map(|(run, _)| prefix_range(run.prefix().as_bytes()));
         self.table.clear_and_commit(&Vec::from_iter(retired), Changes::new())?;
-        self.recount_and_save(Ledger::upgrade(old))
+        self.recount_and_save(StateMachine::upgrade(old))
     }
 
-    fn recount_and_save(&self, mut ledger: Ledger) -> io::Result<Ledger> {
-        ledger.set_totals(totals::recount(&*self.table)?);
-        self.table.commit(vec![ledger_row(&ledger)])?;
-        Ok(ledger)
+    fn recount_and_save(&self, mut state_machine: StateMachine) -> io::Result<StateMachine> {
+        state_machine.set_totals(totals::recount(&*self.table)?);
+        self.table.commit(vec![state_machine_row(&state_machine)])?;
+        Ok(state_machine)
     }
 
-    /// Dates the records that are inserted from now on. The time goes past the ledger, so that the
+    /// Dates the records that are inserted from now on. The time goes past the state machine, so that the
     /// rule cannot depend on it.
     pub fn set_commit_time(&mut self, time: Option<CommitTime>) {
         self.commit_time = time;
@@ -202,8 +202,10 @@ impl RecordStore {
 
     /// Adds records that no log decided to the founding checkpoint.
     pub fn inherit(self, records: impl Iterator<Item = Record>) -> io::Result<()> {
-        let founding = self.saved_ledger()?.filter(|ledger| ledger.index() == 0);
-        let ledger = founding.ok_or(io::Error::other("only a new log can inherit records"))?;
+        let founding =
+            self.saved_state_machine()?.filter(|state_machine| state_machine.index() == 0);
+        let state_machine =
+            founding.ok_or(io::Error::other("only a new log can inherit records"))?;
         let mut rows = records.map(
             |Record { chunk: Chunk { id, digest, size }, placement, committed_at, .. }| {
                 record_row(&id, &Entry { digest, size, placement, damaged: 0, committed_at })
@@ -214,18 +216,18 @@ impl RecordStore {
         {
             self.table.commit(some)?;
         }
-        self.recount_and_save(ledger).map(drop)
+        self.recount_and_save(state_machine).map(drop)
     }
 
     /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
-    pub fn begin_checkpoint(&mut self, ledger: &Ledger) -> Option<Checkpoint> {
+    pub fn begin_checkpoint(&mut self, state_machine: &StateMachine) -> Option<Checkpoint> {
         if self.saving.is_some() {
             return None;
         }
         self.confirmed.clear();
         Some(Checkpoint {
             table: self.table.clone(),
-            ledger: ledger.clone(),
+            state_machine: state_machine.clone(),
             layer: self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone(),
             retirements: self.retirements.begin_checkpoint(),
             _previous_layer: self.saved.take(),
@@ -245,7 +247,7 @@ impl RecordStore {
         recent.map_or_else(|| feed::read_saved(&*self.table, from), Ok)
     }
 
-    /// The number must be below [`Ledger::retirements`].
+    /// The number must be below [`StateMachine::retirements`].
     pub fn retirement(&self, number: u64) -> io::Result<Retirement> {
         self.retirements.numbered(&*self.table, number)
     }
@@ -411,8 +413,8 @@ impl Records for RecordStore {
 }
 
 impl Checkpoint {
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn state_machine(&self) -> &StateMachine {
+        &self.state_machine
     }
 
     /// Atomic, and durable when it returns. `extra` goes into the same write; its keys must be a
@@ -424,7 +426,7 @@ impl Checkpoint {
     /// The first half of [`Self::write`], for a caller that wants to see what is written.
     pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
         let mut edit = self.layer.edit(&*self.table)?;
-        edit.changes.push(ledger_row(&self.ledger));
+        edit.changes.push(state_machine_row(&self.state_machine));
         edit.changes.extend(extra);
         edit.changes.extend(self.retirements.to_changes());
         Ok(edit)
@@ -467,10 +469,10 @@ fn scan_records(
     outcome
 }
 
-fn ledger_row(ledger: &Ledger) -> (Vec<u8>, Option<Vec<u8>>) {
+fn state_machine_row(state_machine: &StateMachine) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = vec![FORMAT_VERSION];
-    codec::encode_into(ledger, &mut value);
-    (LEDGER_KEY.to_vec(), Some(value))
+    codec::encode_into(state_machine, &mut value);
+    (STATE_MACHINE_KEY.to_vec(), Some(value))
 }
 
 fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {

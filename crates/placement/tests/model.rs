@@ -2,9 +2,9 @@
 //!
 //! One ID, four servers. Whatever is sent stays in flight for ever, and may arrive any number of
 //! times or never, which covers loss, repetition and reordering at once. The log is a single
-//! [`Ledger`]: that all voters apply the same order is Raft's promise, and is tested with it.
+//! [`StateMachine`]: that all voters apply the same order is Raft's promise, and is tested with it.
 
-use chunkcast_placement::{Command, Entry, Ledger, Notice};
+use chunkcast_placement::{Command, Entry, Notice, StateMachine};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::*;
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -85,7 +85,7 @@ enum Action {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
-    ledger: Ledger,
+    state_machine: StateMachine,
     records: chunkcast_placement::MemoryRecords,
     servers: [Server; SERVERS],
     sent: std::collections::BTreeSet<Sent>,
@@ -146,7 +146,11 @@ impl World {
     fn new() -> World {
         let locations: Vec<_> = (0..SERVERS).map(location).collect();
         let mut world = World {
-            ledger: Ledger::found(ClusterMap::seed(locations[0].addr, &locations, &[])),
+            state_machine: StateMachine::found(ClusterMap::seed(
+                locations[0].addr,
+                &locations,
+                &[],
+            )),
             records: Default::default(),
             servers: Default::default(),
             sent: Default::default(),
@@ -200,7 +204,7 @@ impl World {
 
     fn apply(&mut self, command: Command) {
         let (before, mut notices) = (self.entry(), Vec::new());
-        self.ledger.apply(command, &mut self.records, &mut notices).unwrap();
+        self.state_machine.apply(command, &mut self.records, &mut notices).unwrap();
         if let (Some(old), Some(new)) = (before, self.entry()) {
             let (was, is) = (old.placement, new.placement);
             let in_order = is == was || is.generation == was.generation + 1;
@@ -230,7 +234,7 @@ impl World {
                 | Outcome::Surplus { placement } = outcome
                 {
                     self.misled |= placement.holders.iter().any(|holder| {
-                        let member = self.ledger.map().members[&holder.server];
+                        let member = self.state_machine.map().members[&holder.server];
                         member.fenced || !member.incarnations.contains(holder.incarnation)
                     });
                 }
@@ -274,7 +278,7 @@ impl World {
         match mishap {
             Mishap::Retry => me.has_written && me.session.is_some(),
             Mishap::Rival => !me.has_written && me.session.is_some(),
-            Mishap::Expire => server == 0 && self.ledger.pending_chunks() > 0,
+            Mishap::Expire => server == 0 && self.state_machine.pending_chunks() > 0,
             Mishap::Suspect => server == 0 && !self.suspected && self.entry().is_some(),
             Mishap::Rot => me.disk.copy.is_some() && !me.disk.rotten,
             Mishap::Restart | Mishap::Wipe | Mishap::Rollback | Mishap::Fence => me.has_written,
@@ -294,7 +298,7 @@ impl World {
                 self.claim(server);
             }
             Mishap::Fence => {
-                let (session, _) = self.ledger.session(location(server).server);
+                let (session, _) = self.state_machine.session(location(server).server);
                 self.sent.insert(Sent::Fence { server, session });
             }
             Mishap::Restart | Mishap::Wipe | Mishap::Rollback => {
@@ -312,10 +316,12 @@ impl World {
     /// out about a wiped or old disk no later than when it admits the server again.
     fn sound_holders_have_the_bytes(&self) -> bool {
         let Some(entry) = self.entry() else { return true };
-        entry.placement.servers().iter().zip(entry.standings(self.ledger.map())).all(
-            |(id, standing)| {
+        entry.placement.servers().iter().zip(entry.standings(self.state_machine.map())).all(
+            |(id, copy_health)| {
                 let server = self.servers[usize::from(id.0)];
-                !standing.is_sound() || server.harmed || server.disk.copy == Some(entry.digest.0[0])
+                !copy_health.is_sound()
+                    || server.harmed
+                    || server.disk.copy == Some(entry.digest.0[0])
             },
         )
     }

@@ -24,20 +24,23 @@ fn a_table_of_format_3_loses_its_retired_records_and_gains_totals() {
     let open = || {
         let table = RealDisk::open(&folder).unwrap().table("placements-a", 0).unwrap();
         let mut records = RecordStore::new(table);
-        let ledger = records.saved_ledger().unwrap().unwrap();
-        ledger.restore_unnumbered(&mut records);
+        let state_machine = records.saved_state_machine().unwrap().unwrap();
+        state_machine.restore_unnumbered(&mut records);
         let mut rows = 0;
         let count = |_: &str, _| {
             rows += 1;
             ControlFlow::Continue(())
         };
         scan_table(&**records.table(), Bound::Unbounded, count).unwrap();
-        assert_eq!(ledger.counters().chunks, rows);
-        (ledger, records)
+        assert_eq!(state_machine.counters().chunks, rows);
+        (state_machine, records)
     };
 
-    let (mut ledger, mut records) = open();
-    assert_eq!((ledger.counters().chunks, ledger.counters().bytes), (235, 880_010_032));
+    let (mut state_machine, mut records) = open();
+    assert_eq!(
+        (state_machine.counters().chunks, state_machine.counters().bytes),
+        (235, 880_010_032)
+    );
     assert!(records.is_retired("filler-det49/0000000000").unwrap());
     assert_eq!(
         records.totals(&run("beam")).unwrap(),
@@ -49,8 +52,8 @@ fn a_table_of_format_3_loses_its_retired_records_and_gains_totals() {
     );
 
     let retire = Command::Retire(SimulatedAdmin.retire(ClusterId(1), run("beam")));
-    ledger.apply(retire, &mut records, &mut Vec::new()).unwrap();
-    records.begin_checkpoint(&ledger).unwrap().write(Vec::new()).unwrap();
+    state_machine.apply(retire, &mut records, &mut Vec::new()).unwrap();
+    records.begin_checkpoint(&state_machine).unwrap().write(Vec::new()).unwrap();
     drop(records);
     assert_eq!(open().0.counters().chunks, 231);
 }

@@ -7,7 +7,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{PartialRecord, Standing};
+use crate::{LogBinding, PartialRecord};
 
 /// Jobs may finish in any order. The server never has two jobs open that change one chunk, nor two
 /// that save the same thing.
@@ -57,7 +57,7 @@ pub enum Job {
     SaveScrubCursor(Chunk),
     /// Durably archives `retirements`, which are numbered from `first`, and replaces the standing.
     /// Ends in [`Done::Saved`].
-    SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
+    SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
     /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].
     ReadArchive { offset: u64 },
     /// Durably forgets every archived retirement. Ends in [`Done::Saved`].
@@ -142,8 +142,8 @@ pub struct Identity {
     pub incarnation: Incarnation,
     /// Becomes the `session` of the store's [`Mark`].
     pub session: Session,
-    /// The count of lapses after which the server last finished claiming all its copies again.
-    pub lapses_made_good: u32,
+    /// The count of session expiries after which the server last finished claiming all its copies again.
+    pub expiries_made_good: u32,
 }
 
 /// What a store found when it was opened. All of it is durable.
@@ -155,8 +155,8 @@ pub struct Recovered {
     pub mark: Mark,
     pub map: Option<Bytes>,
     pub scrub_cursor: Option<Chunk>,
-    pub standing: Standing,
-    /// How many retirements of the log in `standing` the archive has.
+    pub log_binding: LogBinding,
+    /// How many retirements of the log in `log_binding` the archive has.
     pub archived: u64,
     pub position: Option<LogPosition>,
     /// Copies with no note. They are not verified yet.

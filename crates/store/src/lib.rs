@@ -12,12 +12,12 @@ mod index;
 mod job;
 mod journal;
 mod label;
+mod log_binding;
 mod pool;
 mod record;
 #[cfg(feature = "faults")]
 mod rot;
 mod segments;
-mod standing;
 mod store;
 mod workers;
 
@@ -27,9 +27,9 @@ pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
 pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace};
 pub use job::*;
+pub use log_binding::LogBinding;
 #[cfg(feature = "faults")]
 pub use rot::rot;
-pub use standing::Standing;
 pub use store::{PartialRecord, Store};
 pub use workers::Workers;
 

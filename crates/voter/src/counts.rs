@@ -1,8 +1,8 @@
 //! Noticing that a voter was resumed from a snapshot of its memory, which it cannot notice by itself.
 //!
-//! A voter counts its round trips to each peer on each lane, and says the count first on each stream
+//! A voter counts its round trips to each peer on each channel, and says the count first on each stream
 //! and in each probe. Only that peer's echo raises it. So a resumed voter cannot make up for what
-//! it has forgotten, and since a lane is in order, no delay makes a sound voter's count fall.
+//! it has forgotten, and since a channel is in order, no delay makes a sound voter's count fall.
 //!
 //! What was heard stays true: a boot has said a count, or has ended. So voters pass it on, and merge
 //! all that they find, however old. Their notes keep it over a restart, a file over a power cut, and
@@ -18,7 +18,7 @@ use chunkcast_wire::{Digest, ServerId, Time, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::council::Lane;
+use crate::voter_message::Channel;
 
 /// Shared out evenly among the seats.
 const MAX_BOOTS: usize = 1024;
@@ -41,7 +41,7 @@ const HEADER_BYTES: usize = MAGIC.len() + size_of::<Digest>() + size_of::<u16>()
 pub(crate) struct Count {
     /// Names the openings of the voter since the last that doubted its disk, or had no counts.
     pub boot: u64,
-    pub lane: Lane,
+    pub channel: Channel,
     pub round_trips: u64,
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct Count {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OwnCounts {
     boot: u64,
-    round_trips: BTreeMap<(ServerId, Lane), u64>,
+    round_trips: BTreeMap<(ServerId, Channel), u64>,
     /// For every other peer. It is the highest count that had to make room, so none ever falls.
     others: u64,
 }
@@ -59,13 +59,13 @@ impl OwnCounts {
         OwnCounts { boot, round_trips: BTreeMap::new(), others: 0 }
     }
 
-    pub fn get(&self, to: ServerId, lane: Lane) -> Count {
-        let round_trips = self.round_trips.get(&(to, lane)).copied().unwrap_or(self.others);
-        Count { boot: self.boot, lane, round_trips }
+    pub fn get(&self, to: ServerId, channel: Channel) -> Count {
+        let round_trips = self.round_trips.get(&(to, channel)).copied().unwrap_or(self.others);
+        Count { boot: self.boot, channel, round_trips }
     }
 
     pub fn set(&mut self, to: ServerId, count: Count, is_in_use: impl Fn(ServerId) -> bool) {
-        self.round_trips.insert((to, count.lane), count.round_trips);
+        self.round_trips.insert((to, count.channel), count.round_trips);
         if self.round_trips.len() > MAX_COUNTS {
             let idlest = self.round_trips.iter().min_by_key(|(key, it)| (is_in_use(key.0), **it));
             let (&key, &round_trips) = idlest.expect("there are many");
@@ -78,7 +78,7 @@ impl OwnCounts {
     pub fn went_back(&self, me: ServerId, told: &[Boot]) -> bool {
         told.iter().filter(|it| (it.server, it.name) == (me, self.boot)).any(|it| {
             let mut heard = it.round_trips.iter();
-            it.has_ended || heard.any(|(&(to, lane), &n)| n > self.get(to, lane).round_trips)
+            it.has_ended || heard.any(|(&(to, channel), &n)| n > self.get(to, channel).round_trips)
         })
     }
 }
@@ -92,14 +92,14 @@ pub(crate) struct Boot {
     rank: u64,
     has_ended: bool,
     /// The highest count that it has said to each peer, until it ends.
-    round_trips: BTreeMap<(ServerId, Lane), u64>,
+    round_trips: BTreeMap<(ServerId, Channel), u64>,
 }
 
 struct Known {
     boot: Boot,
     since: Time,
     /// The last count that this very process has heard from it, and when it first did.
-    risen: BTreeMap<Lane, (u64, Time)>,
+    risen: BTreeMap<Channel, (u64, Time)>,
 }
 
 pub(crate) struct Counts {
@@ -165,11 +165,11 @@ impl Counts {
     }
 
     /// What to tell the other voters.
-    pub fn hearsay(&self) -> Vec<Boot> {
+    pub fn gossip(&self) -> Vec<Boot> {
         self.first(TOLD_BYTES).into_iter().cloned().collect()
     }
 
-    /// What to tell a voter that may be new, or on an old disk, if the hearsay leaves some of it out.
+    /// What to tell a voter that may be new, or on an old disk, if the gossip leaves some of it out.
     pub fn history(&self) -> Option<Vec<Boot>> {
         let boots = self.first(HISTORY_BYTES);
         (boots.len() > self.first(TOLD_BYTES).len()).then(|| boots.into_iter().cloned().collect())
@@ -249,12 +249,12 @@ impl Counts {
     /// voter has given up, that shows that it has gone back.
     pub fn is_behind(&mut self, now: Time, from: ServerId, count: Count) -> bool {
         let place = self.place_of(now, from, count.boot, None);
-        let (Known { boot, risen, .. }, key) = (&mut self.known[place], (self.me, count.lane));
+        let (Known { boot, risen, .. }, key) = (&mut self.known[place], (self.me, count.channel));
         if boot.has_ended || boot.round_trips.get(&key).is_some_and(|&it| count.round_trips < it) {
             return true;
         }
         self.has_news |= boot.round_trips.insert(key, count.round_trips) != Some(count.round_trips);
-        let last = risen.entry(count.lane).or_insert((count.round_trips, now));
+        let last = risen.entry(count.channel).or_insert((count.round_trips, now));
         if count.round_trips > last.0 {
             // It has had an echo that left no sooner than this, so it has outlived the boots that had
             // spoken by then. The order of arrival alone would not show that.
@@ -327,7 +327,7 @@ mod tests {
     const PEER: ServerId = ServerId(1);
 
     fn count(boot: u64, round_trips: u64) -> Count {
-        Count { boot, lane: Lane::Bulk, round_trips }
+        Count { boot, channel: Channel::Bulk, round_trips }
     }
 
     /// Hears each seat's next boot rise twice, which ends those before it.
@@ -347,10 +347,11 @@ mod tests {
         hear_boots(&mut counts, &[PEER], 0..100);
         let said = |peer: u16| u64::MAX - u64::from(peer) * 7919 % 1000;
         // A seat's count must not rise either, or a snapshot would make up for what it has forgotten.
-        let seats = [Lane::Control, Lane::Bulk].map(|lane| (1..=5).map(move |it| (it, lane)));
+        let seats =
+            [Channel::Control, Channel::Bulk].map(|channel| (1..=5).map(move |it| (it, channel)));
         let seats = Vec::from_iter(seats.into_iter().flatten());
-        for &(seat, lane) in &seats {
-            own.set(ServerId(seat), Count { lane, ..count(0, seat.into()) }, |_| true);
+        for &(seat, channel) in &seats {
+            own.set(ServerId(seat), Count { channel, ..count(0, seat.into()) }, |_| true);
         }
         for peers in 1..400 {
             own.set(ServerId(!peers), count(0, said(peers)), |it| it.0 == !peers || it.0 <= 5);
@@ -358,11 +359,11 @@ mod tests {
             let mut bytes = note.read_counts();
             assert!(bytes.len() <= NOTED_COUNTS_BYTES);
             let loaded = Counts::new(ME).load_note(Time::ZERO, &note).unwrap();
-            let noted = |peer: u16| loaded.get(ServerId(!peer), Lane::Bulk).round_trips;
+            let noted = |peer: u16| loaded.get(ServerId(!peer), Channel::Bulk).round_trips;
             assert!((1..peers).all(|peer| noted(peer) >= said(peer)));
             assert_eq!(noted(peers), said(peers));
-            for &(seat, lane) in &seats {
-                assert_eq!(loaded.get(ServerId(seat), lane).round_trips, u64::from(seat));
+            for &(seat, channel) in &seats {
+                assert_eq!(loaded.get(ServerId(seat), channel).round_trips, u64::from(seat));
             }
 
             *bytes.last_mut().unwrap() ^= 1;
@@ -383,11 +384,11 @@ mod tests {
     }
 
     #[test]
-    fn a_late_word_above_an_old_hearsay_does_not_accuse_the_living_process() {
+    fn a_late_word_above_an_old_gossip_does_not_accuse_the_living_process() {
         let (mut before, mut after) = (Counts::new(ME), Counts::new(ME));
         assert!(!before.is_behind(Time(1), PEER, count(1, 5)));
         assert!(!after.is_behind(Time(1), PEER, count(2, 0)));
-        after.merge(Time(2), before.hearsay());
+        after.merge(Time(2), before.gossip());
         assert!(after.is_behind(Time(3), PEER, count(1, 4)));
         assert!(!after.is_behind(Time(4), PEER, count(1, 9)));
         assert!(!after.is_behind(Time(5), PEER, count(2, 1)));
@@ -399,21 +400,21 @@ mod tests {
         let (seats, mut counts) = ([1, 2, 3, 4].map(ServerId), Counts::new(ME));
         let (mut resumed, mut sound) = (Counts::new(PEER), Counts::new(PEER));
         hear_boots(&mut counts, &seats, 0..1);
-        resumed.merge(Time::ZERO, counts.hearsay());
+        resumed.merge(Time::ZERO, counts.gossip());
         for boot in 1..400 {
             hear_boots(&mut counts, &seats, boot..boot + 1);
-            assert!(!sound.has_missed_boots(&counts.hearsay()));
-            sound.merge(Time::ZERO, counts.hearsay());
+            assert!(!sound.has_missed_boots(&counts.gossip()));
+            sound.merge(Time::ZERO, counts.gossip());
 
             let (now, mut newcomer) = (Time(3 * boot + 3), Counts::new(ME));
-            newcomer.merge(now, counts.history().unwrap_or_else(|| counts.hearsay()));
+            newcomer.merge(now, counts.history().unwrap_or_else(|| counts.gossip()));
             newcomer.tidy(&seats);
             let is_noticed = newcomer.is_behind(now, PEER, count(!0, 1))
-                || resumed.has_missed_boots(&newcomer.hearsay());
+                || resumed.has_missed_boots(&newcomer.gossip());
             assert!(is_noticed, "the first boot passes for a new one after {boot}");
         }
         let is_noticed = counts.is_behind(Time(1200), PEER, count(!0, 1))
-            || resumed.has_missed_boots(&counts.hearsay());
+            || resumed.has_missed_boots(&counts.gossip());
         assert!(is_noticed, "the first boot passes for a new one");
     }
 

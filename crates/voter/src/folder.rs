@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use chunkcast_consensus::{self as consensus, OpenError};
 use chunkcast_disk::{Access, Disk, Table};
-use chunkcast_placement::{Ledger, RecordStore};
+use chunkcast_placement::{RecordStore, StateMachine};
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
 
-use crate::machine::{Machine, no_position_row};
+use crate::machine::{Applier, no_position_row};
 
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
@@ -45,9 +45,9 @@ pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result
         format(disk, seed.clone())?;
     }
     let slot = Slot::in_use(disk)?.expect("it was just made");
-    let (Machine { ledger, mut records, .. }, _) = Machine::load(slot.open(disk)?)?;
-    let ledger = ledger.into_successor(seed.clone(), &mut records);
-    let first = records.begin_checkpoint(&ledger).expect("no other is open");
+    let (Applier { state_machine, mut records, .. }, _) = Applier::load(slot.open(disk)?)?;
+    let state_machine = state_machine.into_successor(seed.clone(), &mut records);
+    let first = records.begin_checkpoint(&state_machine).expect("no other is open");
     first.write(no_position_row())?;
     consensus::found(disk, cluster, seat.id, &[(seat.id, seat.server)])
 }
@@ -79,7 +79,7 @@ fn format(disk: &dyn Disk, map: ClusterMap) -> Result<(), OpenError> {
         disk.remove(Slot::B.marker())?;
     }
     let mut records = RecordStore::new(Slot::A.create(disk)?);
-    let first = records.begin_checkpoint(&Ledger::found(map)).expect("no other is open");
+    let first = records.begin_checkpoint(&StateMachine::found(map)).expect("no other is open");
     first.write(Vec::new())?;
     disk.open(Slot::A.marker(), Access::Buffered)?.sync()?;
     Ok(disk.sync_names()?)

@@ -4,8 +4,8 @@
 //! says whether the copy counts. So advice may be lost, repeated or stale at no risk.
 
 mod backlog;
-mod errands;
-mod survey;
+mod repair_tasks;
+mod table_scan;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,12 +14,12 @@ use std::time::Duration;
 use backlog::Backlog;
 use chunkcast_placement::{Condition, Records};
 use chunkcast_wire::{ChunkId, Healing, Record, Retirable, ServerId, Time};
-use errands::{Choice, Errands};
-use survey::Survey;
-pub(crate) use survey::{Findings, Slice};
+use repair_tasks::{Choice, RepairTasks};
+use table_scan::TableScan;
+pub(crate) use table_scan::{Findings, Slice};
 
 use crate::Out;
-use crate::machine::Machine;
+use crate::machine::Applier;
 
 const ROUND_EVERY: Duration = Duration::from_millis(10);
 /// Each costs a record lookup on the thread that commits.
@@ -38,11 +38,11 @@ pub(crate) struct Advice {
 }
 
 pub(crate) struct Healer {
-    survey: Survey,
-    /// The ledger's count of upheavals when the survey last started.
+    table_scan: TableScan,
+    /// The state machine's count of upheavals when the table scan last started.
     upheavals: Option<u64>,
     backlog: Backlog,
-    errands: Errands,
+    repair_tasks: RepairTasks,
     next_round: Time,
     next_refill: Time,
 }
@@ -50,71 +50,74 @@ pub(crate) struct Healer {
 impl Healer {
     pub fn new(term: u64) -> Healer {
         Healer {
-            survey: Survey::new(term),
+            table_scan: TableScan::new(term),
             upheavals: None,
             backlog: Backlog::default(),
-            errands: Errands::default(),
+            repair_tasks: RepairTasks::default(),
             next_round: Time::ZERO,
             next_refill: Time::ZERO,
         }
     }
 
-    pub fn report(&self, machine: &Machine) -> Healing {
+    pub fn report(&self, machine: &Applier) -> Healing {
         let [none, one, two, to_move] = self.backlog.counts();
         Healing {
-            surveyed: self.upheavals == Some(machine.ledger.upheavals()) && self.survey.is_done(),
+            surveyed: self.upheavals == Some(machine.state_machine.upheavals())
+                && self.table_scan.is_done(),
             short: [none, one, two],
-            to_move: to_move + machine.ledger.draining_claims() as u64,
-            rebuilt: machine.ledger.counters().rebuilt,
+            to_move: to_move + machine.state_machine.draining_claims() as u64,
+            rebuilt: machine.state_machine.counters().rebuilt,
         }
     }
 
     pub fn on_changed(&mut self, now: Time, id: ChunkId, condition: Condition) {
-        self.errands.finish(now, &id);
+        self.repair_tasks.finish(now, &id);
         self.backlog.set(id, condition);
     }
 
-    /// Only these chunks are forgotten. A new survey for each retirement would never end in a
+    /// Only these chunks are forgotten. A new table scan for each retirement would never end in a
     /// cluster that retires as fast as it writes.
     pub fn on_retired(&mut self, target: &Retirable) {
-        self.errands.cancel(target);
+        self.repair_tasks.cancel(target);
         self.backlog.forget(target);
     }
 
-    pub fn on_findings(&mut self, findings: Findings, machine: &Machine) {
-        for (id, condition) in self.survey.on_findings(findings) {
+    pub fn on_findings(&mut self, findings: Findings, machine: &Applier) {
+        for (id, condition) in self.table_scan.on_findings(findings) {
             // What the log changed since the table was read has been reported, and is newer.
             if !self.backlog.has(&id) {
                 let recent = machine.records.recent(&id);
-                self.backlog
-                    .set(id, recent.map_or(condition, |e| e.condition(machine.ledger.map())));
+                self.backlog.set(
+                    id,
+                    recent.map_or(condition, |e| e.condition(machine.state_machine.map())),
+                );
             }
         }
     }
 
     pub fn tick(&mut self, now: Time) {
-        for (id, server) in self.errands.take_overdue(now) {
+        for (id, server) in self.repair_tasks.take_overdue(now) {
             self.backlog.retry(now, &id, Some(server));
         }
     }
 
-    /// Keeps the survey going. Call it only when the ledger is current.
-    pub fn survey(&mut self, now: Time, machine: &mut Machine, out: &mut Out) {
-        let upheavals = machine.ledger.upheavals();
+    /// Keeps the table scan going. Call it only when the state machine is current.
+    pub fn table_scan(&mut self, now: Time, machine: &mut Applier, out: &mut Out) {
+        let upheavals = machine.state_machine.upheavals();
         if self.upheavals.replace(upheavals) != Some(upheavals) {
             self.backlog = Backlog::default();
-            if !machine.ledger.never_troubled() {
-                self.survey.restart(machine, None);
+            if !machine.state_machine.never_troubled() {
+                self.table_scan.restart(machine, None);
             }
-        } else if !self.survey.is_done() {
+        } else if !self.table_scan.is_done() {
             self.next_refill = now + MIN_GAP_BETWEEN_REFILLS;
         } else if now >= self.next_refill
             && let Some(from) = self.backlog.wants_refill()
         {
             self.backlog = Backlog::default();
-            self.survey.restart(machine, Some(from));
+            self.table_scan.restart(machine, Some(from));
         }
-        self.survey.poll(machine, out);
+        self.table_scan.poll(machine, out);
     }
 
     pub fn next_round(&self) -> Time {
@@ -125,7 +128,7 @@ impl Healer {
     pub fn advise(
         &mut self,
         now: Time,
-        machine: &Machine,
+        machine: &Applier,
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
         let mut advice = Advice::default();
@@ -133,16 +136,16 @@ impl Healer {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;
-        let (ledger, map) = (&machine.ledger, machine.ledger.map());
+        let (state_machine, map) = (&machine.state_machine, machine.state_machine.map());
         let usable = map.members.iter().filter(|(server, member)| {
-            member.takes_writes() && ledger.session(**server).1 && can_rebuild(**server)
+            member.takes_writes() && state_machine.session(**server).1 && can_rebuild(**server)
         });
         let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
         let (mut misses, mut receipts) = (0, 0);
         for _ in 0..MAX_CHUNKS_PER_ROUND {
             let Some((id, history)) = self.backlog.pop(now) else { break };
-            // The end of its errand puts it back in the queue.
-            if self.errands.has(&id) {
+            // The end of its repair task puts it back in the queue.
+            if self.repair_tasks.has(&id) {
                 continue;
             }
             let retired = machine.records.is_retired(id.as_str())?;
@@ -152,7 +155,7 @@ impl Healer {
                 self.backlog.set(id, Condition::Settled);
                 continue;
             };
-            if let Some(witness) = ledger.lone_witness(&entry) {
+            if let Some(witness) = state_machine.lone_witness(&entry) {
                 self.backlog.postpone(now, &id);
                 advice.show_receipts.entry(witness).or_default().push(id);
                 receipts += 1;
@@ -161,9 +164,9 @@ impl Healer {
                 }
                 continue;
             }
-            match self.errands.choose(now, &entry, history, &targets, map) {
+            match self.repair_tasks.choose(now, &entry, history, &targets, map) {
                 Choice::Server(server) => {
-                    self.errands.start(now, id.clone(), server, entry.size);
+                    self.repair_tasks.start(now, id.clone(), server, entry.size);
                     advice.rebuild.entry(server).or_default().push(entry.record(id));
                     continue;
                 }

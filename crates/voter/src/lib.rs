@@ -9,29 +9,29 @@
 //! single records, which the table mostly answers from memory, and keeps counts in its [`BootNote`].
 
 mod comparison;
-mod council;
+mod connections;
 mod counts;
 mod deferral;
 mod folder;
 mod gauge;
-mod guests;
 mod headroom;
 mod healer;
 mod intake;
+mod leader_state;
 mod liveness;
 mod machine;
 mod node;
-mod office;
 mod peers;
 mod progress;
 mod queries;
 mod receipts;
+mod reconfiguration;
 mod retirements;
 mod scrubber;
-mod seating;
 mod snapshot;
 mod spaces;
-mod warrants;
+mod voter_certificates;
+mod voter_message;
 mod work;
 
 use std::sync::Arc;
@@ -40,10 +40,10 @@ use std::time::Duration;
 pub use chunkcast_consensus::{
     BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes, OpenError, SEAT_FILE, seat_on,
 };
-use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, WarrantSigner};
+use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterCertificateSigner};
 pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
-pub use work::{LANES, LOG_LANE, VoterDisk, Work, Worked};
+pub use work::{LOG_WORKER, VoterDisk, WORKERS, Work, Worked};
 
 #[derive(Clone, Debug)]
 pub struct VoterConfig {
@@ -51,7 +51,7 @@ pub struct VoterConfig {
     pub me: ServerId,
     pub verifier: RetirementVerifier,
     /// The server's own key.
-    pub signer: Arc<dyn WarrantSigner>,
+    pub signer: Arc<dyn VoterCertificateSigner>,
     /// The map of the cluster file, which no server's word has gone into.
     pub configured: ClusterMap,
     /// Must differ at every opening.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_placement::Ledger;
+use chunkcast_placement::StateMachine;
 use chunkcast_wire::timeouts::{SERVER_CHANGES_VOTER, SERVER_UP};
 use chunkcast_wire::{ServerId, Session, Time};
 
@@ -34,9 +34,9 @@ impl Liveness {
         Liveness { since: now, inherited: None, sightings, reports, admissions, sessions }
     }
 
-    /// Takes over the silences in the log, once. Call it only when the ledger is current.
-    pub fn inherit(&mut self, ledger: &Ledger) {
-        self.inherited.get_or_insert_with(|| ledger.silences().collect());
+    /// Takes over the silences in the log, once. Call it only when the state machine is current.
+    pub fn inherit(&mut self, state_machine: &StateMachine) {
+        self.inherited.get_or_insert_with(|| state_machine.silences().collect());
     }
 
     /// Whether this leader has listened for long enough to have heard from a server that is back.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_consensus::{Committed, Position, Seats};
 use chunkcast_disk::{Changes, Table};
-use chunkcast_placement::{Checkpoint, Command, Ledger, Notice, RecordStore};
+use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
 use chunkcast_wire::{CommitTime, Incarnation, Seat, Time, codec};
 
 use crate::Out;
@@ -28,8 +28,8 @@ const CHECKPOINT_RECORDS: usize = 1 << 15;
 /// With this many records waiting for a slow disk, no more entries are applied.
 pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
 
-pub(crate) struct Machine {
-    pub ledger: Ledger,
+pub(crate) struct Applier {
+    pub state_machine: StateMachine,
     pub records: RecordStore,
     /// The log index that the table reflects; 0 before the first checkpoint.
     pub saved: u64,
@@ -63,11 +63,11 @@ pub(crate) fn verified_entry(command: &Command) -> Bytes {
 }
 
 /// An entry that goes with a change of seats. `joining` is for the learner that it adds, if any.
-pub(crate) fn seating_entry(joining: Option<Incarnation>) -> Bytes {
+pub(crate) fn reconfiguration_entry(joining: Option<Incarnation>) -> Bytes {
     batch_entry(&codec::encode(&joining))
 }
 
-/// Goes into each checkpoint, beside the ledger.
+/// Goes into each checkpoint, beside the state machine.
 pub(crate) fn position_row(position: &Position) -> Changes {
     vec![(POSITION_KEY.to_vec(), Some(position.encode()))]
 }
@@ -77,23 +77,23 @@ pub(crate) fn no_position_row() -> Changes {
     vec![(POSITION_KEY.to_vec(), None)]
 }
 
-impl Machine {
-    pub fn load(table: Arc<dyn Table>) -> io::Result<(Machine, Option<Position>)> {
+impl Applier {
+    pub fn load(table: Arc<dyn Table>) -> io::Result<(Applier, Option<Position>)> {
         let incomplete = || {
             let text = "the placement table is incomplete; remove this server's voter folder, and \
                         the cluster will replace the seat";
             io::Error::new(io::ErrorKind::InvalidData, text)
         };
         let mut records = RecordStore::new(table);
-        let ledger = records.saved_ledger()?.ok_or_else(incomplete)?;
-        ledger.restore_unnumbered(&mut records);
+        let state_machine = records.saved_state_machine()?.ok_or_else(incomplete)?;
+        state_machine.restore_unnumbered(&mut records);
         let position = records.table().get(POSITION_KEY)?;
         let position =
             position.map(|bytes| Position::decode(&bytes).ok_or_else(incomplete)).transpose()?;
         let saved = position.as_ref().map_or(0, |position| position.index);
         let (next_checkpoint, postponed) = (Time::ZERO, None);
-        let machine = Machine {
-            ledger,
+        let machine = Applier {
+            state_machine,
             records,
             saved,
             wanted: 0,
@@ -119,7 +119,7 @@ impl Machine {
                 return Err(io::Error::other(text));
             }
         };
-        self.ledger.begin_entry(entry.index, entry.term);
+        self.state_machine.begin_entry(entry.index, entry.term);
         if let Some(seats) = entry.seats {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
             return Ok(());
@@ -130,7 +130,7 @@ impl Machine {
                 Ok(command) if command.needs_verifying() && !verified => {
                     tracing::error!(entry.index, "skipped a retirement that nobody had verified");
                 }
-                Ok(command) => self.ledger.apply(command, &mut self.records, notices)?,
+                Ok(command) => self.state_machine.apply(command, &mut self.records, notices)?,
                 // Every voter skips the same bytes. Stopping would stop them all, for ever.
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),
             }
@@ -139,18 +139,18 @@ impl Machine {
     }
 
     fn mirror(&mut self, seats: &Seats, newcomer: Option<Incarnation>) {
-        let old = &self.ledger.map().seats;
+        let old = &self.state_machine.map().seats;
         let seat = |(id, server)| {
             let joining =
                 old.iter().find(|seat| seat.id == id).map_or(newcomer, |seat| seat.joining);
             Seat { id, server, joining: joining.filter(|_| !seats.votes(id)) }
         };
-        self.ledger.set_seats(seats.all().map(seat).collect());
+        self.state_machine.set_seats(seats.all().map(seat).collect());
     }
 
     /// Asks for a checkpoint of all that is applied. It is there when `saved` reaches the result.
     pub fn save_soon(&mut self) -> u64 {
-        self.wanted = self.ledger.index();
+        self.wanted = self.state_machine.index();
         self.wanted
     }
 
@@ -171,8 +171,8 @@ impl Machine {
             || self.records.unsaved() >= CHECKPOINT_RECORDS
             || now >= self.next_checkpoint;
         if due
-            && self.ledger.index() > self.saved
-            && let Some(checkpoint) = self.records.begin_checkpoint(&self.ledger)
+            && self.state_machine.index() > self.saved
+            && let Some(checkpoint) = self.records.begin_checkpoint(&self.state_machine)
         {
             self.next_checkpoint = now + CHECKPOINT_EVERY;
             self.saving_since = Some(now);
@@ -203,7 +203,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn fuzz_position_and_seating_entry() {
+    fn fuzz_position_and_reconfiguration_entry() {
         bolero::check!().for_each(|bytes: &[u8]| {
             let _ = (Position::decode(bytes), codec::decode::<Option<Incarnation>>(bytes));
         });

@@ -1,5 +1,5 @@
 //! The streams on which this voter speaks to the others. Each voter opens its own, one for each
-//! [`Lane`], and only echoes come back on them.
+//! [`Channel`], and only echoes come back on them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,8 +11,8 @@ use chunkcast_wire::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::council::{Allegiance, Council, Lane};
 use crate::counts::{Boot, Count, OwnCounts};
+use crate::voter_message::{Channel, LogIdentity, VoterMessage};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
@@ -37,7 +37,7 @@ struct Stream {
     id: StreamId,
     opened_at: Time,
     up: bool,
-    told: Option<Allegiance>,
+    told: Option<LogIdentity>,
     count: Count,
     /// Those that are unanswered. The stream is given up before many gather.
     probes: VecDeque<Probe>,
@@ -60,7 +60,7 @@ struct Probe {
 
 impl Stream {
     fn probe(&mut self, now: Time, is_trial: bool, net: &mut NetOut) {
-        net.send(self.id, Council::Probe(self.count).message());
+        net.send(self.id, VoterMessage::Probe(self.count).message());
         let own_bytes = std::mem::take(&mut self.bytes_since_probe);
         self.unechoed_bytes += own_bytes;
         self.probes.push_back(Probe {
@@ -85,9 +85,9 @@ pub(crate) struct Peers {
     me: ServerId,
     pub counts: OwnCounts,
     /// It precedes all else that is said, so a resumed peer hears of that before it votes or follows.
-    pub hearsay: Vec<Boot>,
-    pub allegiance: Option<Allegiance>,
-    links: BTreeMap<(ServerId, Lane), Link>,
+    pub gossip: Vec<Boot>,
+    pub log_identity: Option<LogIdentity>,
+    links: BTreeMap<(ServerId, Channel), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
     addresses: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
@@ -100,8 +100,8 @@ impl Peers {
         Peers {
             me,
             counts: OwnCounts::new(seed),
-            hearsay: Vec::new(),
-            allegiance: None,
+            gossip: Vec::new(),
+            log_identity: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
@@ -109,18 +109,18 @@ impl Peers {
         }
     }
 
-    pub fn is_up(&self, server: ServerId, lane: Lane) -> bool {
-        self.stream(server, lane).is_some()
+    pub fn is_up(&self, server: ServerId, channel: Channel) -> bool {
+        self.stream(server, channel).is_some()
     }
 
-    fn stream(&self, server: ServerId, lane: Lane) -> Option<&Stream> {
-        self.links.get(&(server, lane))?.stream.as_ref().filter(|stream| stream.up)
+    fn stream(&self, server: ServerId, channel: Channel) -> Option<&Stream> {
+        self.links.get(&(server, channel))?.stream.as_ref().filter(|stream| stream.up)
     }
 
     /// If the bulk stream to the peer crawls, the least that it takes for [`BYTES_PER_PROBE`].
     pub fn crawl(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let oldest = self.links.get(&(server, Lane::Bulk))?.stream.as_ref()?.probes.front()?;
-        let control = self.stream(server, Lane::Control)?.probes.front();
+        let oldest = self.links.get(&(server, Channel::Bulk))?.stream.as_ref()?.probes.front()?;
+        let control = self.stream(server, Channel::Control)?.probes.front();
         let (lag, control_lag) = (now - oldest.sent_at, control.map(|it| now - it.sent_at));
         let parts = (oldest.bytes_ahead / BYTES_PER_PROBE).max(1) as u32;
         (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
@@ -129,7 +129,7 @@ impl Peers {
     /// If even small messages to the peer keep waiting in a queue, the least that they wait. It is
     /// counted for each [`BYTES_PER_PROBE`] of this voter's own, which any leader would have to send.
     pub fn standing_delay(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let stream = self.stream(server, Lane::Control)?;
+        let stream = self.stream(server, Channel::Control)?;
         let overdue = stream.probes.iter().map(|it| now - it.sent_at);
         let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
         let least = delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)?;
@@ -141,9 +141,9 @@ impl Peers {
 
     /// Sends padding, which [`Peers::on_echo`] times.
     pub fn send_trial(&mut self, now: Time, to: ServerId, bytes: usize, net: &mut NetOut) {
-        let stream = self.links.get_mut(&(to, Lane::Bulk)).and_then(|link| link.stream.as_mut());
+        let stream = self.links.get_mut(&(to, Channel::Bulk)).and_then(|link| link.stream.as_mut());
         let Some(stream) = stream.filter(|stream| stream.up) else { return };
-        net.send(stream.id, Council::Padding(vec![0; bytes].into()).message());
+        net.send(stream.id, VoterMessage::Padding(vec![0; bytes].into()).message());
         stream.bytes_since_probe += bytes;
         stream.probe(now, true, net);
     }
@@ -158,13 +158,13 @@ impl Peers {
         &mut self,
         now: Time,
         to: ServerId,
-        say: &Council,
+        say: &VoterMessage,
         map: &ClusterMap,
         net: &mut NetOut,
     ) {
-        let Some(stream) = self.dial(now, to, say.lane(), map, net) else { return };
+        let Some(stream) = self.dial(now, to, say.channel(), map, net) else { return };
         let message = say.message();
-        if let Message::Council(bytes) = &message {
+        if let Message::Voter(bytes) = &message {
             stream.bytes_since_probe += bytes.len();
         }
         net.send(stream.id, message);
@@ -177,11 +177,11 @@ impl Peers {
         &mut self,
         now: Time,
         to: ServerId,
-        lane: Lane,
+        channel: Channel,
         map: &ClusterMap,
         net: &mut NetOut,
     ) -> Option<&mut Stream> {
-        let link = self.links.entry((to, lane)).or_insert(Link {
+        let link = self.links.entry((to, channel)).or_insert(Link {
             stream: None,
             redial: Backoff::new(timeouts::PEER_REDIAL),
             redial_at: now,
@@ -191,21 +191,25 @@ impl Peers {
         if link.stream.is_none() && now >= link.redial_at {
             let listed = map.location(to).map(|location| location.voter_addr());
             let id = net.open(self.addresses.get(&to).copied().or(listed)?);
-            if lane == Lane::Control {
+            if channel == Channel::Control {
                 net.prioritize(id);
             }
-            if let Some(founding) = map.founding.filter(|_| !map.warrants.is_empty()) {
-                net.send(id, Council::Warrants(founding, map.warrants.clone()).message());
+            if let Some(founding) = map.founding.filter(|_| !map.voter_certificates.is_empty()) {
+                net.send(
+                    id,
+                    VoterMessage::VoterCertificates(founding, map.voter_certificates.clone())
+                        .message(),
+                );
             }
             if let Some(mine) = map.location(self.me) {
-                net.send(id, Council::Hello(mine.voter_addr(), lane).message());
+                net.send(id, VoterMessage::Hello(mine.voter_addr(), channel).message());
             }
             link.stream = Some(Stream {
                 id,
                 opened_at: now,
                 up: false,
                 told: None,
-                count: self.counts.get(to, lane),
+                count: self.counts.get(to, channel),
                 probes: VecDeque::new(),
                 delays: Default::default(),
                 unechoed_bytes: 0,
@@ -214,10 +218,11 @@ impl Peers {
             });
         }
         let stream = link.stream.as_mut()?;
-        if let Some(allegiance) = self.allegiance.filter(|&it| stream.told.replace(it) != Some(it))
+        if let Some(log_identity) =
+            self.log_identity.filter(|&it| stream.told.replace(it) != Some(it))
         {
-            net.send(stream.id, Council::Belongs(allegiance, stream.count).message());
-            net.send(stream.id, Council::Hearsay(self.hearsay.clone()).message());
+            net.send(stream.id, VoterMessage::Belongs(log_identity, stream.count).message());
+            net.send(stream.id, VoterMessage::Gossip(self.gossip.clone()).message());
         }
         Some(stream)
     }
@@ -227,13 +232,14 @@ impl Peers {
     }
 
     /// Whom the stream was opened to, if it is still in use.
-    pub fn owner(&self, id: StreamId) -> Option<(ServerId, Lane)> {
+    pub fn owner(&self, id: StreamId) -> Option<(ServerId, Channel)> {
         let has_it = |link: &Link| link.stream.as_ref().is_some_and(|stream| stream.id == id);
         self.links.iter().find(|(_, link)| has_it(link)).map(|(&owner, _)| owner)
     }
 
-    pub fn on_up(&mut self, now: Time, server: ServerId, lane: Lane) {
-        if let Some(Link { stream: Some(stream), redial, .. }) = self.links.get_mut(&(server, lane))
+    pub fn on_up(&mut self, now: Time, server: ServerId, channel: Channel) {
+        if let Some(Link { stream: Some(stream), redial, .. }) =
+            self.links.get_mut(&(server, channel))
         {
             stream.up = true;
             stream.detector.on_sign_of_life(now);
@@ -246,10 +252,10 @@ impl Peers {
         &mut self,
         now: Time,
         server: ServerId,
-        lane: Lane,
+        channel: Channel,
         can_vote: bool,
     ) -> Option<Duration> {
-        let stream = self.links.get_mut(&(server, lane))?.stream.as_mut()?;
+        let stream = self.links.get_mut(&(server, channel))?.stream.as_mut()?;
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
         let took = now - sent_at;
         stream.delays.rotate_right(1);
@@ -261,7 +267,7 @@ impl Peers {
             stream.detector.expect(now);
         }
         let count = stream.count;
-        self.counts.set(server, count, |it| self.links.contains_key(&(it, Lane::Control)));
+        self.counts.set(server, count, |it| self.links.contains_key(&(it, Channel::Control)));
         if can_vote {
             let newest = self.able_to_vote_at.entry(server).or_default();
             *newest = sent_at.max(*newest);
@@ -270,8 +276,8 @@ impl Peers {
     }
 
     /// Returns whether the stream had been up.
-    pub fn on_closed(&mut self, now: Time, server: ServerId, lane: Lane) -> bool {
-        let Some(link) = self.links.get_mut(&(server, lane)) else { return false };
+    pub fn on_closed(&mut self, now: Time, server: ServerId, channel: Channel) -> bool {
+        let Some(link) = self.links.get_mut(&(server, channel)) else { return false };
         link.redial_at = now + link.redial.next_pause(&mut self.rng);
         let was_up = link.stream.take().is_some_and(|stream| stream.up);
         if !was_up {
@@ -280,7 +286,7 @@ impl Peers {
         was_up
     }
 
-    /// Probes every stream, and keeps both lanes open to each of `seats`, so that an election waits
+    /// Probes every stream, and keeps both channels open to each of `seats`, so that an election waits
     /// for no handshake. Returns the streams that it has given up.
     pub fn tick(
         &mut self,
@@ -288,25 +294,25 @@ impl Peers {
         seats: &[ServerId],
         map: &ClusterMap,
         net: &mut NetOut,
-    ) -> Vec<(ServerId, Lane)> {
+    ) -> Vec<(ServerId, Channel)> {
         let mut given_up = Vec::new();
-        self.links.retain(|&(server, lane), link| {
+        self.links.retain(|&(server, channel), link| {
             let wanted = seats.contains(&server) || now - link.used_at < timeouts::PEER_UNUSED;
             if let Some(stream) = link.stream.take_if(|stream| !wanted || stream.is_stuck(now)) {
                 net.close(stream.id);
-                given_up.push((server, lane));
+                given_up.push((server, channel));
             }
             wanted
         });
         self.able_to_vote_at.retain(|server, _| seats.contains(server));
         for &server in seats {
-            self.dial(now, server, Lane::Control, map, net);
-            self.dial(now, server, Lane::Bulk, map, net);
+            self.dial(now, server, Channel::Control, map, net);
+            self.dial(now, server, Channel::Bulk, map, net);
         }
-        let hearsay = Council::Hearsay(self.hearsay.clone()).message();
+        let gossip = VoterMessage::Gossip(self.gossip.clone()).message();
         for stream in self.links.values_mut().filter_map(|link| link.stream.as_mut()) {
-            if stream.count.lane == Lane::Control {
-                net.send(stream.id, hearsay.clone());
+            if stream.count.channel == Channel::Control {
+                net.send(stream.id, gossip.clone());
             }
             stream.probe(now, false, net);
         }
@@ -331,8 +337,8 @@ mod tests {
         let map = ClusterMap::seed(addr, &[Location { server: PEER, rack: 0, addr }], &[PEER]);
         let mut peers = Peers::new(ServerId(0), 1);
         peers.tick(at(0), &[PEER], &map, net);
-        for lane in [Lane::Control, Lane::Bulk] {
-            peers.on_up(at(0), PEER, lane);
+        for channel in [Channel::Control, Channel::Bulk] {
+            peers.on_up(at(0), PEER, channel);
         }
         (peers, map)
     }
@@ -342,11 +348,11 @@ mod tests {
         let net = &mut NetOut::default();
         let (mut peers, map) = connected(net);
         net.stream_ops.clear();
-        peers.send(at(1), PEER, &Council::Forward("claims".into()), &map, net);
+        peers.send(at(1), PEER, &VoterMessage::Forward("claims".into()), &map, net);
         peers.send(
             at(1),
             PEER,
-            &Council::Beacon { committed: 1, overloaded: false, full: false },
+            &VoterMessage::Beacon { committed: 1, overloaded: false, full: false },
             &map,
             net,
         );
@@ -360,14 +366,17 @@ mod tests {
     fn a_stream_that_works_through_a_long_queue_is_kept_and_a_silent_one_is_not() {
         let net = &mut NetOut::default();
         let (mut peers, map) = connected(net);
-        let batch = Council::Forward(vec![0; BYTES_PER_PROBE].into());
+        let batch = VoterMessage::Forward(vec![0; BYTES_PER_PROBE].into());
         (0..100).for_each(|_| peers.send(at(0), PEER, &batch, &map, net));
         let mut given_up = Vec::new();
         for now in (200..10_000).step_by(200).map(at) {
-            peers.on_echo(now, PEER, Lane::Bulk, true);
+            peers.on_echo(now, PEER, Channel::Bulk, true);
             given_up.extend(peers.tick(now, &[PEER], &map, net));
         }
-        assert!(!given_up.is_empty() && given_up.iter().all(|&(_, lane)| lane == Lane::Control));
+        assert!(
+            !given_up.is_empty()
+                && given_up.iter().all(|&(_, channel)| channel == Channel::Control)
+        );
         assert_eq!(peers.able_to_vote_at(PEER), Some(at(0)), "an echo is as old as its probe");
     }
 }

@@ -21,7 +21,7 @@ const REPORT_LIFE: Duration = PEER_PROBE.saturating_mul(5);
 
 /// What holds a follower up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Hindrance {
+pub(crate) struct LagCause {
     /// How long its last checkpoint took, or the present one has if that is longer.
     pub checkpoint: Duration,
     /// Messages crawl between it and the leader, or large ones do, as they
@@ -29,7 +29,7 @@ pub(crate) struct Hindrance {
     pub is_choked: bool,
 }
 
-impl Hindrance {
+impl LagCause {
     /// Whether it could change the leader's mind.
     pub fn is_worth_telling(&self) -> bool {
         self.is_choked || self.checkpoint * HEIR_SPEED > STALLED_CHECKPOINT
@@ -37,24 +37,24 @@ impl Hindrance {
 }
 
 /// What the followers have told this leader.
-pub(crate) struct Hindrances {
+pub(crate) struct LagCauses {
     since: Time,
-    reports: BTreeMap<ServerId, (Time, Hindrance)>,
+    reports: BTreeMap<ServerId, (Time, LagCause)>,
 }
 
-impl Hindrances {
-    pub fn new(now: Time) -> Hindrances {
-        Hindrances { since: now, reports: BTreeMap::new() }
+impl LagCauses {
+    pub fn new(now: Time) -> LagCauses {
+        LagCauses { since: now, reports: BTreeMap::new() }
     }
 
-    pub fn on_report(&mut self, now: Time, from: ServerId, hindrance: Hindrance) {
+    pub fn on_report(&mut self, now: Time, from: ServerId, lag_cause: LagCause) {
         self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFE);
-        self.reports.insert(from, (now, hindrance));
+        self.reports.insert(from, (now, lag_cause));
     }
 
-    fn of(&self, now: Time, server: ServerId) -> Hindrance {
+    fn of(&self, now: Time, server: ServerId) -> LagCause {
         let fresh = self.reports.get(&server).filter(|(at, _)| now - *at < REPORT_LIFE);
-        fresh.map(|(_, hindrance)| *hindrance).unwrap_or_default()
+        fresh.map(|(_, lag_cause)| *lag_cause).unwrap_or_default()
     }
 
     /// Whether large messages crawl, one way or the other, between this leader and so many voters that

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Branch, Chunk, ClusterMap, Founding, ServerId, Voucher, WarrantSigner, codec,
+    Branch, Chunk, ClusterMap, Founding, ServerId, VoterCertificateSigner, Voucher, codec,
 };
 
 pub(crate) struct Receipts {
     me: ServerId,
-    signer: Arc<dyn WarrantSigner>,
+    signer: Arc<dyn VoterCertificateSigner>,
     /// The log and the version of the map from which the voucher was made.
     made_from: Option<(Founding, u64)>,
     voucher: Bytes,
@@ -20,7 +20,7 @@ pub(crate) struct Receipts {
 }
 
 impl Receipts {
-    pub fn new(me: ServerId, signer: Arc<dyn WarrantSigner>) -> Receipts {
+    pub fn new(me: ServerId, signer: Arc<dyn VoterCertificateSigner>) -> Receipts {
         let (voucher, unsigned, signed) = Default::default();
         Receipts { me, signer, made_from: None, voucher, unsigned, signed }
     }
@@ -28,7 +28,7 @@ impl Receipts {
     pub fn owe(&mut self, server: ServerId, number: u64, chunk: Chunk, map: &ClusterMap) {
         let Some(founding) = map.founding else { return };
         if self.made_from.replace((founding, map.version)) != Some((founding, map.version)) {
-            let voucher = Voucher::new(founding, self.me, &*self.signer, &map.warrants);
+            let voucher = Voucher::new(founding, self.me, &*self.signer, &map.voter_certificates);
             self.voucher = codec::encode(&voucher).into();
         }
         self.unsigned.entry(server).or_default().push((number, chunk));

@@ -5,7 +5,7 @@ use std::io;
 
 use chunkcast_wire::{MAX_PAGE_RETIREMENTS, NetOut, Reply, StreamId};
 
-use crate::machine::Machine;
+use crate::machine::Applier;
 use crate::queries::Asker;
 
 /// Bounds the time that one turn gives to servers that are catching up.
@@ -32,8 +32,8 @@ impl RetirementWatchers {
     }
 
     /// Returns whether work is left for another turn at once.
-    pub fn answer(&mut self, machine: &Machine, net: &mut NetOut) -> io::Result<bool> {
-        let (count, mut sent) = (machine.ledger.retirements(), 0);
+    pub fn answer(&mut self, machine: &Applier, net: &mut NetOut) -> io::Result<bool> {
+        let (count, mut sent) = (machine.state_machine.retirements(), 0);
         if count <= self.idle_through {
             return Ok(false);
         }

@@ -3,7 +3,7 @@
 //! A table of several shifts takes longer to copy than any log that could be kept for the receiver
 //! to catch up from. So the copy is not of one moment. The leader reads its live table in order of
 //! key, a page at a time, and between the pages it also sends the changes of each checkpoint that it
-//! writes. Reads and checkpoints run in one lane and are sent in the order in which they ran, so
+//! writes. Reads and checkpoints run on one worker and are sent in the order in which they ran, so
 //! after the last page the receiver has exactly the leader's newest checkpoint. It then needs only
 //! the last few seconds of the log, however long the copy took.
 //!

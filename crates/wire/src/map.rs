@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Founding, Incarnation, Incarnations, ServerId, Warrant};
+use crate::{Addr, Founding, Incarnation, Incarnations, ServerId, VoterCertificate};
 
 const LAST_MULTICAST: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 255);
 /// Four for each [`GroupId`].
@@ -58,7 +58,7 @@ pub struct GroupId(pub u16);
 
 /// Which of a group's members an address reaches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lane {
+pub enum Subgroup {
     All,
     /// Members 0 to 2.
     FirstHalf,
@@ -97,7 +97,7 @@ pub struct ClusterMap {
     /// The log whose versions these are. `None` until the node has heard from one.
     pub founding: Option<Founding>,
     /// For every server that the log has seated, but for the founders of a log that `init` made.
-    pub warrants: Vec<Warrant>,
+    pub voter_certificates: Vec<VoterCertificate>,
     /// Servers without which a successor log has opened, and that have not reported since. The names
     /// that only they know to be retired have been free. This outlasts the log, as every server saves it.
     pub outlived: BTreeSet<ServerId>,
@@ -117,7 +117,7 @@ pub struct MapUpdate {
     pub seats: Vec<Seat>,
     pub founding: Option<Founding>,
     /// All of them, or none if they have not changed.
-    pub warrants: Vec<Warrant>,
+    pub voter_certificates: Vec<VoterCertificate>,
     pub outlived: BTreeSet<ServerId>,
     pub count_is_in_doubt: bool,
 }
@@ -131,7 +131,7 @@ impl ClusterMap {
             members: servers.iter().map(|at| (at.server, Member::unregistered(*at))).collect(),
             groups: BTreeMap::new(),
             founding: None,
-            warrants: Vec::new(),
+            voter_certificates: Vec::new(),
             outlived: BTreeSet::new(),
             count_is_in_doubt: false,
             seats: (1..)
@@ -169,8 +169,8 @@ impl ClusterMap {
         self.members.extend(update.members.iter().map(|member| (member.location.server, *member)));
         self.groups.extend(update.groups);
         self.groups.retain(|_, group| !group.members.is_empty());
-        if update.since == 0 || !update.warrants.is_empty() {
-            self.warrants = update.warrants;
+        if update.since == 0 || !update.voter_certificates.is_empty() {
+            self.voter_certificates = update.voter_certificates;
         }
         self.outlived = update.outlived;
         self.count_is_in_doubt = update.count_is_in_doubt;
@@ -189,7 +189,7 @@ impl ClusterMap {
             groups: self.groups.iter().map(|(id, group)| (*id, group.clone())).collect(),
             seats: self.seats.clone(),
             founding: self.founding,
-            warrants: self.warrants.clone(),
+            voter_certificates: self.voter_certificates.clone(),
             outlived: self.outlived.clone(),
             count_is_in_doubt: self.count_is_in_doubt,
         }
@@ -199,8 +199,8 @@ impl ClusterMap {
         self.members.get(&server).map(|member| member.location)
     }
 
-    pub fn group_addr(&self, group: GroupId, lane: Lane) -> Addr {
-        let offset = u32::from(group.0) * 4 + lane as u32;
+    pub fn group_addr(&self, group: GroupId, subgroup: Subgroup) -> Addr {
+        let offset = u32::from(group.0) * 4 + subgroup as u32;
         let ip = self.multicast.ip().to_bits().wrapping_add(offset);
         // Past the end of the multicast range they go on from below the first, and so stay distinct.
         let ip = if ip > LAST_MULTICAST.to_bits() { ip - GROUP_ADDRESSES } else { ip };
@@ -212,8 +212,12 @@ impl ClusterMap {
         let mut joins = Vec::new();
         for (&id, group) in &self.groups {
             if let Some(place) = group.members.iter().position(|&member| member == server) {
-                let half = if place < crate::REPLICAS { Lane::FirstHalf } else { Lane::SecondHalf };
-                joins.extend([self.group_addr(id, Lane::All), self.group_addr(id, half)]);
+                let half = if place < crate::REPLICAS {
+                    Subgroup::FirstHalf
+                } else {
+                    Subgroup::SecondHalf
+                };
+                joins.extend([self.group_addr(id, Subgroup::All), self.group_addr(id, half)]);
             }
         }
         joins
@@ -227,7 +231,7 @@ mod tests {
     fn update(since: u64, version: u64, members: &[u16]) -> MapUpdate {
         let group = Group { members: members.iter().copied().map(ServerId).collect() };
         let groups = vec![(GroupId(1), group)];
-        let (members, seats, warrants, outlived) = Default::default();
+        let (members, seats, voter_certificates, outlived) = Default::default();
         MapUpdate {
             since,
             version,
@@ -235,7 +239,7 @@ mod tests {
             groups,
             seats,
             founding: None,
-            warrants,
+            voter_certificates,
             outlived,
             count_is_in_doubt: false,
         }

@@ -72,7 +72,7 @@ pub enum Message {
     },
 
     /// Between voters, who alone know its format.
-    Council(Bytes),
+    Voter(Bytes),
 
     /// From a server, repeated: it keeps this many copies that the log cannot account for.
     Unexplained {

@@ -154,7 +154,7 @@ pub enum Admission {
         incarnations: Incarnations,
         /// How often the log has stopped counting on this server's copies (a fence, a new
         /// incarnation). After each time, the server claims all that it has again.
-        lapses: u32,
+        expiries: u32,
     },
     /// `replaces` was not the newest session. Ask again with this one.
     Outdated { newest: Session },

@@ -10,11 +10,13 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ClusterId, Founding, Role, ServerId, Warrant, WarrantSigner, codec};
+use crate::{
+    Chunk, ClusterId, Founding, Role, ServerId, VoterCertificate, VoterCertificateSigner, codec,
+};
 
 /// Room for a path through any tree that fits in memory.
 pub const MAX_PROOF_BYTES: usize = 1024;
-/// Room for a chain of some 500 warrants.
+/// Room for a chain of some 500 voter certificates.
 pub const MAX_VOUCHER_BYTES: usize = 256 << 10;
 
 /// Even a thief who chooses both chunks needs 2^80 tries to find two with one hash.
@@ -35,29 +37,30 @@ pub struct Voucher {
     pub founding: Founding,
     pub voter: ServerId,
     pub certificate: Bytes,
-    pub warrants: Vec<Warrant>,
+    pub voter_certificates: Vec<VoterCertificate>,
 }
 
 impl Voucher {
-    /// Of the log's `warrants`, it keeps the chains that end at `voter`.
+    /// Of the log's `voter_certificates`, it keeps the chains that end at `voter`.
     pub fn new(
         founding: Founding,
         voter: ServerId,
-        signer: &dyn WarrantSigner,
-        warrants: &[Warrant],
+        signer: &dyn VoterCertificateSigner,
+        voter_certificates: &[VoterCertificate],
     ) -> Voucher {
         let (mut needed, mut unvisited) = (BTreeSet::from([voter]), vec![voter]);
         while let Some(server) = unvisited.pop() {
-            for warrant in warrants.iter().filter(|it| it.server == server) {
-                if let Role::Server(by) = warrant.by
+            for voter_certificate in voter_certificates.iter().filter(|it| it.server == server) {
+                if let Role::Server(by) = voter_certificate.by
                     && needed.insert(by)
                 {
                     unvisited.push(by);
                 }
             }
         }
-        let warrants = warrants.iter().filter(|it| needed.contains(&it.server)).cloned().collect();
-        Voucher { founding, voter, certificate: signer.certificate(), warrants }
+        let voter_certificates =
+            voter_certificates.iter().filter(|it| needed.contains(&it.server)).cloned().collect();
+        Voucher { founding, voter, certificate: signer.certificate(), voter_certificates }
     }
 }
 
@@ -76,7 +79,7 @@ impl Branch {
     pub fn sign<'a>(
         lists: impl Iterator<Item = &'a [(u64, Chunk)]>,
         founding: Founding,
-        signer: &dyn WarrantSigner,
+        signer: &dyn VoterCertificateSigner,
     ) -> Vec<Branch> {
         let leaves =
             |list: &[_]| Vec::from_iter(list.iter().map(|(number, it)| (*number, leaf(it))));
@@ -127,7 +130,7 @@ impl Tree {
 
 impl Receipt {
     /// A receipt with a signature of its own.
-    pub fn alone(chunk: &Chunk, voucher: &Voucher, signer: &dyn WarrantSigner) -> Receipt {
+    pub fn alone(chunk: &Chunk, voucher: &Voucher, signer: &dyn VoterCertificateSigner) -> Receipt {
         let signature = signer.sign(&statement(signer.cluster(), voucher.founding, leaf(chunk)));
         let proof = codec::encode(&(Vec::<Hash>::new(), signature)).into();
         Receipt { voucher: codec::encode(voucher).into(), proof }
@@ -191,8 +194,14 @@ mod tests {
         Trust::new(SimulatedAdmin.verifier(CLUSTER), &seed).is_committed(&seed, chunk, receipt)
     }
 
-    fn receipts(count: usize, by: u16, log: Founding, warrants: &[Warrant]) -> Vec<Receipt> {
-        let voucher = codec::encode(&Voucher::new(log, ServerId(by), &key(by), warrants)).into();
+    fn receipts(
+        count: usize,
+        by: u16,
+        log: Founding,
+        voter_certificates: &[VoterCertificate],
+    ) -> Vec<Receipt> {
+        let voucher =
+            codec::encode(&Voucher::new(log, ServerId(by), &key(by), voter_certificates)).into();
         let claims = Vec::from_iter((0..count).map(|number| (number as u64, chunk(number))));
         let branches = Branch::sign(claims.chunks(5), log, &key(by));
         branches.iter().flat_map(|it| it.receipts(&voucher)).map(|it| it.1).collect()
@@ -213,15 +222,21 @@ mod tests {
     #[test]
     fn only_a_voter_can_make_a_receipt() {
         let (first, next) = (Founding::first(1), Founding::first(1).successor(1).unwrap());
-        let counts =
-            |by, log, warrants: &[_]| proves(&receipts(1, by, log, warrants)[0], &chunk(0));
-        let warrant = |by, server| key(by).warrant(first, ServerId(server));
-        let warrants = [warrant(0, 1), warrant(1, 2), warrant(7, 7), warrant(7, 8)];
+        let counts = |by, log, voter_certificates: &[_]| {
+            proves(&receipts(1, by, log, voter_certificates)[0], &chunk(0))
+        };
+        let voter_certificate = |by, server| key(by).voter_certificate(first, ServerId(server));
+        let voter_certificates = [
+            voter_certificate(0, 1),
+            voter_certificate(1, 2),
+            voter_certificate(7, 7),
+            voter_certificate(7, 8),
+        ];
         assert_eq!(
-            [2, 3, 7, 8].map(|by| counts(by, first, &warrants)),
+            [2, 3, 7, 8].map(|by| counts(by, first, &voter_certificates)),
             [true, false, false, false]
         );
-        let order = [SimulatedKey(CLUSTER, Role::Admin).warrant(next, ServerId(7))];
+        let order = [SimulatedKey(CLUSTER, Role::Admin).voter_certificate(next, ServerId(7))];
         assert!(counts(7, next, &order) && !counts(7, first, &order));
     }
 

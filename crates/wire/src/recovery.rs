@@ -68,7 +68,7 @@ impl ClusterMap {
     /// The first map of a successor log. It has one seat, whose ID is above all that earlier logs
     /// gave out, so their voters can neither be heard nor keep their places. No disk has an
     /// incarnation in it: each holds only what it reports. No server follows it until an admin's
-    /// warrant for the founder is added.
+    /// voter certificate for the founder is added.
     pub fn for_successor(mut self, founding: Founding, founder: ServerId) -> ClusterMap {
         let id = SeatId((founding.cursor_base() | u64::from(founding.nonce) << 32) + 1);
         for member in self.members.values_mut() {
@@ -76,7 +76,13 @@ impl ClusterMap {
             member.fenced = false;
         }
         let seats = vec![Seat { id, server: founder, joining: None }];
-        ClusterMap { version: 1, founding: Some(founding), seats, warrants: Vec::new(), ..self }
+        ClusterMap {
+            version: 1,
+            founding: Some(founding),
+            seats,
+            voter_certificates: Vec::new(),
+            ..self
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, SimulatedKey, Warrant};
+use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, SimulatedKey, VoterCertificate};
 
 /// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
 pub const MAX_PAGE_RETIREMENTS: usize = 48;
@@ -104,7 +104,7 @@ pub trait SignatureCheck: fmt::Debug + Send + Sync {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;
 }
 
-/// Decides whether a retirement was signed by an admin of one cluster, and checks its warrants.
+/// Decides whether a retirement was signed by an admin of one cluster, and checks its voter certificates.
 #[derive(Clone, Debug)]
 pub struct RetirementVerifier {
     cluster: ClusterId,
@@ -137,9 +137,19 @@ impl RetirementVerifier {
     }
 
     /// Whether it is signed by the key that it names. That key need not have any authority.
-    pub(crate) fn verify_warrant(&self, founding: Founding, warrant: &Warrant) -> bool {
-        let statement = Warrant::statement(self.cluster, founding, warrant.server);
-        self.is_by(warrant.by, &statement, &warrant.certificate, &warrant.signature)
+    pub(crate) fn verify_voter_certificate(
+        &self,
+        founding: Founding,
+        voter_certificate: &VoterCertificate,
+    ) -> bool {
+        let statement =
+            VoterCertificate::statement(self.cluster, founding, voter_certificate.server);
+        self.is_by(
+            voter_certificate.by,
+            &statement,
+            &voter_certificate.certificate,
+            &voter_certificate.signature,
+        )
     }
 
     pub(crate) fn is_by(

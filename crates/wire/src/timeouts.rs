@@ -299,7 +299,7 @@ pub const KEEPER_STARVED: Duration = ms(1500);
 
 /// A keeper that has held its group up for this long is replaced. A port's estimate may dip for a
 /// moment, and a shorter wait is not worth another copy on the writer's link.
-pub const KEEPER_CRAWLING: Duration = ms(500);
+pub const KEEPER_STRAGGLING: Duration = ms(500);
 
 /// Holders report a commit by themselves. One that has not after this long is asked.
 pub const HOLDER_QUESTION_GAP: Duration = ms(15);

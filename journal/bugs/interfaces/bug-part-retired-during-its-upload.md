@@ -48,6 +48,6 @@ Voters take one more request, `RetireEvenIfAbsent`. The log's format is the same
 
 `a_file_whose_part_is_retired_during_its_upload_is_not_called_stored`, `a_file_whose_upload_ends_between_the_steps_of_retire_keeps_its_parts` and
 `a_part_is_not_retired_until_the_upload_that_pinned_it_can_no_longer_need_it`, with `a_false_pin_does_not_keep_a_part_for_ever`, in `crates/cli/tests/end_to_end/files.rs`,
-and `of_a_parts_pin_and_its_retirement_the_first_in_the_log_wins` in `crates/placement/src/ledger/tests.rs`.
+and `of_a_parts_pin_and_its_retirement_the_first_in_the_log_wins` in `crates/placement/src/state_machine/tests.rs`.
 
 Reviewed independently: in 259 races of an upload's end with a retirement, on real processes and with some voters killed, exactly one side won each time.

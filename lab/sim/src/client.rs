@@ -26,7 +26,7 @@ use crate::world::World;
 
 const CLIENTS: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
 /// The conductor's tokens start here, far above any load's.
-const FIRST_ERRAND: u64 = 1 << 62;
+const FIRST_INSPECTION: u64 = 1 << 62;
 /// Seeing what a power cut would leave means recovering a copy of the store. So with real stores,
 /// only so many acknowledgements are looked into, spread evenly over the load.
 const AUDITED_ACKS: f64 = 32.0;
@@ -39,14 +39,14 @@ pub struct ClientHost {
     pub load: Option<Load>,
     /// Of its last process.
     pub counters: SenderCounters,
-    /// The answers to [`World::start_errand`], and when they came.
+    /// The answers to [`World::start_inspection`], and when they came.
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
     pub follower: Follower,
-    errands: u64,
+    inspections: u64,
     puts: BTreeMap<u64, Chunk>,
     /// The tokens of the open orders to retire a run.
     retirements: BTreeSet<u64>,
-    /// The open errands of [`World::pry`], and when they began.
+    /// The open inspections of [`World::pry`], and when they began.
     pryings: BTreeMap<u64, (ChunkId, Time)>,
 }
 
@@ -112,10 +112,10 @@ impl World {
     }
 
     /// Makes a call outside the load, and returns the token of its answer.
-    pub fn start_errand(&mut self, host: Host, call: Call, timeout: Duration) -> u64 {
+    pub fn start_inspection(&mut self, host: Host, call: Call, timeout: Duration) -> u64 {
         let client = self.client(host);
-        client.errands += 1;
-        let (token, pid) = (FIRST_ERRAND + client.errands, client.pid);
+        client.inspections += 1;
+        let (token, pid) = (FIRST_INSPECTION + client.inspections, client.pid);
         self.start_call(host, token, call, timeout);
         pid.into_iter().for_each(|pid| self.stir(pid));
         token
@@ -180,7 +180,7 @@ impl World {
         if client.follower.token == Some(token) {
             return self.on_followed(host, result);
         }
-        if token > FIRST_ERRAND {
+        if token > FIRST_INSPECTION {
             client.answers.insert(token, (now, result));
             return;
         }
@@ -262,8 +262,11 @@ impl World {
         }
         let server = ServerId(self.rng.random_range(0..self.workload.cluster.servers));
         let began = (chunk.id.clone(), self.now);
-        let token =
-            self.start_errand(host, Call::AskServer(server, Request::Read(chunk)), READ_TIMEOUT);
+        let token = self.start_inspection(
+            host,
+            Call::AskServer(server, Request::Read(chunk)),
+            READ_TIMEOUT,
+        );
         self.client(host).pryings.insert(token, began);
     }
 
@@ -278,7 +281,7 @@ impl World {
                 let (at_ns, id, generation) =
                     (self.elapsed(), chunk.id.to_string(), placement.generation);
                 let newest =
-                    self.voters().map(|(_, core)| core).max_by_key(|it| it.ledger().index());
+                    self.voters().map(|(_, core)| core).max_by_key(|it| it.state_machine().index());
                 let committed = newest.and_then(|voter| voter.placement_of(&chunk.id).ok()?);
                 let committed = committed.as_ref().map(lab::placement);
                 let server = server.0;

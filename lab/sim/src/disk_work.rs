@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use chunkcast_server::JobDone;
 use chunkcast_store::Job;
-use chunkcast_voter::{LANES, VoterInput, Work};
+use chunkcast_voter::{VoterInput, WORKERS, Work};
 use chunkcast_wire::{Core, DiskNumber};
 use chunkcast_workload::Host;
 use rand::Rng;
@@ -18,12 +18,12 @@ use crate::process::{Due, Pid, Program};
 use crate::world::World;
 
 /// As in the store's own workers, so that a note or a lookup never stands behind megabytes. Each
-/// lane has the disk's whole speed.
+/// worker has the disk's whole speed.
 const KEEPS: usize = 0;
 const CHANGES: usize = 1;
 const READS: usize = 2;
 const LOOKUPS: usize = 3;
-/// By lane. A chunk is synced in its segment, and then in the journal.
+/// By worker. A chunk is synced in its segment, and then in the journal.
 const SYNCS: [u32; 4] = [2, 1, 0, 0];
 
 const MAX_BATCH_BYTES: u64 = 4 << 20;
@@ -31,9 +31,9 @@ const ACCESS_TIME: Duration = Duration::from_micros(30);
 
 #[derive(Default)]
 pub struct Queues {
-    jobs: [JobLane; 4],
-    /// In each of the voter's lanes, the first is under way.
-    pub work: [VecDeque<Work>; LANES],
+    jobs: [JobWorker; 4],
+    /// In each of the voter's workers, the first is under way.
+    pub work: [VecDeque<Work>; WORKERS],
 }
 
 pub struct Task {
@@ -42,14 +42,14 @@ pub struct Task {
     pub job: Job,
 }
 
-/// A machine's disks share each lane.
+/// A machine's disks share each worker.
 #[derive(Default)]
-struct JobLane {
+struct JobWorker {
     waiting: VecDeque<Task>,
     under_way: Vec<Task>,
 }
 
-fn lane_and_bytes(job: &Job) -> (usize, u64) {
+fn worker_and_bytes(job: &Job) -> (usize, u64) {
     match job {
         Job::Keep { .. } | Job::WriteAhead { .. } => (KEEPS, job.new_bytes() as u64),
         Job::Note(_)
@@ -61,7 +61,7 @@ fn lane_and_bytes(job: &Job) -> (usize, u64) {
         | Job::SaveMap(_)
         | Job::SaveScrubCursor(_)
         | Job::ClearArchive
-        | Job::SaveStanding { .. } => (CHANGES, 0),
+        | Job::SaveLogBinding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::Lookup(_)
         | Job::ReadArchive { .. }
@@ -88,7 +88,7 @@ impl Machine {
 
     /// Runs the work that is under way, on folders that have been told to fail in the middle of it.
     pub fn run_work_under_way(&mut self) {
-        let jobs = self.queues.jobs.iter_mut().flat_map(|lane| lane.under_way.drain(..));
+        let jobs = self.queues.jobs.iter_mut().flat_map(|worker| worker.under_way.drain(..));
         let tasks = jobs.collect();
         self.run_tasks(tasks);
         if let Some((_, disk)) = &self.voter {
@@ -101,38 +101,46 @@ impl Machine {
 
 impl World {
     pub fn submit_job(&mut self, number: u16, pid: Pid, task: Task) {
-        let (lane, _) = lane_and_bytes(&task.job);
-        self.machine(number).queues.jobs[lane].waiting.push_back(task);
-        self.start_jobs(number, pid, lane);
+        let (worker, _) = worker_and_bytes(&task.job);
+        self.machine(number).queues.jobs[worker].waiting.push_back(task);
+        self.start_jobs(number, pid, worker);
     }
 
     pub fn submit_work(&mut self, number: u16, pid: Pid, work: Work) {
-        let lane = work.lane();
-        let queue = &mut self.machine(number).queues.work[lane];
+        let worker = work.worker();
+        let queue = &mut self.machine(number).queues.work[worker];
         queue.push_back(work);
         if queue.len() == 1 {
-            self.occupy(number, pid, lane, 1, 0, 1);
+            self.occupy(number, pid, worker, 1, 0, 1);
         }
     }
 
-    fn start_jobs(&mut self, number: u16, pid: Pid, lane: usize) {
-        let JobLane { waiting, under_way } = &mut self.machine(number).queues.jobs[lane];
+    fn start_jobs(&mut self, number: u16, pid: Pid, worker: usize) {
+        let JobWorker { waiting, under_way } = &mut self.machine(number).queues.jobs[worker];
         if !under_way.is_empty() || waiting.is_empty() {
             return;
         }
         let mut bytes = 0;
         while let Some(task) = waiting.pop_front_if(|_| bytes < MAX_BATCH_BYTES) {
-            bytes += lane_and_bytes(&task.job).1;
+            bytes += worker_and_bytes(&task.job).1;
             under_way.push(task);
         }
         let jobs = under_way.len();
         let needs_sync = under_way.iter().any(|task| !matches!(task.job, Job::WriteAhead { .. }));
-        self.occupy(number, pid, lane, jobs, bytes, if needs_sync { SYNCS[lane] } else { 0 });
+        self.occupy(number, pid, worker, jobs, bytes, if needs_sync { SYNCS[worker] } else { 0 });
     }
 
-    /// Keeps a lane busy for as long as the workload's disk takes, give or take a tenth, and
+    /// Keeps a worker busy for as long as the workload's disk takes, give or take a tenth, and
     /// until a worker has had the processor time for it.
-    fn occupy(&mut self, number: u16, pid: Pid, lane: usize, jobs: usize, bytes: u64, syncs: u32) {
+    fn occupy(
+        &mut self,
+        number: u16,
+        pid: Pid,
+        worker: usize,
+        jobs: usize,
+        bytes: u64,
+        syncs: u32,
+    ) {
         let disk = &self.workload.disk;
         let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
         let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
@@ -142,29 +150,29 @@ impl World {
         bill.add(Cost::DiskBatch, 1);
         bill.add(Cost::DiskJob, jobs);
         bill.add(Cost::DiskByte, bytes as usize);
-        self.start_worker(pid, &bill, Some((takes, Due::Disk(lane))));
+        self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
     }
 
-    pub fn resume_disk_work(&mut self, pid: Pid, lane: usize) {
-        self.schedule(ACCESS_TIME, pid, Due::Disk(lane));
+    pub fn resume_disk_work(&mut self, pid: Pid, worker: usize) {
+        self.schedule(ACCESS_TIME, pid, Due::Disk(worker));
     }
 
-    pub fn finish_disk_work(&mut self, pid: Pid, lane: usize) {
+    pub fn finish_disk_work(&mut self, pid: Pid, worker: usize) {
         let Some(Host::Server(number)) = self.process(pid).map(|process| process.host) else {
             return;
         };
         if let Some(hung) = &mut self.machine(number).ailments.hung {
-            hung.push((pid, lane));
+            hung.push((pid, worker));
         } else if self.machine(number).server == Some(pid) {
-            self.finish_jobs(number, pid, lane);
+            self.finish_jobs(number, pid, worker);
         } else {
-            self.finish_work(number, pid, lane);
+            self.finish_work(number, pid, worker);
         }
     }
 
-    fn finish_jobs(&mut self, number: u16, pid: Pid, lane: usize) {
+    fn finish_jobs(&mut self, number: u16, pid: Pid, worker: usize) {
         let (now, machine) = (self.now, self.machine(number));
-        let tasks = std::mem::take(&mut machine.queues.jobs[lane].under_way);
+        let tasks = std::mem::take(&mut machine.queues.jobs[worker].under_way);
         tasks.iter().for_each(|task| trace(&task.job));
         let results = machine.run_tasks(tasks);
         let Some(process) = self.process_mut(pid) else { return };
@@ -177,17 +185,17 @@ impl World {
             }
             server.core.on_input(now, done, &mut server.out);
         }
-        self.start_jobs(number, pid, lane);
+        self.start_jobs(number, pid, worker);
     }
 
-    fn finish_work(&mut self, number: u16, pid: Pid, lane: usize) {
+    fn finish_work(&mut self, number: u16, pid: Pid, worker: usize) {
         let (now, machine) = (self.now, self.machine(number));
-        let queue = &mut machine.queues.work[lane];
+        let queue = &mut machine.queues.work[worker];
         let (Some((_, disk)), Some(work)) = (&machine.voter, queue.pop_front()) else { return };
         let worked = disk.run(work);
         machine.met_full_disk |= machine.full;
         if !queue.is_empty() {
-            self.occupy(number, pid, lane, 1, 0, 1);
+            self.occupy(number, pid, worker, 1, 0, 1);
         }
         let Some(process) = self.process_mut(pid) else { return };
         if let Program::Voter(voter) = &mut process.program {

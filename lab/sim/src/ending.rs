@@ -143,7 +143,7 @@ impl World {
 
     /// Runs the world until the call has ended.
     fn call(&mut self, host: Host, call: Call, timeout: Duration) -> Result<Answer, Error> {
-        let token = self.start_errand(host, call, timeout);
+        let token = self.start_inspection(host, call, timeout);
         let ended = |world: &mut World| world.client(host).answers.contains_key(&token);
         self.run_until(AWAIT_EVERY, timeout + ANSWER_WITHIN, ended);
         self.client(host).answers.remove(&token).map_or(Err(Error::Stopped), |(_, result)| result)
@@ -237,7 +237,8 @@ impl World {
         let mut open = BTreeMap::new();
         loop {
             for id in ids.by_ref().take(MAX_OPEN_READS - open.len()) {
-                let token = self.start_errand(Host::Conductor, Call::Get(id.clone()), READ_TIMEOUT);
+                let token =
+                    self.start_inspection(Host::Conductor, Call::Get(id.clone()), READ_TIMEOUT);
                 open.insert(token, (id, self.now));
             }
             let answered = |world: &mut World| !world.client(Host::Conductor).answers.is_empty();

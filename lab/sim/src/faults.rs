@@ -5,7 +5,7 @@ use std::time::Duration;
 use chunkcast_check::ROLLBACK_NS;
 use chunkcast_fabric::{Fault, FaultId};
 use chunkcast_voter::VoterCore;
-use chunkcast_workload::{Council, FaultKind, Host, SECOND, Step, seconds};
+use chunkcast_workload::{FaultKind, Host, Membership, SECOND, Step, seconds};
 use rand::Rng;
 
 use crate::process::{Pid, Program};
@@ -182,18 +182,23 @@ impl World {
     }
 
     /// The leader of the newest term, and the newest seats that any voter has known.
-    pub fn council(&mut self) -> Council {
+    pub fn membership(&mut self) -> Membership {
         let leaders = self.voters().filter(|(_, core)| core.is_leader());
-        let leader = leaders.max_by_key(|(_, core)| core.ledger().term()).map(|(number, _)| number);
-        let newest =
-            self.voters().map(|(_, core)| core.ledger()).max_by_key(|ledger| ledger.index());
-        if let Some(ledger) = newest.filter(|ledger| ledger.index() >= self.seats.0) {
-            let seats = ledger.map().seats.iter();
+        let leader =
+            leaders.max_by_key(|(_, core)| core.state_machine().term()).map(|(number, _)| number);
+        let newest = self
+            .voters()
+            .map(|(_, core)| core.state_machine())
+            .max_by_key(|state_machine| state_machine.index());
+        if let Some(state_machine) =
+            newest.filter(|state_machine| state_machine.index() >= self.seats.0)
+        {
+            let seats = state_machine.map().seats.iter();
             let voters = seats.clone().map(|seat| seat.server.0).collect();
             let learners =
                 seats.filter(|seat| seat.joining.is_some()).map(|seat| seat.server.0).collect();
-            self.seats = (ledger.index(), Council { leader: None, voters, learners });
+            self.seats = (state_machine.index(), Membership { leader: None, voters, learners });
         }
-        Council { leader, ..self.seats.1.clone() }
+        Membership { leader, ..self.seats.1.clone() }
     }
 }

@@ -36,7 +36,8 @@ impl World {
             let from = Cursor::At(client.follower.cursor);
             let call =
                 Call::AskVoterLater(ASK_EVERY, Request::Follow { prefix: String::new(), from });
-            self.client(host).follower.token = Some(self.start_errand(host, call, READ_TIMEOUT));
+            self.client(host).follower.token =
+                Some(self.start_inspection(host, call, READ_TIMEOUT));
         }
     }
 

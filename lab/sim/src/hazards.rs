@@ -175,7 +175,7 @@ impl World {
                 ailments.drained_until.insert(fault, now);
             }
             let order = Call::AskVoter(Request::Drain { server, draining });
-            self.start_errand(Host::Conductor, order, ORDER_TIMEOUT);
+            self.start_inspection(Host::Conductor, order, ORDER_TIMEOUT);
         }
         let loading = self.clients.values().any(|client| client.load.is_some());
         if self.hazards.stream_resets && loading && self.elapsed() < self.workload.load_end_ns() {
@@ -187,8 +187,9 @@ impl World {
 
     /// The servers that should be draining and are not, or the reverse, and which they should be.
     pub fn drains_amiss(&self) -> Vec<(ServerId, bool)> {
-        let newest = self.voters().map(|(_, core)| core.ledger()).max_by_key(|it| it.index());
-        let members = newest.into_iter().flat_map(|ledger| &ledger.map().members);
+        let newest =
+            self.voters().map(|(_, core)| core.state_machine()).max_by_key(|it| it.index());
+        let members = newest.into_iter().flat_map(|state_machine| &state_machine.map().members);
         let wanted = |server: ServerId| self.machines[usize::from(server.0)].ailments.drain_wanted;
         let amiss = members.filter(|(server, member)| member.draining != wanted(**server));
         amiss.map(|(&server, member)| (server, !member.draining)).collect()

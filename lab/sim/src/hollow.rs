@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use chunkcast_store::{Copy, Done, Failure, Identity, Job, Recovered, Standing};
+use chunkcast_store::{Copy, Done, Failure, Identity, Job, LogBinding, Recovered};
 use chunkcast_wire::{
     Assembler, Assembly, Chunk, ChunkId, Digest, LogPosition, MAX_CHUNK_BYTES, Mark, Placement,
     Receipt, Record, Space,
@@ -69,7 +69,7 @@ pub struct HollowStore {
     writes: u64,
     walk_began_at: u64,
     map: Option<Bytes>,
-    standing: Standing,
+    log_binding: LogBinding,
     position: Option<LogPosition>,
 }
 
@@ -83,8 +83,8 @@ impl HollowStore {
             identity,
             mark: self.mark(),
             map,
-            standing: self.standing,
-            archived: self.standing.swept,
+            log_binding: self.log_binding,
+            archived: self.log_binding.swept,
             position: self.position,
             undecided,
             read_only: false,
@@ -105,7 +105,7 @@ impl HollowStore {
             Job::Keep { chunk, .. } if self.used_bytes + record_bytes(&chunk) > capacity => {
                 Err(Failure::Full)
             }
-            Job::SaveMap(_) | Job::SaveStanding { .. } if capacity == 0 => Err(Failure::Full),
+            Job::SaveMap(_) | Job::SaveLogBinding { .. } if capacity == 0 => Err(Failure::Full),
             Job::Keep { chunk, .. } => {
                 *bytes_written += record_bytes(&chunk);
                 if !self.copies.contains_key(&chunk) {
@@ -174,8 +174,8 @@ impl HollowStore {
                 Ok(Done::Saved)
             }
             Job::ReadArchive { .. } | Job::ClearArchive => Err(Failure::Missing),
-            Job::SaveStanding { standing, .. } => {
-                self.standing = standing;
+            Job::SaveLogBinding { log_binding, .. } => {
+                self.log_binding = log_binding;
                 Ok(Done::Saved)
             }
             // A hollow store has no bytes to verify, so it need not remember how far that got.

@@ -36,7 +36,7 @@ pub enum Due {
     Wake,
     /// Give it a turn, if its core still wants that by now.
     Timer,
-    /// The work in this lane of its disk is finished.
+    /// The work of this worker of its disk is finished.
     Disk(usize),
     /// This sending lane has sent its first job.
     Sent(usize),
@@ -143,7 +143,7 @@ pub struct Process {
     /// When the core wants to be polled, and the earliest timer that is on the agenda for it.
     pub wants_at: Time,
     pub timer_at: Time,
-    /// While it is paused, the lanes of its disk that have finished their work.
+    /// While it is paused, the workers of its disk that have finished their work.
     pub frozen: Option<Vec<usize>>,
     /// Streams that the core has closed, of which it must hear no more.
     closed: BTreeSet<StreamId>,
@@ -237,7 +237,7 @@ impl Process {
                 Message::Ping
                 | Message::Pong { .. }
                 | Message::StatusChanged(_)
-                | Message::Council(_),
+                | Message::Voter(_),
             ) => {
                 tracing::trace!("{stream:?}: {event:?}");
             }

@@ -117,15 +117,16 @@ impl World {
         while !self.loads_are_done() {
             most_used_bytes = self.used_bytes().max(most_used_bytes);
             self.record_room(&mut with_room);
-            let rebuilt = self.voters().map(|(_, core)| core.ledger().counters().rebuilt).max();
+            let rebuilt =
+                self.voters().map(|(_, core)| core.state_machine().counters().rebuilt).max();
             rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
             if let Some(healing) = self.voters().find_map(|(_, core)| core.healing()) {
                 rebuilds.observe_last_copies(self.elapsed(), &healing);
             }
             let fault_at = schedule.next_at().map_or(Time::NEVER, |at| Time(self.origin.0 + at));
             self.run_to(fault_at.min(self.now + LOOK_EVERY));
-            let council = self.council();
-            while let Some(step) = schedule.next(self.elapsed(), &council) {
+            let membership = self.membership();
+            while let Some(step) = schedule.next(self.elapsed(), &membership) {
                 self.carry_out(&step);
             }
         }
@@ -173,10 +174,12 @@ impl World {
 
     /// Chunks placed, the entries that placed them, and leaders, as the newest voter has them.
     fn log_counters(&self) -> [u64; 3] {
-        let newest =
-            self.voters().map(|(_, core)| core.ledger()).max_by_key(|ledger| ledger.index());
+        let newest = self
+            .voters()
+            .map(|(_, core)| core.state_machine())
+            .max_by_key(|state_machine| state_machine.index());
         newest
-            .map(|ledger| ledger.counters())
+            .map(|state_machine| state_machine.counters())
             .map_or([0; 3], |it| [it.commits, it.batches, it.leaders])
     }
 

@@ -10,7 +10,7 @@ use chunkcast_fabric::FabricConfig;
 use chunkcast_transfer::Transport;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{ServerId, Time};
-use chunkcast_workload::{Council, Host, Nanos, Workload, seconds};
+use chunkcast_workload::{Host, Membership, Nanos, Workload, seconds};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tracing::span::EnteredSpan;
@@ -48,7 +48,7 @@ pub struct World {
     /// Whether a voter has been seen to take another for one with other commits.
     has_diverged: bool,
     /// The highest index that any voter has applied, and the servers that had seats then.
-    pub seats: (u64, Council),
+    pub seats: (u64, Membership),
     pub audit_ack_at: Time,
     pub processors: Processors,
     /// Packets that found a socket's buffer full.
@@ -84,7 +84,7 @@ impl World {
             clients: BTreeMap::new(),
             has_diverged: false,
             history: History { header, ..History::default() },
-            seats: (0, Council::default()),
+            seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
             processors: Processors::new(workload.processors.clone()),
             socket_drops: 0,

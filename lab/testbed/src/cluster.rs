@@ -19,7 +19,7 @@ use chunkcast_net::{ClusterFile, Fabric, keys};
 use chunkcast_server::ServerFile;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, ClusterStatus, Location, Role, ServerId};
-use chunkcast_workload::{Council, Host};
+use chunkcast_workload::{Host, Membership};
 use rustix::process::Signal;
 
 use crate::bridge::{self, Bridge};
@@ -336,9 +336,9 @@ pub fn takes_writes(status: &ClusterStatus, servers: &[u16]) -> bool {
     status.leader.is_some() && status.groups > 0 && up.count() == servers.len()
 }
 
-pub fn council(status: &ClusterStatus) -> Council {
+pub fn membership(status: &ClusterStatus) -> Membership {
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
-    Council {
+    Membership {
         leader: status.leader.map(|leader| leader.0),
         voters: voters.map(|seat| seat.server.0).collect(),
         learners: Vec::new(),

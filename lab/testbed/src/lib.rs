@@ -26,7 +26,7 @@ mod scratch;
 
 pub use child::Invocation;
 pub use clock::Clock;
-pub use cluster::{Cluster, council, status, takes_writes};
+pub use cluster::{Cluster, membership, status, takes_writes};
 pub use faults::Fault;
 pub use namespace::check_allowed as check_namespaces_allowed;
 pub use plan::{FabricKind, Plan, TransportKind};

@@ -18,7 +18,7 @@ const HEALING: Nanos = 10 * SECOND;
 
 /// Who leads and who has a seat, at the moment when a fault fires.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Council {
+pub struct Membership {
     pub leader: Option<u16>,
     pub voters: Vec<u16>,
     /// Those of `voters` that are still joining.
@@ -85,15 +85,15 @@ impl Schedule {
     }
 
     /// A step that is due. Call this just before carrying it out.
-    pub fn next(&mut self, now: Nanos, council: &Council) -> Option<Step> {
+    pub fn next(&mut self, now: Nanos, membership: &Membership) -> Option<Step> {
         while self.next_at()? <= now {
             let (_, event) = self.events.pop_first()?;
             let spec = match event {
                 Event::Undo { number } => return self.undo(now, number),
                 Event::Apply { spec, .. } => self.workload.faults[spec].clone(),
             };
-            if council.leader.is_some() || !spec.target.0.contains(&Target::Leader) {
-                return Some(self.apply(now, &spec, council));
+            if membership.leader.is_some() || !spec.target.0.contains(&Target::Leader) {
+                return Some(self.apply(now, &spec, membership));
             }
             if now + LEADER_RETRY < self.workload.drain_end_ns() {
                 self.events.insert((now + LEADER_RETRY, event));
@@ -119,7 +119,7 @@ impl Schedule {
         self.faults
     }
 
-    fn apply(&mut self, now: Nanos, spec: &FaultSpec, council: &Council) -> Step {
+    fn apply(&mut self, now: Nanos, spec: &FaultSpec, membership: &Membership) -> Step {
         let FaultSpec { kind, factor, one_way, .. } = *spec;
         let targets: Vec<Host> = if kind == FaultKind::AddServers {
             self.servers += spec.count;
@@ -128,7 +128,7 @@ impl Schedule {
             let aim = Aim {
                 servers: self.servers,
                 racks: self.workload.cluster.racks,
-                council,
+                membership,
                 stopped: self.servers_where(|fault| fault.kind.stops() && fault.end_ns.is_none()),
                 harmed: kind.destroys().then(|| self.harmed(now)),
             };
@@ -143,8 +143,8 @@ impl Schedule {
             end_ns: (!lasts).then_some(now),
             slack_ns: 0,
             one_way,
-            voters: council.voters.clone(),
-            learners: council.learners.clone(),
+            voters: membership.voters.clone(),
+            learners: membership.learners.clone(),
             drained: Vec::new(),
             hung: Vec::new(),
             failing: Vec::new(),
@@ -188,17 +188,17 @@ pub fn resolve(
     targets: &Targets,
     servers: u16,
     racks: u16,
-    council: &Council,
+    membership: &Membership,
     seed: u64,
 ) -> Vec<Host> {
-    let aim = Aim { servers, racks, council, stopped: BTreeSet::new(), harmed: None };
+    let aim = Aim { servers, racks, membership, stopped: BTreeSet::new(), harmed: None };
     aim.resolve(targets, &mut SmallRng::seed_from_u64(seed))
 }
 
 struct Aim<'a> {
     servers: u16,
     racks: u16,
-    council: &'a Council,
+    membership: &'a Membership,
     /// Drawn last, as a fault does little to a server that is down already.
     stopped: BTreeSet<u16>,
     /// For a fault that destroys copies: the servers that have lost some. Draws keep these fewer
@@ -210,7 +210,7 @@ impl Aim<'_> {
     fn resolve(mut self, targets: &Targets, rng: &mut SmallRng) -> Vec<Host> {
         let mut hosts = BTreeSet::new();
         let mut draws = Vec::new();
-        let (all, leader) = (0..self.servers, self.council.leader);
+        let (all, leader) = (0..self.servers, self.membership.leader);
         for &target in &targets.0 {
             match target {
                 Target::Host(Host::Server(number)) if number >= self.servers => {}
@@ -222,7 +222,7 @@ impl Aim<'_> {
                         .extend(all.clone().filter(|at| at % self.racks == rack).map(Host::Server));
                 }
                 Target::Random(count) => draws.push((count, all.clone().collect())),
-                Target::Voters(count) => draws.push((count, self.council.voters.clone())),
+                Target::Voters(count) => draws.push((count, self.membership.voters.clone())),
                 Target::NonLeaders(count) => {
                     draws.push((count, all.clone().filter(|&at| Some(at) != leader).collect()));
                 }
@@ -258,11 +258,11 @@ mod tests {
     }
 
     fn steps(mut schedule: Schedule) -> Vec<(Nanos, bool, Vec<Host>)> {
-        let council =
-            Council { leader: Some(1), voters: vec![0, 1, 2, 3, 4], ..Council::default() };
+        let membership =
+            Membership { leader: Some(1), voters: vec![0, 1, 2, 3, 4], ..Membership::default() };
         let mut steps = Vec::new();
         while let Some(now) = schedule.next_at() {
-            let step = schedule.next(now, &council).unwrap();
+            let step = schedule.next(now, &membership).unwrap();
             steps.push((now / SECOND, step.apply, step.targets));
         }
         steps
@@ -301,9 +301,9 @@ mod tests {
     #[test]
     fn a_fault_at_the_leader_waits_for_one_and_healing_undoes_it() {
         let mut schedule = schedule(r#"{at_s = 1, target = "leader"}"#);
-        assert_eq!(schedule.next(SECOND, &Council::default()), None);
-        let council = Council { leader: Some(2), voters: vec![], ..Council::default() };
-        let step = schedule.next(2 * SECOND, &council).unwrap();
+        assert_eq!(schedule.next(SECOND, &Membership::default()), None);
+        let membership = Membership { leader: Some(2), voters: vec![], ..Membership::default() };
+        let step = schedule.next(2 * SECOND, &membership).unwrap();
         schedule.done(2 * SECOND + 7, &step);
         assert_eq!(schedule.heal(9 * SECOND)[0].targets, [Host::Server(2)]);
         let Fault { start_ns, end_ns, slack_ns, .. } = schedule.into_faults()[0];

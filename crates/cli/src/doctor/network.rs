@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
-use chunkcast_wire::{ClusterMap, Lane, REPLICAS, Refusal, Vitals};
+use chunkcast_wire::{ClusterMap, REPLICAS, Refusal, Subgroup, Vitals};
 
 use super::{Finding, setup, some_of};
 use crate::examiner::{Answers, Examiner, Path, Persistence, Target};
@@ -70,16 +70,19 @@ fn servers_of(map: &ClusterMap) -> Vec<Target> {
 fn groups(map: &ClusterMap) -> Vec<Target> {
     let lanes = map.groups.iter().flat_map(|(&id, group)| {
         let (first, second) = group.members.split_at(group.members.len().min(REPLICAS));
-        [(Lane::All, &group.members[..]), (Lane::FirstHalf, first), (Lane::SecondHalf, second)].map(
-            |(lane, members)| {
-                let members = members.iter().filter(|it| !map.members[it].fenced);
-                Target {
-                    to: map.group_addr(id, lane),
-                    members: members.copied().collect(),
-                    path: Path::Direct,
-                }
-            },
-        )
+        [
+            (Subgroup::All, &group.members[..]),
+            (Subgroup::FirstHalf, first),
+            (Subgroup::SecondHalf, second),
+        ]
+        .map(|(lane, members)| {
+            let members = members.iter().filter(|it| !map.members[it].fenced);
+            Target {
+                to: map.group_addr(id, lane),
+                members: members.copied().collect(),
+                path: Path::Direct,
+            }
+        })
     });
     lanes.collect()
 }

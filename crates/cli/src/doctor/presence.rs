@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
-use chunkcast_wire::{Lane, Location};
+use chunkcast_wire::{Location, Subgroup};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
@@ -118,7 +118,7 @@ fn deaf_to_groups(
                 // A machine hears itself whatever the network does.
                 Some(helper) if helper.addr.ip() == addr.ip() => continue,
                 Some(helper) => (helper.addr, Path::OnTo(id)),
-                None => (map.group_addr(id, Lane::All), Path::Direct),
+                None => (map.group_addr(id, Subgroup::All), Path::Direct),
             };
             let target = targets.entry(id).or_insert(Target { to, members: BTreeSet::new(), path });
             target.members.insert(server);

@@ -279,7 +279,7 @@ impl Census {
 }
 
 /// One stolen key must neither use up the recoveries nor make its server the founder. So a server's
-/// word for a successor log, or for its own seat, needs a warrant or a second server that agrees.
+/// word for a successor log, or for its own seat, needs a voter certificate or a second server that agrees.
 fn discount_lone_claims(
     servers: &mut BTreeMap<ServerId, Server>,
     trust: &Trust,
@@ -293,16 +293,18 @@ fn discount_lone_claims(
         let is_believed = others.is_empty()
             || map.founding.is_none_or(|it| (it.recoveries, it.nonce) == (0, 0))
             || others.iter().any(|other| other.founding == map.founding)
-            || trust.is_ordered(map.founding, &map.warrants);
+            || trust.is_ordered(map.founding, &map.voter_certificates);
         let is_seated = || {
             others.iter().any(|other| other.seats.iter().any(|seat| seat.server == id))
-                || trust.voters(seed, map.founding, &map.warrants).contains(&id)
+                || trust.voters(seed, map.founding, &map.voter_certificates).contains(&id)
         };
         disbelieved.extend((!is_believed).then_some(id));
         seatless.extend((voter.is_some() && !is_seated()).then_some(id));
     }
     for id in seatless {
-        output::note(format_args!("{id} runs a voter that has no warrant; its table is not used"));
+        output::note(format_args!(
+            "{id} runs a voter that has no voter certificate; its table is not used"
+        ));
         servers.entry(id).and_modify(|server| server.voter = None);
     }
     for id in disbelieved {

@@ -168,7 +168,7 @@ fn a_voter_that_meets_rot_in_its_table_is_replaced() {
     let lab = Lab::up("--servers 7 --repair-after 600");
     fs::create_dir(lab.dir().join("frames")).unwrap();
     (0..2000).for_each(|n| fs::write(lab.dir().join(format!("frames/{n}")), "frame").unwrap());
-    // The ledger comes first in a file and the index last. Without either, the voter would not start.
+    // The state machine comes first in a file and the index last. Without either, the voter would not start.
     let tables = lab.data("server:0").join("voter/placements-a.table/tables");
     let is_large =
         |path: &std::path::PathBuf| fs::read(path).is_ok_and(|bytes| bytes.len() > 100_000);

@@ -57,7 +57,7 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
             Message::Ping | Message::Activate => vec![pong],
             Message::RegisterAt(Registration { nonce, disks, .. }, _) => {
                 let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
-                let admission = Admission::Welcome { session, incarnations, lapses: 0 };
+                let admission = Admission::Welcome { session, incarnations, expiries: 0 };
                 vec![Message::Admitted { nonce, admission }]
             }
             Message::Claims(Claims { claims, .. }) => {

@@ -4,14 +4,12 @@ use super::*;
 
 const THIEF: ServerId = ServerId(5);
 
-/// `Council::Raft(PeerMessage { from, to, boot, term, body: Body::Removed, commit })`, whose types
+/// `VoterMessage::Raft(PeerMessage { from, to, boot, term, body: Body::Removed, commit })`, whose types
 /// are private. The sender's seat is one that was never issued.
 fn removed(seat: SeatId) -> Message {
     let (version, raft, removed) = (6u8, 3u8, 13u8);
     let (from, boot, term, commit) = (SeatId(1000), 1u64, 1u64, (0u64, 0u64, 0u32));
-    Message::Council(
-        codec::encode(&(version, raft, from, seat, boot, term, removed, commit)).into(),
-    )
+    Message::Voter(codec::encode(&(version, raft, from, seat, boot, term, removed, commit)).into())
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub struct FallbackLookup {
 
 struct Server {
     stream: Option<StreamId>,
-    /// Who has answered at its address. A map that is hearsay may give one server many names.
+    /// Who has answered at its address. A map that is gossip may give one server many names.
     peer: ServerId,
     /// It has answered for the searches below this, or has refused the connection since they began.
     answered_below: SearchId,

@@ -29,7 +29,7 @@ use self::foreign::ForeignServers;
 use self::fullness::Fullness;
 use self::log_check::LogCheck;
 use self::put::Put;
-use self::question::Errand;
+use self::question::QuestionTask;
 use self::read::Read;
 use self::retired_runs::RetiredRuns;
 use crate::Error;
@@ -84,7 +84,7 @@ struct Open {
 enum Task {
     Put(Put),
     Read(Read),
-    Errand(Errand),
+    QuestionTask(QuestionTask),
 }
 
 /// What a task knows when it is advanced.
@@ -100,7 +100,7 @@ struct Turn {
 }
 
 /// What a task may use when it is advanced.
-struct Means<'a> {
+struct Context<'a> {
     attachment: &'a Attachment,
     sender: &'a mut Sender,
     fetcher: &'a mut Fetcher,
@@ -128,7 +128,7 @@ impl Task {
         match self {
             Task::Put(put) => Some(&put.chunk.id),
             Task::Read(read) => Some(&read.id),
-            Task::Errand(_) => None,
+            Task::QuestionTask(_) => None,
         }
     }
 }
@@ -160,7 +160,7 @@ impl ClientCore {
         }
     }
 
-    /// Lets the client check warrants, and so follow voters that its first map does not name.
+    /// Lets the client check voter certificates, and so follow voters that its first map does not name.
     pub fn with_verifier(self, verifier: RetirementVerifier) -> ClientCore {
         let trust = Trust::new(verifier, self.attachment.map());
         ClientCore { attachment: self.attachment.with_trust(trust), ..self }
@@ -205,7 +205,7 @@ impl ClientCore {
         let is_shut = self.attachment.status().shut;
         match self.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
-            Some(Task::Errand(errand)) => errand.on_reply(reply),
+            Some(Task::QuestionTask(question_task)) => question_task.on_reply(reply),
             Some(Task::Put(put)) => {
                 let retired = (reply == Reply::Retired).then(|| put.chunk.id.clone());
                 put.on_reply(now, reply);
@@ -312,7 +312,7 @@ impl ClientCore {
             stayed_full: self.fullness.has_outlasted(open.started_at, now),
         };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
-        let means = &mut Means {
+        let context = &mut Context {
             attachment: &self.attachment,
             sender,
             fetcher,
@@ -328,12 +328,12 @@ impl ClientCore {
                 Ending::Now(Err(Error::Denied))
             }
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
-            Task::Put(put) => match put.advance(turn, means) {
+            Task::Put(put) => match put.advance(turn, context) {
                 Ending::NotBefore(_) if quorum == Quorum::Slow => Ending::Now(Err(Error::Busy)),
                 ending => ending,
             },
-            Task::Read(read) => read.advance(turn, means),
-            Task::Errand(errand) => errand.advance(turn, means),
+            Task::Read(read) => read.advance(turn, context),
+            Task::QuestionTask(question_task) => question_task.advance(turn, context),
         };
         match ending {
             Ending::NotBefore(at) if at > now && at <= now + REVIEW_EVERY => {
@@ -376,7 +376,9 @@ impl ClientCore {
                 self.fetcher.cancel(token);
                 read.search().into_iter().for_each(|search| self.fallback.finish(now, search));
             }
-            Task::Errand(errand) => errand.own_stream.into_iter().for_each(|it| net.close(it)),
+            Task::QuestionTask(question_task) => {
+                question_task.own_stream.into_iter().for_each(|it| net.close(it))
+            }
         }
     }
 }
@@ -405,15 +407,19 @@ impl Core for ClientCore {
             }
             Call::Get(id) => Task::Read(Read::new(now, id, true)),
             Call::Locate(id) => Task::Read(Read::new(now, id, false)),
-            Call::AskVoter(request) => Task::Errand(Errand::new(None, request)),
+            Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {
-                Task::Errand(Errand::new(None, request).not_before(now + pause))
+                Task::QuestionTask(QuestionTask::new(None, request).not_before(now + pause))
             }
-            Call::AskAt(addr, request) => Task::Errand(Errand::new(None, request).at(addr)),
+            Call::AskAt(addr, request) => {
+                Task::QuestionTask(QuestionTask::new(None, request).at(addr))
+            }
             Call::AskServerAt(server, addr, request) => {
-                Task::Errand(Errand::new(Some(server), request).at(addr))
+                Task::QuestionTask(QuestionTask::new(Some(server), request).at(addr))
             }
-            Call::AskServer(server, request) => Task::Errand(Errand::new(Some(server), request)),
+            Call::AskServer(server, request) => {
+                Task::QuestionTask(QuestionTask::new(Some(server), request))
+            }
         };
         self.by_id.extend(task.id().map(|id| (id.clone(), token)));
         self.open_writes += usize::from(matches!(task, Task::Put(_)));
@@ -454,20 +460,21 @@ impl Core for ClientCore {
             Looked::Handled => return,
             Looked::Other(event) => event,
         };
-        let owns = |task: &Task| matches!(task, Task::Errand(it) if it.own_stream == Some(stream));
+        let owns =
+            |task: &Task| matches!(task, Task::QuestionTask(it) if it.own_stream == Some(stream));
         let Some((&token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
             return;
         };
         match event {
             StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
             StreamEvent::Up { peer, .. } => {
-                if let Some(Task::Errand(errand)) = self.stir(token) {
-                    errand.on_up(peer, &mut out.net);
+                if let Some(Task::QuestionTask(question_task)) = self.stir(token) {
+                    question_task.on_up(peer, &mut out.net);
                 }
             }
             StreamEvent::Closed { denied: true } => {
-                if let Some(Task::Errand(errand)) = self.stir(token) {
-                    errand.handshake_refused = true;
+                if let Some(Task::QuestionTask(question_task)) = self.stir(token) {
+                    question_task.handshake_refused = true;
                 }
             }
             StreamEvent::Closed { denied: false } => {
@@ -504,7 +511,7 @@ impl Core for ClientCore {
         if let Some((dated, stalled, next_due_at)) = self.attachment.newest_proof(now) {
             self.sender.note_proof(now, dated, stalled, next_due_at);
         }
-        let standing = (self.attachment.route_changes(), self.attachment.map().version);
+        let log_binding = (self.attachment.route_changes(), self.attachment.map().version);
         let has_leader = self.attachment.route().is_some();
         if has_leader && !self.had_leader {
             self.sender.on_majority_back();
@@ -514,8 +521,8 @@ impl Core for ClientCore {
         if let Some(full) = self.fullness.take_news(self.attachment.map()) {
             self.sender.set_full_servers(now, &full);
         }
-        if now >= self.review_at || standing != self.reviewed {
-            (self.review_at, self.reviewed) = (now + REVIEW_EVERY, standing);
+        if now >= self.review_at || log_binding != self.reviewed {
+            (self.review_at, self.reviewed) = (now + REVIEW_EVERY, log_binding);
             self.fullness.review(now, self.attachment.map());
             // Thousands of writes may be queued, just when there is no time to advance them all.
             let is_outvoted = self.attachment.status().in_minority;

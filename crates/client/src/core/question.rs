@@ -5,7 +5,7 @@ use chunkcast_wire::{
     timeouts,
 };
 
-use super::{Answer, Ending, Means, Turn, unavailable};
+use super::{Answer, Context, Ending, Turn, unavailable};
 use crate::Error;
 
 /// A request to a voter. A voter answers every request, so it is repeated only after a refusal or a
@@ -43,19 +43,24 @@ impl Question {
     }
 
     /// Sends the request on `stream` if it is due. Returns when it next will be.
-    pub fn advance(&mut self, turn: &Turn, stream: Option<StreamId>, means: &mut Means) -> Time {
+    pub fn advance(
+        &mut self,
+        turn: &Turn,
+        stream: Option<StreamId>,
+        context: &mut Context,
+    ) -> Time {
         if let State::Failed = self.state {
-            self.state = State::Due(turn.now + self.backoff.next_pause(means.rng));
+            self.state = State::Due(turn.now + self.backoff.next_pause(context.rng));
         }
         let Some(stream) = stream else { return Time::NEVER };
-        let route_changes = means.attachment.route_changes();
+        let route_changes = context.attachment.route_changes();
         match self.state {
             State::Due(at) if turn.now < at => return at,
             State::Sent(by, changes) if (by, changes) == (stream, route_changes) => {}
             _ => {
                 let request = self.request.clone();
-                means.net.send(stream, Message::Request { number: turn.token, request });
-                means.asked_of_voter.insert(turn.token);
+                context.net.send(stream, Message::Request { number: turn.token, request });
+                context.asked_of_voter.insert(turn.token);
                 self.state = State::Sent(stream, route_changes);
             }
         }
@@ -68,7 +73,7 @@ impl Question {
 /// A retirement takes two steps. A request may be under way twice, and chunks may be committed between
 /// the two. If one copy of an order were answered `not-found`, the other could still delete those
 /// chunks. So the order is sent only once a question that changes nothing has found the run.
-pub struct Errand {
+pub struct QuestionTask {
     question: Question,
     /// The retirement that is sent once its run has been found.
     held_order: Option<Request>,
@@ -83,13 +88,13 @@ pub struct Errand {
     not_before: Time,
 }
 
-impl Errand {
-    pub fn new(server: Option<ServerId>, request: Request) -> Errand {
+impl QuestionTask {
+    pub fn new(server: Option<ServerId>, request: Request) -> QuestionTask {
         let (first, held_order) = match &request {
             Request::Retire(it) => (Request::FindRetirable(it.target.clone()), Some(request)),
             _ => (request, None),
         };
-        Errand {
+        QuestionTask {
             question: Question::new(first),
             held_order,
             server,
@@ -101,12 +106,12 @@ impl Errand {
         }
     }
 
-    pub fn not_before(self, not_before: Time) -> Errand {
-        Errand { not_before, ..self }
+    pub fn not_before(self, not_before: Time) -> QuestionTask {
+        QuestionTask { not_before, ..self }
     }
 
-    pub fn at(self, addr: Addr) -> Errand {
-        Errand { addr: Some(addr), ..self }
+    pub fn at(self, addr: Addr) -> QuestionTask {
+        QuestionTask { addr: Some(addr), ..self }
     }
 
     /// Call when its own stream is up. One server cannot answer for another.
@@ -135,9 +140,9 @@ impl Errand {
         }
     }
 
-    pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+    pub fn advance(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {
         if self.handshake_refused {
-            let refusal = match means.attachment.is_accepted() {
+            let refusal = match context.attachment.is_accepted() {
                 true => Refusal::Unavailable,
                 false if turn.majority_lost || turn.now >= turn.deadline => Refusal::Denied,
                 false => return Ending::NotBefore(turn.now + timeouts::FETCH_CHECK),
@@ -155,47 +160,47 @@ impl Errand {
             None if turn.now >= turn.deadline => {
                 let is_for_log = self.server.is_none() && self.addr.is_none();
                 Ending::Now(Err(match is_for_log {
-                    true if means.attachment.awaits_election(turn.now) => Error::Busy,
-                    true => unavailable(means.attachment),
+                    true if context.attachment.awaits_election(turn.now) => Error::Busy,
+                    true => unavailable(context.attachment),
                     false => Error::Unavailable,
                 }))
             }
             None => match (self.addr, self.server) {
-                (Some(addr), _) => self.ask_at(addr, turn, means),
-                (None, Some(server)) => self.ask_server(server, turn, means),
-                (None, None) => self.ask_voter(turn, means),
+                (Some(addr), _) => self.ask_at(addr, turn, context),
+                (None, Some(server)) => self.ask_server(server, turn, context),
+                (None, None) => self.ask_voter(turn, context),
             },
         }
     }
 
-    fn ask_voter(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
-        let stream = match means.attachment.route() {
+    fn ask_voter(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {
+        let stream = match context.attachment.route() {
             // A lone voter's view is just what an operator needs when there is no majority.
             None if turn.majority_lost && self.question.request == Request::Status => {
-                means.attachment.awaiting_voter(turn.now).or(means.attachment.stream())
+                context.attachment.awaiting_voter(turn.now).or(context.attachment.stream())
             }
             route => route,
         };
         if stream.is_none() && turn.majority_lost {
             return Ending::Now(Err(Error::NoMajority));
         }
-        Ending::NotBefore(self.question.advance(turn, stream, means))
+        Ending::NotBefore(self.question.advance(turn, stream, context))
     }
 
-    fn ask_server(&mut self, server: ServerId, turn: &Turn, means: &mut Means<'_>) -> Ending {
-        let own = means.attachment.map();
-        let map = if own.version > 0 { own } else { means.attachment.directory() };
+    fn ask_server(&mut self, server: ServerId, turn: &Turn, context: &mut Context<'_>) -> Ending {
+        let own = context.attachment.map();
+        let map = if own.version > 0 { own } else { context.attachment.directory() };
         match map.location(server) {
-            Some(location) => self.ask_at(location.addr, turn, means),
+            Some(location) => self.ask_at(location.addr, turn, context),
             None if map.version > 0 => Ending::Now(Err(Error::UnknownServer)),
             None => Ending::NotBefore(Time::NEVER),
         }
     }
 
-    fn ask_at(&mut self, addr: Addr, turn: &Turn, means: &mut Means<'_>) -> Ending {
+    fn ask_at(&mut self, addr: Addr, turn: &Turn, context: &mut Context<'_>) -> Ending {
         if self.own_stream.is_none() {
-            let (stream, request) = (means.net.open(addr), self.question.request.clone());
-            means.net.send(stream, Message::Request { number: turn.token, request });
+            let (stream, request) = (context.net.open(addr), self.question.request.clone());
+            context.net.send(stream, Message::Request { number: turn.token, request });
             self.own_stream = Some(stream);
         }
         Ending::NotBefore(Time::NEVER)
@@ -212,14 +217,14 @@ mod tests {
     fn not_found_is_the_answer_only_while_the_order_to_retire_has_not_been_sent() {
         let target = Retirable::Run("run/".parse().unwrap());
         let order = Request::Retire(SimulatedAdmin.retire(ClusterId(1), target.clone()));
-        let mut errand = Errand::new(None, order.clone());
-        assert_eq!(errand.question.request, Request::FindRetirable(target));
-        errand.on_reply(Reply::Retirable);
-        errand.on_reply(Reply::Located(None));
-        assert_eq!((&errand.question.request, &errand.reply), (&order, &None));
+        let mut question_task = QuestionTask::new(None, order.clone());
+        assert_eq!(question_task.question.request, Request::FindRetirable(target));
+        question_task.on_reply(Reply::Retirable);
+        question_task.on_reply(Reply::Located(None));
+        assert_eq!((&question_task.question.request, &question_task.reply), (&order, &None));
 
-        let mut errand = Errand::new(None, order);
-        errand.on_reply(Reply::Located(None));
-        assert_eq!(errand.reply, Some(Reply::Located(None)));
+        let mut question_task = QuestionTask::new(None, order);
+        question_task.on_reply(Reply::Located(None));
+        assert_eq!(question_task.reply, Some(Reply::Located(None)));
     }
 }

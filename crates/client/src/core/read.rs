@@ -20,7 +20,7 @@ use chunkcast_wire::{
 
 use super::fallback::SearchId;
 use super::question::Question;
-use super::{Answer, Ending, Located, Means, Turn, Unverified, unavailable};
+use super::{Answer, Context, Ending, Located, Turn, Unverified, unavailable};
 use crate::Error;
 
 /// Without a majority, a read gives up on a placement after this many fetches from all its holders.
@@ -154,10 +154,10 @@ impl Read {
         self.found.insert(server, record);
     }
 
-    fn review_found(&mut self, turn: &Turn, has_majority: bool, means: &Means<'_>) {
-        let (trust, map) = (means.attachment.trust(), means.attachment.map());
+    fn review_found(&mut self, turn: &Turn, has_majority: bool, context: &Context<'_>) {
+        let (trust, map) = (context.attachment.trust(), context.attachment.map());
         // An honest holder in reach must have had its say, unless that would use up the read's time.
-        let has_heard_all = self.search().is_some_and(|it| means.fallback.is_exhausted(it))
+        let has_heard_all = self.search().is_some_and(|it| context.fallback.is_exhausted(it))
             || matches!(self.fallback, Fallback::AskingServers { since, .. }
                 if turn.now - since >= turn.deadline.max(turn.now) - turn.now);
         let one_will_do =
@@ -206,14 +206,14 @@ impl Read {
         self.question.repeat();
     }
 
-    pub fn advance(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
-        let has_leader = means.attachment.leaderless_for(turn.now).is_zero();
-        let has_majority = has_leader || means.attachment.awaits_election(turn.now);
+    pub fn advance(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {
+        let has_leader = context.attachment.leaderless_for(turn.now).is_zero();
+        let has_majority = has_leader || context.attachment.awaits_election(turn.now);
         let is_cut_off =
-            means.attachment.majority_lost(turn.now) || means.attachment.status().in_minority;
-        self.review_found(turn, has_majority && !is_cut_off, means);
-        if means.attachment.majority_lost(turn.now) {
-            self.ask_every_voters_table(turn, means);
+            context.attachment.majority_lost(turn.now) || context.attachment.status().in_minority;
+        self.review_found(turn, has_majority && !is_cut_off, context);
+        if context.attachment.majority_lost(turn.now) {
+            self.ask_every_voters_table(turn, context);
         }
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(Record { chunk, .. }, bytes) => {
@@ -222,7 +222,7 @@ impl Read {
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if !self.wants_bytes => {
-                let confirmed = !means.attachment.status().shut;
+                let confirmed = !context.attachment.status().shut;
                 Ending::Now(Ok(Answer::Located(Located { record, confirmed })))
             }
             state if turn.now >= turn.deadline => {
@@ -231,46 +231,46 @@ impl Read {
                     None | Some(Refusal::NoMajority) => log_is_slow,
                     Some(refusal) => refusal == Refusal::Busy,
                 };
-                let busy = busy || self.is_too_soon_for_holders(&state, turn, means);
-                let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, means);
-                self.give_up(if busy || self.is_strained(turn, means) {
+                let busy = busy || self.is_too_soon_for_holders(&state, turn, context);
+                let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, context);
+                self.give_up(if busy || self.is_strained(turn, context) {
                     Error::Busy
                 } else if self.located.is_none() {
-                    unavailable(means.attachment)
+                    unavailable(context.attachment)
                 } else {
                     Error::Unavailable
                 })
             }
             State::Confirmed(Some(record)) => {
                 self.state = State::Fetching(lead(&record));
-                means.fetcher.start(turn.token, record, None);
-                means.fetcher.recall(turn.token, self.unable.clone());
+                context.fetcher.start(turn.token, record, None);
+                context.fetcher.recall(turn.token, self.unable.clone());
                 Ending::NotBefore(Time::NEVER)
             }
-            State::Locating => self.locate(turn, means),
+            State::Locating => self.locate(turn, context),
             state @ State::Fetching(_) => {
                 self.state = state;
                 // The chunk may have been moved or retired, and a silent holder would never say so.
-                let repeat_at = match means.fetcher.is_placement_in_doubt(turn.token) {
-                    true => self.question.advance(turn, means.attachment.route(), means),
+                let repeat_at = match context.fetcher.is_placement_in_doubt(turn.token) {
+                    true => self.question.advance(turn, context.attachment.route(), context),
                     false => Time::NEVER,
                 };
                 // The voter's table may be old, and its holders silent, so the search goes on.
-                Ending::NotBefore(repeat_at.min(self.ask_servers_if_due(turn.now, means)))
+                Ending::NotBefore(repeat_at.min(self.ask_servers_if_due(turn.now, context)))
             }
         }
     }
 
-    fn locate(&mut self, turn: &Turn, means: &mut Means<'_>) -> Ending {
+    fn locate(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {
         let now = turn.now;
-        let repeat_at = self.question.advance(turn, means.attachment.route(), means);
+        let repeat_at = self.question.advance(turn, context.attachment.route(), context);
         // A successor in a minority keeps back a lone copy with no receipt, which its holder still serves.
         let may_know_more =
-            self.refusal != Some(Refusal::Unavailable) || means.attachment.status().in_minority;
-        let needs_fallback = means.attachment.leaderless_for(now) >= timeouts::FALLBACK_LOOKUP
+            self.refusal != Some(Refusal::Unavailable) || context.attachment.status().in_minority;
+        let needs_fallback = context.attachment.leaderless_for(now) >= timeouts::FALLBACK_LOOKUP
             || self.wants_bytes && may_know_more && now - self.started_at >= timeouts::SLOW_LOCATE;
         if needs_fallback && matches!(self.fallback, Fallback::NotNeeded) {
-            self.ask_voters_table(turn, means);
+            self.ask_voters_table(turn, context);
         }
         if !self.wants_bytes && !self.unconfirmed.is_empty() {
             return match turn.majority_lost {
@@ -278,9 +278,9 @@ impl Read {
                 false => Ending::NotBefore(repeat_at),
             };
         }
-        let search_at = self.ask_servers_if_due(now, means);
+        let search_at = self.ask_servers_if_due(now, context);
         let searched_all = matches!(self.fallback, Fallback::AskingServers { search, since }
-            if means.fallback.is_exhausted(search) && now - since >= timeouts::FALLBACK_LOOKUP);
+            if context.fallback.is_exhausted(search) && now - since >= timeouts::FALLBACK_LOOKUP);
         // A placement is tried as soon as it is known, and once more when the search has ended.
         let fetches_allowed = if searched_all { MAX_UNCONFIRMED_FETCHES } else { 1 };
         let is_told =
@@ -297,13 +297,13 @@ impl Read {
                     true => with_holders_in_reach(record, &self.told_by_holders),
                     false => record.clone(),
                 };
-                means.fetcher.start(turn.token, asked, None);
-                means.fetcher.recall(turn.token, self.unable.clone());
+                context.fetcher.start(turn.token, asked, None);
+                context.fetcher.recall(turn.token, self.unable.clone());
                 self.state = State::Fetching(lead(record));
                 Ending::NotBefore(Time::NEVER)
             }
             _ if searched_all && turn.majority_lost => {
-                let busy = self.is_strained(turn, means) || self.has_busy_holder(turn, means);
+                let busy = self.is_strained(turn, context) || self.has_busy_holder(turn, context);
                 self.give_up(if busy { Error::Busy } else { Error::Unavailable })
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
@@ -312,43 +312,43 @@ impl Read {
 
     /// Whether some holder has not yet had the time to answer, so that its silence shows nothing.
     /// Only the first fetch counts, or a dead holder would be excused whenever it is asked again.
-    fn is_too_soon_for_holders(&self, state: &State, turn: &Turn, means: &Means<'_>) -> bool {
-        let span = means.attachment.time_to_first_answer();
+    fn is_too_soon_for_holders(&self, state: &State, turn: &Turn, context: &Context<'_>) -> bool {
+        let span = context.attachment.time_to_first_answer();
         !self.has_failed_fetch
             && (matches!(state, State::Confirmed(_))
-                || means.fetcher.has_just_asked(turn.now, turn.token, span))
+                || context.fetcher.has_just_asked(turn.now, turn.token, span))
     }
 
     /// Strain excuses silence for no longer than a holder's own sign of life does.
-    fn is_strained(&self, turn: &Turn, means: &Means<'_>) -> bool {
-        means.attachment.is_strained_since(self.started_at)
-            && means.attachment.was_strained_within(turn.now, timeouts::HOLDER_SLOW)
+    fn is_strained(&self, turn: &Turn, context: &Context<'_>) -> bool {
+        context.attachment.is_strained_since(self.started_at)
+            && context.attachment.was_strained_within(turn.now, timeouts::HOLDER_SLOW)
     }
 
     /// Whether only load keeps the bytes from us, be that a holder's or our own. That needs no majority.
     /// But whatever cut us off from one came before its next proof was due, and may have taken the
     /// holders too, so older signs of them count for nothing.
-    fn has_busy_holder(&self, turn: &Turn, means: &Means<'_>) -> bool {
-        let proof = means.attachment.newest_proof(turn.now).filter(|_| turn.majority_lost);
+    fn has_busy_holder(&self, turn: &Turn, context: &Context<'_>) -> bool {
+        let proof = context.attachment.newest_proof(turn.now).filter(|_| turn.majority_lost);
         let since = proof.map_or(Time::ZERO, |(_, _, next_due_at)| next_due_at);
         self.holder_busy_at.is_some_and(|at| at >= since && turn.now - at < timeouts::HOLDER_SLOW)
-            || means.fetcher.is_only_slow(turn.now, turn.token, since)
+            || context.fetcher.is_only_slow(turn.now, turn.token, since)
     }
 
-    fn ask_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
-        if let Some(stream) = means.attachment.stream() {
-            self.ask_table(stream, turn, means);
+    fn ask_voters_table(&mut self, turn: &Turn, context: &mut Context<'_>) {
+        if let Some(stream) = context.attachment.stream() {
+            self.ask_table(stream, turn, context);
         }
-        let servers = means.attachment.directory().members.len() as u32;
+        let servers = context.attachment.directory().members.len() as u32;
         self.fallback =
             Fallback::AskingVoter { until: turn.now + timeouts::LOOKUP_DELAY_PER_SERVER * servers };
     }
 
     /// In a minority, any one voter may be the only node that has heard of the commit.
-    fn ask_every_voters_table(&mut self, turn: &Turn, means: &mut Means<'_>) {
-        let attachment = means.attachment;
+    fn ask_every_voters_table(&mut self, turn: &Turn, context: &mut Context<'_>) {
+        let attachment = context.attachment;
         for stream in attachment.answering_streams() {
-            if self.ask_table(stream, turn, means)
+            if self.ask_table(stream, turn, context)
                 && let Fallback::AskingServers { since, .. } = &mut self.fallback
             {
                 // The search must not end before this voter has had time to answer.
@@ -358,23 +358,23 @@ impl Read {
     }
 
     /// Returns false if it has been asked already.
-    fn ask_table(&mut self, stream: StreamId, turn: &Turn, means: &mut Means<'_>) -> bool {
+    fn ask_table(&mut self, stream: StreamId, turn: &Turn, context: &mut Context<'_>) -> bool {
         if self.tables_asked.contains(&stream) {
             return false;
         }
         self.tables_asked.push(stream);
         let request = Request::Lookup(vec![self.id.clone()]);
-        means.net.send(stream, Message::Request { number: turn.token, request });
+        context.net.send(stream, Message::Request { number: turn.token, request });
         true
     }
 
     /// Starts the search among the servers if its time has come. Returns when it will have.
-    fn ask_servers_if_due(&mut self, now: Time, means: &mut Means<'_>) -> Time {
+    fn ask_servers_if_due(&mut self, now: Time, context: &mut Context<'_>) -> Time {
         let Fallback::AskingVoter { until } = self.fallback else { return Time::NEVER };
-        if now < until && !means.attachment.majority_lost(now) {
+        if now < until && !context.attachment.majority_lost(now) {
             return until;
         }
-        let search = means.fallback.start(self.id.clone());
+        let search = context.fallback.start(self.id.clone());
         self.fallback = Fallback::AskingServers { search, since: now };
         Time::NEVER
     }

@@ -9,7 +9,7 @@ use raft::eraftpb::MessageType;
 use super::Replica;
 use super::engine::{Echo, raft_message};
 use super::inbox::Sender;
-use super::recovery::Standing;
+use super::recovery::RecoveryState;
 use crate::ballot::Ballot;
 use crate::log::LogId;
 use crate::message::{Body, VoteKind};
@@ -66,7 +66,7 @@ impl Replica {
         self.election.fruitless = 0;
         self.election.lease_until = now + self.timing.lease;
         self.restart_election_timer();
-        self.postpone_second_survey();
+        self.postpone_second_recovery_round();
     }
 
     pub(super) fn on_proof(&mut self, from: Sender, dated: Option<Time>) {
@@ -135,7 +135,7 @@ impl Replica {
         if !self.is_recovering() {
             // A learner that hears no leader may have been removed. Any message finds out.
             for seat in self.seats.voters.clone().into_keys() {
-                self.send(seat, Body::Survey { nonce: 0, promise: 0 });
+                self.send(seat, Body::RecoveryRound { nonce: 0, promise: 0 });
             }
         }
     }
@@ -242,7 +242,7 @@ impl Replica {
     }
 
     fn has_floor_above(&self, last: LogId) -> bool {
-        matches!(self.standing, Standing::Below { floor, .. } if last < floor)
+        matches!(self.recovery_state, RecoveryState::Below { floor, .. } if last < floor)
     }
 
     pub(super) fn give_way(&mut self, span: Duration) {

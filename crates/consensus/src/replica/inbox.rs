@@ -4,7 +4,7 @@ use chunkcast_wire::{SeatId, ServerId, Time};
 use raft::eraftpb::MessageType;
 
 use super::engine::{Echo, raft_message};
-use super::recovery::Standing;
+use super::recovery::RecoveryState;
 use super::{Contact, Kept, Replica};
 use crate::Output;
 use crate::log::{LogId, Mark};
@@ -41,8 +41,10 @@ impl Replica {
         if message.marks().any(|mark| self.log().contradicts(mark)) {
             self.on_diverged(sender.seat);
         }
-        match (message.body, &self.standing) {
-            (Body::Survey { nonce, promise }, _) => self.on_survey(sender, nonce, promise),
+        match (message.body, &self.recovery_state) {
+            (Body::RecoveryRound { nonce, promise }, _) => {
+                self.on_recovery_round(sender, nonce, promise)
+            }
             (Body::Report { nonce, report }, _) => self.on_report(sender, nonce, *report),
             (Body::Diverged { to_boot }, _) if to_boot == self.boot => {
                 self.on_diverged(sender.seat)
@@ -52,10 +54,13 @@ impl Replica {
                 self.send(sender.seat, Body::Diverged { to_boot: sender.boot });
             }
             // A joiner, or a very old disk, may know of no present voter but this one.
-            (Body::Heartbeat { .. } | Body::AskVote { .. }, Standing::Asking(survey)) => {
-                self.send(sender.seat, survey.question());
+            (
+                Body::Heartbeat { .. } | Body::AskVote { .. },
+                RecoveryState::Asking(recovery_round),
+            ) => {
+                self.send(sender.seat, recovery_round.question());
             }
-            (_, Standing::Asking(_)) => {}
+            (_, RecoveryState::Asking(_)) => {}
             // It would answer from its own history, since it has applied more than this leader has.
             (Body::AskRead { .. }, _)
                 if self.leading.is_some() && self.lacks(message.commit.id) => {}

@@ -19,13 +19,13 @@ use rand::{Rng, SeedableRng};
 
 use self::election::Election;
 use self::leading::Leading;
-use self::recovery::Standing;
+use self::recovery::RecoveryState;
 use crate::folder::SeatFile;
 use crate::log::{Log, LogId, RaftStore};
 use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::{Question, Reads};
+use crate::recovery_round::RecoveryRound;
 use crate::segments::HardState;
-use crate::survey::Survey;
 use crate::timing::{AwakeClock, HeartbeatGaps, Timing};
 use crate::writes::Writes;
 use crate::{Committed, Config, LogWriter, OpenError, Output, Position, Seats, Worked};
@@ -48,7 +48,7 @@ pub struct Replica {
     seats: Seats,
     contacts: BTreeMap<SeatId, Contact>,
     epochs: u64,
-    standing: Standing,
+    recovery_state: RecoveryState,
     rests_on_trust: bool,
     note_is_withheld: bool,
     election: Election,
@@ -128,9 +128,10 @@ impl Replica {
         let mut rng = SmallRng::seed_from_u64(config.seed ^ me.0.rotate_left(32) ^ now.0);
         let is_intact =
             writer.take_note(config.note.clone())? && !planted(Flaw::EveryRestartIsSuspect);
-        let standing = match is_intact || config.trust_disk || planted(Flaw::WipedVoterVotes) {
-            true => Standing::Whole,
-            false => Standing::Asking(Survey::new(me, rng.random(), now)),
+        let recovery_state = match is_intact || config.trust_disk || planted(Flaw::WipedVoterVotes)
+        {
+            true => RecoveryState::Whole,
+            false => RecoveryState::Asking(RecoveryRound::new(me, rng.random(), now)),
         };
         let mut replica = Replica {
             timing,
@@ -142,7 +143,7 @@ impl Replica {
             seats: taken.seats.clone(),
             contacts: BTreeMap::new(),
             epochs: 0,
-            standing,
+            recovery_state,
             note_is_withheld: false,
             rests_on_trust: config.trust_disk && !is_intact,
             election: Election::default(),
@@ -371,7 +372,7 @@ impl Replica {
 
     /// Whether this voter has yet to learn, or to reach, how new its log must be.
     pub fn is_recovering(&self) -> bool {
-        !matches!(self.standing, Standing::Whole)
+        !matches!(self.recovery_state, RecoveryState::Whole)
     }
 
     fn now(&self) -> Time {
@@ -454,7 +455,7 @@ impl Replica {
 }
 
 impl HardState {
-    /// A term taken on hearsay comes with the vote spent: this seat may have voted in it before.
+    /// A term taken on gossip comes with the vote spent: this seat may have voted in it before.
     fn raised_to(self, term: u64, me: SeatId) -> HardState {
         if term > self.term { HardState { term, vote: me.0, ..self } } else { self }
     }

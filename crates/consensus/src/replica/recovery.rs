@@ -7,27 +7,27 @@ use super::Replica;
 use super::inbox::Sender;
 use crate::log::LogId;
 use crate::message::{Body, Report};
-use crate::survey::{Finding, Survey, TERMS_SKIPPED};
+use crate::recovery_round::{Finding, RecoveryRound, TERMS_SKIPPED};
 
-pub(super) enum Standing {
+pub(super) enum RecoveryState {
     /// Takes no part, but answers the surveys of others.
-    Asking(Survey),
+    Asking(RecoveryRound),
     /// Follows, and votes only for logs that reach `floor`. If no leader is heard by `doubt_at`,
-    /// it measures the floor again. That survey waits for slow voters itself, so it starts early.
+    /// it measures the floor again. That recovery round waits for slow voters itself, so it starts early.
     Below {
         floor: LogId,
         doubt_at: Time,
-        again: Option<Survey>,
+        again: Option<RecoveryRound>,
     },
     Whole,
 }
 
-impl Standing {
-    fn survey(&mut self) -> Option<&mut Survey> {
+impl RecoveryState {
+    fn recovery_round(&mut self) -> Option<&mut RecoveryRound> {
         match self {
-            Standing::Asking(survey) => Some(survey),
-            Standing::Below { again, .. } => again.as_mut(),
-            Standing::Whole => None,
+            RecoveryState::Asking(recovery_round) => Some(recovery_round),
+            RecoveryState::Below { again, .. } => again.as_mut(),
+            RecoveryState::Whole => None,
         }
     }
 }
@@ -36,10 +36,10 @@ impl Replica {
     /// After a restart, this voter votes only for logs that reach this entry, even before its own
     /// does. There is none until it has learnt it, and it votes for nobody until then.
     pub fn floor(&self) -> Option<LogId> {
-        match self.standing {
-            Standing::Asking(_) => None,
-            Standing::Below { floor, .. } => Some(floor),
-            Standing::Whole => Some(LogId::default()),
+        match self.recovery_state {
+            RecoveryState::Asking(_) => None,
+            RecoveryState::Below { floor, .. } => Some(floor),
+            RecoveryState::Whole => Some(LogId::default()),
         }
     }
 
@@ -48,7 +48,7 @@ impl Replica {
         self.rests_on_trust
     }
 
-    /// For a voter that starts on an operator's word. It moves to a random term, as a survey does that
+    /// For a voter that starts on an operator's word. It moves to a random term, as a recovery round does that
     /// rests on trust.
     pub fn skip_forgotten_terms(&mut self) {
         let term = self.raft.term + self.rng.random_range(TERMS_SKIPPED);
@@ -71,9 +71,10 @@ impl Replica {
     /// The voters whose silence keeps this one from recovering, although a majority is in reach.
     /// Only their return ends that, or an operator's word.
     pub fn awaited(&self) -> Vec<ServerId> {
-        match &self.standing {
-            Standing::Asking(survey) | Standing::Below { again: Some(survey), .. } => {
-                survey.awaited(self.now(), &self.report(), &self.timing)
+        match &self.recovery_state {
+            RecoveryState::Asking(recovery_round)
+            | RecoveryState::Below { again: Some(recovery_round), .. } => {
+                recovery_round.awaited(self.now(), &self.report(), &self.timing)
             }
             _ => Vec::new(),
         }
@@ -83,7 +84,10 @@ impl Replica {
     pub fn on_empty_folder(&mut self, server: ServerId) {
         if self.is_recovering() {
             let own = self.report();
-            self.standing.survey().into_iter().for_each(|it| it.on_empty_folder(server, &own));
+            self.recovery_state
+                .recovery_round()
+                .into_iter()
+                .for_each(|it| it.on_empty_folder(server, &own));
         }
     }
 
@@ -100,7 +104,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_survey(&mut self, from: Sender, nonce: u64, promise: u64) {
+    pub(super) fn on_recovery_round(&mut self, from: Sender, nonce: u64, promise: u64) {
         if promise > self.raft.term {
             self.raft.become_follower(promise, raft::INVALID_ID);
             self.on_election_void();
@@ -122,29 +126,32 @@ impl Replica {
             self.settle();
         }
         let now = self.now();
-        if let Some(survey) = self.standing.survey() {
-            survey.on_report(now, from.seat, nonce, report);
+        if let Some(recovery_round) = self.recovery_state.recovery_round() {
+            recovery_round.on_report(now, from.seat, nonce, report);
         }
     }
 
     pub(super) fn poll_recovery(&mut self) -> Time {
         let now = self.now();
-        match &mut self.standing {
-            Standing::Whole => return Time::NEVER,
-            Standing::Below { doubt_at, again: None, .. } if now < *doubt_at => return *doubt_at,
-            Standing::Below { again: again @ None, .. } => {
-                *again = Some(Survey::again(self.me, self.rng.random(), now, self.raft.term));
+        match &mut self.recovery_state {
+            RecoveryState::Whole => return Time::NEVER,
+            RecoveryState::Below { doubt_at, again: None, .. } if now < *doubt_at => {
+                return *doubt_at;
             }
-            Standing::Asking(_) | Standing::Below { .. } => {}
+            RecoveryState::Below { again: again @ None, .. } => {
+                *again =
+                    Some(RecoveryRound::again(self.me, self.rng.random(), now, self.raft.term));
+            }
+            RecoveryState::Asking(_) | RecoveryState::Below { .. } => {}
         }
         let own = self.report();
-        let Some(survey) = self.standing.survey() else { return Time::NEVER };
-        if let Some(finding) = survey.conclude(now, &own, &self.timing) {
+        let Some(recovery_round) = self.recovery_state.recovery_round() else { return Time::NEVER };
+        if let Some(finding) = recovery_round.conclude(now, &own, &self.timing) {
             self.adopt_finding(finding);
             return now + self.timing.lease;
         }
-        let voters = survey.due(now, &own, &self.timing);
-        let (question, wake) = (survey.question(), survey.ask_at());
+        let voters = recovery_round.due(now, &own, &self.timing);
+        let (question, wake) = (recovery_round.question(), recovery_round.ask_at());
         for (seat, server) in voters {
             self.send_to(seat, server, question.clone());
         }
@@ -153,10 +160,10 @@ impl Replica {
 
     fn adopt_finding(&mut self, Finding { term, mut floor, rests_on_trust }: Finding) {
         self.rests_on_trust |= rests_on_trust;
-        match self.standing {
+        match self.recovery_state {
             // Each floor is safe by itself.
-            Standing::Below { floor: earlier, .. } if floor >= earlier => floor = earlier,
-            Standing::Below { .. } => {
+            RecoveryState::Below { floor: earlier, .. } if floor >= earlier => floor = earlier,
+            RecoveryState::Below { .. } => {
                 tracing::info!(seat = self.me.0, ?floor, "lowered the floor");
                 // The old floor has held up the election for long enough.
                 self.stand_in_turn(self.me);
@@ -177,25 +184,26 @@ impl Replica {
             }
         }
         let doubt_at = self.now() + self.timing.lease;
-        self.standing = Standing::Below { floor, doubt_at, again: None };
+        self.recovery_state = RecoveryState::Below { floor, doubt_at, again: None };
         self.settle();
     }
 
-    pub(super) fn postpone_second_survey(&mut self) {
+    pub(super) fn postpone_second_recovery_round(&mut self) {
         let later = self.now() + self.timing.lease;
-        if let Standing::Below { doubt_at, again, .. } = &mut self.standing {
+        if let RecoveryState::Below { doubt_at, again, .. } = &mut self.recovery_state {
             (*doubt_at, *again) = (later, None);
         }
     }
 
     pub(super) fn check_floor(&mut self) {
-        if matches!(self.standing, Standing::Below { floor, .. } if self.log().last() >= floor) {
+        if matches!(self.recovery_state, RecoveryState::Below { floor, .. } if self.log().last() >= floor)
+        {
             self.become_whole();
         }
     }
 
     pub(super) fn become_whole(&mut self) {
-        self.standing = Standing::Whole;
+        self.recovery_state = RecoveryState::Whole;
         // The note learns of it with the next record, for which an idle log would wait for ever.
         self.writes.log_changed_after(self.last_index());
     }
@@ -223,7 +231,7 @@ mod tests {
         };
         replica.poll(Time::ZERO);
         let Some(Output::Send { message, .. }) = replica.next_output() else { panic!("it asks") };
-        let Body::Survey { nonce, .. } = message.body else { panic!("it asks") };
+        let Body::RecoveryRound { nonce, .. } = message.body else { panic!("it asks") };
         for from in [2, 3] {
             let report = Report { term: 7, leading: from == 2, whole: true, ..replica.report() };
             tell(&mut replica, from, 7, Body::Report { nonce, report: Box::new(report) });

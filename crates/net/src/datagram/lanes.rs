@@ -34,7 +34,7 @@ use crate::{NetCounters, now};
 const MAX_LANES: usize = 4;
 /// A transfer moves to a lane when one turn brings this much of it, which shows that its pace is
 /// above what the event loop can send. Less is not worth waking a thread for. A rate limit
-/// releases this much at once only if its margin covers the backlog of every lane. `Outlet` in the
+/// releases this much at once only if its margin covers the backlog of every lane. `TokenBucket` in the
 /// transfer crate works that out from [`MAX_LANES`] and [`FULL_BYTES`], and must change with them.
 const MIN_HANDED_BYTES: usize = 256 << 10;
 /// A lane that holds this much is full. It takes no new transfer, and the core holds back those that

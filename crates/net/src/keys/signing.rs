@@ -1,10 +1,12 @@
-//! Signing retirements, warrants and receipts with the key of a certificate, and checking such signatures.
+//! Signing retirements, voter certificates and receipts with the key of a certificate, and checking such signatures.
 
 use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck, WarrantSigner};
+use chunkcast_wire::{
+    ClusterId, Retirable, Retirement, Role, SignatureCheck, VoterCertificateSigner,
+};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
@@ -28,7 +30,7 @@ impl Signer {
     }
 }
 
-impl WarrantSigner for Credential {
+impl VoterCertificateSigner for Credential {
     fn cluster(&self) -> ClusterId {
         Credential::cluster(self)
     }
@@ -82,7 +84,9 @@ impl SignatureCheck for AdminCheck {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, ClusterMap, Founding, Receipt, ServerId, Trust, Voucher, Warrant};
+    use chunkcast_wire::{
+        Chunk, ClusterMap, Founding, Receipt, ServerId, Trust, VoterCertificate, Voucher,
+    };
 
     use super::*;
     use crate::keys;
@@ -116,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    fn a_warrant_counts_only_as_the_word_of_the_key_that_signed_it() {
+    fn a_voter_certificate_counts_only_as_the_word_of_the_key_that_signed_it() {
         let folder = tempfile::tempdir().unwrap();
         let authority = keys::create(&folder, ClusterId(7)).unwrap();
         let [founder, thief] = [0, 1].map(|n| {
@@ -126,12 +130,12 @@ mod tests {
         let seed = ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[ServerId(0)]);
         let (trust, log) = (Trust::new(founder.verifier(), &seed), Founding::first(1));
         let seats_it = |it| trust.voters(&seed, Some(log), &[it]).contains(&ServerId(1));
-        let own = thief.warrant(log, ServerId(1));
+        let own = thief.voter_certificate(log, ServerId(1));
         for key in [founder, admin] {
-            let genuine = key.warrant(log, ServerId(1));
+            let genuine = key.voter_certificate(log, ServerId(1));
             let certificate = genuine.certificate.clone();
-            assert!(!seats_it(Warrant { by: genuine.by, ..own.clone() }));
-            assert!(!seats_it(Warrant { by: genuine.by, certificate, ..own.clone() }));
+            assert!(!seats_it(VoterCertificate { by: genuine.by, ..own.clone() }));
+            assert!(!seats_it(VoterCertificate { by: genuine.by, certificate, ..own.clone() }));
             assert!(seats_it(genuine));
         }
         assert!(!seats_it(own));

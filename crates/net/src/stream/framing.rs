@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     fn messages_survive_being_cut_anywhere() {
-        let messages = [Message::Ping, bulk(b"frame"), bulk(b""), Message::Council("x".into())];
+        let messages = [Message::Ping, bulk(b"frame"), bulk(b""), Message::Voter("x".into())];
         let (mut queue, mut deframer) =
             (SendQueue::new(SERVER), Deframer::new(SERVER, Spares::default()));
         messages.iter().for_each(|message| queue.push(message.clone()).unwrap());
@@ -260,7 +260,7 @@ mod tests {
     #[test]
     fn a_queue_that_nobody_reads_overflows() {
         let (mut queue, message) =
-            (SendQueue::new(SERVER), Message::Council(vec![0; 1 << 23].into()));
+            (SendQueue::new(SERVER), Message::Voter(vec![0; 1 << 23].into()));
         let results: Vec<_> = (0..8).map(|_| queue.push(message.clone())).collect();
         assert_eq!(results[6..], [Ok(()), Err(FrameError::Overflow)]);
     }

@@ -114,7 +114,7 @@ fn replies_that_one_key_does_not_read_are_bounded_over_all_its_streams() {
     let (opened, other_key) = connect(&admin, Role::Admin, &server);
     // All is queued in one turn, before any of it can be written.
     server.order(move |net| {
-        let reply = Message::Council(pattern(12 << 20));
+        let reply = Message::Voter(pattern(12 << 20));
         for stream in streams.into_iter().chain([other_key]) {
             (0..3).for_each(|_| net.send(stream, reply.clone()));
         }

@@ -22,10 +22,11 @@ fn entry(generation: u32) -> Entry {
     }
 }
 
-fn ledger(index: u64) -> Ledger {
-    let mut ledger = Ledger::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
-    ledger.begin_entry(index, 1);
-    ledger
+fn state_machine(index: u64) -> StateMachine {
+    let mut state_machine =
+        StateMachine::found(ClusterMap::seed("239.1.0.0:1".parse().unwrap(), &[], &[]));
+    state_machine.begin_entry(index, 1);
+    state_machine
 }
 
 fn open(disk: &SimDisk) -> RecordStore {
@@ -43,17 +44,17 @@ fn a_checkpoint_holds_one_moment_and_survives_a_power_cut() {
     let mut store = open(&disk);
     disk.shared().sync_names().unwrap();
     store.update(id("a"), entry(1));
-    let checkpoint = store.begin_checkpoint(&ledger(5)).unwrap();
+    let checkpoint = store.begin_checkpoint(&state_machine(5)).unwrap();
     store.update(id("a"), entry(2));
     store.update(id("b"), entry(1));
-    assert!(store.begin_checkpoint(&ledger(6)).is_none());
+    assert!(store.begin_checkpoint(&state_machine(6)).is_none());
     checkpoint.write(Vec::new()).unwrap();
     store.end_checkpoint();
     assert_eq!(store.find(&id("a")).unwrap(), Some(entry(2)));
 
     disk.power_loss();
     let store = open(&disk);
-    assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+    assert_eq!(store.saved_state_machine().unwrap(), Some(state_machine(5)));
     assert_eq!([id("a"), id("b")].map(|id| store.find(&id).unwrap()), [Some(entry(1)), None]);
 }
 
@@ -68,7 +69,7 @@ fn listing_merges_the_table_and_both_layers() {
                 expected.insert(id(&format!("{run}/{number}")), entry(layer));
             }
         }
-        if let Some(checkpoint) = store.begin_checkpoint(&ledger(1)).filter(|_| layer == 1) {
+        if let Some(checkpoint) = store.begin_checkpoint(&state_machine(1)).filter(|_| layer == 1) {
             checkpoint.write(Vec::new()).unwrap();
             store.end_checkpoint();
         }
@@ -104,7 +105,7 @@ fn remembered_gaps_never_hide_a_record() {
         assert_eq!(store.get(&id).unwrap(), expected.insert(id.clone(), entry(step)));
         store.update(id, entry(step));
         match step % 300 {
-            0 => checkpoint = store.begin_checkpoint(&ledger(1)),
+            0 => checkpoint = store.begin_checkpoint(&state_machine(1)),
             100 => checkpoint.take().unwrap().write(Vec::new()).unwrap(),
             200 => store.end_checkpoint(),
             _ => {}
@@ -117,7 +118,8 @@ fn remembered_gaps_never_hide_a_record() {
 fn fuzz_table_values() {
     bolero::check!().for_each(|bytes| {
         let _ = decode_entry(bytes);
-        let _ = (codec::decode::<Ledger>(bytes), codec::decode::<format3::Ledger>(bytes));
+        let _ =
+            (codec::decode::<StateMachine>(bytes), codec::decode::<format3::StateMachine>(bytes));
     });
 }
 
@@ -129,7 +131,7 @@ fn runs_are_listed_with_their_times_from_the_table_and_the_layers() {
         store.set_commit_time(CommitTime::from_millis(millis));
         store.insert(id(name), entry(1)).unwrap();
         if name == "loose" {
-            store.begin_checkpoint(&ledger(1)).unwrap().write(Vec::new()).unwrap();
+            store.begin_checkpoint(&state_machine(1)).unwrap().write(Vec::new()).unwrap();
             store.end_checkpoint();
         }
     }
@@ -154,21 +156,23 @@ fn runs_are_listed_with_their_times_from_the_table_and_the_layers() {
 }
 
 #[test]
-fn a_ledger_of_format_5_or_6_opens() {
-    let (store, mut row) = (open(&SimDisk::new(1)), ledger_row(&ledger(5)).1.unwrap());
+fn a_state_machine_of_format_5_or_6_opens() {
+    let (store, mut row) =
+        (open(&SimDisk::new(1)), state_machine_row(&state_machine(5)).1.unwrap());
     for format in [FORMAT_6, FORMAT_5] {
         row[0] = format;
         row.pop();
-        store.table.commit(vec![(LEDGER_KEY.into(), Some(row.clone()))]).unwrap();
-        assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+        store.table.commit(vec![(STATE_MACHINE_KEY.into(), Some(row.clone()))]).unwrap();
+        assert_eq!(store.saved_state_machine().unwrap(), Some(state_machine(5)));
     }
 }
 
 /// A release that knows only format 7 would call the table incomplete, and have its folder removed.
 #[test]
-fn a_ledger_of_format_7_opens_and_is_not_written() {
-    let (store, mut row) = (open(&SimDisk::new(1)), ledger_row(&ledger(5)).1.unwrap());
+fn a_state_machine_of_format_7_opens_and_is_not_written() {
+    let (store, mut row) =
+        (open(&SimDisk::new(1)), state_machine_row(&state_machine(5)).1.unwrap());
     assert!(std::mem::replace(&mut row[0], 7) > 7);
-    store.table.commit(vec![(LEDGER_KEY.into(), Some(row))]).unwrap();
-    assert_eq!(store.saved_ledger().unwrap(), Some(ledger(5)));
+    store.table.commit(vec![(STATE_MACHINE_KEY.into(), Some(row))]).unwrap();
+    assert_eq!(store.saved_state_machine().unwrap(), Some(state_machine(5)));
 }

@@ -409,7 +409,7 @@ impl Copies {
                 self.on_refused(&mut copy, phase)
             }
             (Phase::Freeing, Err(Failure::Full)) => self.on_refused(&mut copy, Phase::Unfreed),
-            // A failed disk cannot record the end of a lapse either, so the next start claims again.
+            // A failed disk cannot record the end of a session expiry either, so the next start claims again.
             _ => None,
         };
         if let Some(phase) = next {

@@ -8,7 +8,7 @@ use chunkcast_wire::timeouts::UNEXPLAINED_REPORT;
 use chunkcast_wire::{Message, NetOut, StreamId, Time};
 
 use super::ServerCore;
-use super::patrol::Errand;
+use super::scrubber::ScrubReason;
 
 /// Telling the log how many unexplained copies the server keeps.
 ///
@@ -26,20 +26,20 @@ impl ServerCore {
     /// founding to one, or from a founding to its successor.
     pub(super) fn follow_founding(&mut self, now: Time) {
         if let Some(founding) = self.attachment.map().founding
-            && Some(founding) != self.standings.founding()
+            && Some(founding) != self.log_bindings.founding()
             // A new disk waits for a log that has a leader: any peer may have given it the map.
-            && (self.standings.founding().is_some() || self.attachment.route().is_some())
+            && (self.log_bindings.founding().is_some() || self.attachment.route().is_some())
         {
             tracing::info!(%founding, "binding the disks to the log");
-            self.standings.bind(founding);
+            self.log_bindings.bind(founding);
             self.retirements.start_over();
             self.purge.start_over();
-            self.bookmark.start_over();
-            self.registrar.end_session();
+            self.high_water_mark.start_over();
+            self.session_manager.end_session();
             self.begin_report_if_owed();
         }
         if !self.purge.has_outdated_jobs() {
-            self.standings.poll(now, &mut self.jobs);
+            self.log_bindings.poll(now, &mut self.jobs);
         }
     }
 
@@ -48,15 +48,17 @@ impl ServerCore {
     pub(super) fn carry_out_retirements(&mut self, now: Time) {
         let (copies, jobs) = (&mut self.copies, &mut self.jobs);
         self.purge.poll(copies, jobs);
-        self.retirements.poll(now, &self.standings, &self.purge, copies, jobs);
+        self.retirements.poll(now, &self.log_bindings, &self.purge, copies, jobs);
     }
 
     /// Call only with a session.
     pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
         let request = match self.reporting.handover.poll(now, &mut self.jobs) {
-            None if self.reporting.handover.is_done() => {
-                self.retirements.take_request(now, self.attachment.route_changes(), &self.standings)
-            }
+            None if self.reporting.handover.is_done() => self.retirements.take_request(
+                now,
+                self.attachment.route_changes(),
+                &self.log_bindings,
+            ),
             request => request,
         };
         if let Some(request) = request {
@@ -76,14 +78,14 @@ impl ServerCore {
         self.send_report_progress(now, route, net);
     }
 
-    pub(super) fn on_walk_finished(&mut self, errand: Errand) {
-        if errand == Errand::Discard {
+    pub(super) fn on_walk_finished(&mut self, scrub_reason: ScrubReason) {
+        if scrub_reason == ScrubReason::Discard {
             self.retirements.forget_unverified();
         }
-        if let Errand::Report { .. } = errand {
+        if let ScrubReason::Report { .. } = scrub_reason {
             self.on_marked_copies_settled();
         }
-        if errand.claims_every_copy() {
+        if scrub_reason.claims_every_copy() {
             self.copies.unexplained_before = 0;
             self.unexplained_report =
                 UnexplainedReport { count_is_known: true, send_at: Time::ZERO };

@@ -1,7 +1,7 @@
 //! Answering the datagrams with which `status` and `doctor` test the network.
 
 use bytes::Bytes;
-use chunkcast_wire::{Control, GroupId, Lane, NetOut, Source, Time};
+use chunkcast_wire::{Control, GroupId, NetOut, Source, Subgroup, Time};
 
 use super::ServerCore;
 
@@ -22,7 +22,7 @@ impl ServerCore {
         let map = self.attachment.directory();
         let to = match group {
             None => from.addr,
-            Some(group) if map.groups.contains_key(&group) => map.group_addr(group, Lane::All),
+            Some(group) if map.groups.contains_key(&group) => map.group_addr(group, Subgroup::All),
             Some(_) => return,
         };
         let (by, asker) = (self.config.location.server, from.addr);

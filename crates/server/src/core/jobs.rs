@@ -30,7 +30,7 @@ pub enum Purpose {
         to: Source,
         chunk: Chunk,
     },
-    Patrol,
+    Scrubber,
     /// To see whether this copy has a valid receipt.
     Renewal(Chunk),
     ScrubCursor,
@@ -44,7 +44,7 @@ pub enum Purpose {
     Handover(u64),
     /// To show a successor log a receipt.
     Proof,
-    Standing(DiskNumber),
+    LogBinding(DiskNumber),
     Identity(DiskNumber),
     Map,
     Position,

@@ -16,7 +16,7 @@ use chunkcast_wire::{
 
 use super::handover::Handover;
 use super::jobs::Purpose;
-use super::patrol::Errand;
+use super::scrubber::ScrubReason;
 use super::{ServerCore, ServerEffect};
 
 const MAX_OPEN_ARCHIVE_READS: usize = 16;
@@ -78,12 +78,12 @@ impl ServerCore {
             // It could neither record a change of log nor claim anything.
             _ if self.disks.is_broken() => Reply::Refused(Refusal::Unavailable),
             RecoveryRequest::Describe => {
-                let founding = self.standings.founding();
+                let founding = self.log_bindings.founding();
                 let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
                 map.members.extend(self.strangers().map(Member::unregistered));
                 Reply::Recovery(RecoveryReply::Server {
                     map: Box::new(map),
-                    disks: self.standings.disks(),
+                    disks: self.log_bindings.disks(),
                     own_sites: self.config.sites.iter().flatten().copied().collect(),
                     known_sites: self.reporting.sites(),
                 })
@@ -128,7 +128,7 @@ impl ServerCore {
                 self.reporting.effect = Some(effect);
             }
         }
-        match self.standings.founding() == successor && self.standings.is_bound() {
+        match self.log_bindings.founding() == successor && self.log_bindings.is_bound() {
             true => Reply::Done,
             false => Reply::Refused(Refusal::Busy),
         }
@@ -180,19 +180,22 @@ impl ServerCore {
 
     /// Call when the server starts or changes to a log, before it claims anything there.
     pub(super) fn begin_report_if_owed(&mut self) {
-        if self.standings.owes_report() {
+        if self.log_bindings.owes_report() {
             self.reporting.marked_are_settled = false;
-            self.reporting.handover.begin(self.standings.disks());
-            self.patrol.abandon_walk();
+            self.reporting.handover.begin(self.log_bindings.disks());
+            self.scrubber.abandon_walk();
             self.copies.begin_report(&mut self.jobs);
         }
     }
 
     /// The walk that the log is waiting for, if any.
-    pub(super) fn report_errand(&self) -> Option<Errand> {
+    pub(super) fn report_scrub_reason(&self) -> Option<ScrubReason> {
         let Reporting { marked_are_settled, handover, .. } = &self.reporting;
-        let is_due = self.standings.owes_report() && handover.is_done() && !marked_are_settled;
-        self.registrar.lapses().filter(|_| is_due).map(|lapses| Errand::Report { lapses })
+        let is_due = self.log_bindings.owes_report() && handover.is_done() && !marked_are_settled;
+        self.session_manager
+            .expiries()
+            .filter(|_| is_due)
+            .map(|expiries| ScrubReason::Report { expiries })
     }
 
     pub(super) fn on_marked_copies_settled(&mut self) {
@@ -203,7 +206,7 @@ impl ServerCore {
     /// the mount of. Nobody else may remember it.
     pub(super) fn on_sites(&mut self, mut page: Vec<ServerSites>) {
         if let Some(founding) = self.attachment.map().founding
-            && (self.standings.owes_report() || self.standings.founding() != Some(founding))
+            && (self.log_bindings.owes_report() || self.log_bindings.founding() != Some(founding))
         {
             let Reporting { sites, confirmed_by, .. } = &mut self.reporting;
             page.retain(|new| {
@@ -230,25 +233,25 @@ impl ServerCore {
 
     fn unconfirmed_sites(&self) -> Vec<ServerSites> {
         let Reporting { sites, confirmed_by, .. } = &self.reporting;
-        let Some(founding) = self.standings.founding() else { return Vec::new() };
+        let Some(founding) = self.log_bindings.founding() else { return Vec::new() };
         let earlier = sites.values().filter(|it| it.session <= founding.counter_base());
         earlier.filter(|it| confirmed_by.get(&it.server) != Some(&founding)).cloned().collect()
     }
 
     /// The servers that the successor has yet to be told of.
     pub(super) fn strangers(&self) -> impl Iterator<Item = Location> {
-        let (members, owes) = (&self.attachment.map().members, self.standings.owes_report());
+        let (members, owes) = (&self.attachment.map().members, self.log_bindings.owes_report());
         let known = self.reporting.known.values().take_while(move |_| owes);
         known.filter(|at| !members.contains_key(&at.server)).copied()
     }
 
     pub(super) fn is_report_due(&self, now: Time) -> bool {
         let Reporting { marked_are_settled, send_at, .. } = self.reporting;
-        self.standings.owes_report() && marked_are_settled && now >= send_at
+        self.log_bindings.owes_report() && marked_are_settled && now >= send_at
     }
 
     pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
-        if let Some(session) = self.registrar.session()
+        if let Some(session) = self.session_manager.session()
             && self.is_report_due(now)
         {
             self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
@@ -260,9 +263,9 @@ impl ServerCore {
     }
 
     pub(super) fn on_report_taken(&mut self) {
-        if self.standings.owes_report() && self.reporting.marked_are_settled {
+        if self.log_bindings.owes_report() && self.reporting.marked_are_settled {
             tracing::info!("every copy is reported to the successor log");
-            self.standings.set_reported();
+            self.log_bindings.set_reported();
             self.copies.end_report();
         }
     }

@@ -12,7 +12,7 @@ use chunkcast_store::{Done, Failure};
 use chunkcast_wire::{Chunk, DiskNumber, Record, ServerId, Time, Trust};
 
 use super::ServerCore;
-use super::patrol::Errand;
+use super::scrubber::ScrubReason;
 
 /// Beyond this the oldest is checked again when it is next met.
 const MAX_VOUCHERS: usize = 64;
@@ -35,8 +35,8 @@ impl Renewal {
         Renewal { owed_walk, retry_at: now, pause: FIRST_PAUSE, vouchers: VecDeque::new() }
     }
 
-    pub fn on_walk_finished(&mut self, errand: Errand, walk: u64) {
-        if errand.earns_receipts() && self.owed_walk.take_if(|owed| *owed <= walk).is_some() {
+    pub fn on_walk_finished(&mut self, scrub_reason: ScrubReason, walk: u64) {
+        if scrub_reason.earns_receipts() && self.owed_walk.take_if(|owed| *owed <= walk).is_some() {
             (self.retry_at, self.pause) = (Time::ZERO, FIRST_PAUSE);
         }
     }
@@ -55,20 +55,20 @@ impl ServerCore {
         }
         // A successor signs for no lone copy until it is open.
         let log_signs = self.in_touch(now)
-            && self.registrar.session().is_some()
+            && self.session_manager.session().is_some()
             && !self.attachment.status().shut
-            && !self.standings.owes_report();
-        self.patrol.set_yielding(self.log_is_behind(now));
-        match self.patrol.errand() {
-            None | Some(Errand::Routine) if log_signs && now >= self.renewal.retry_at => {
-                self.patrol.request(Errand::Receipts);
+            && !self.log_bindings.owes_report();
+        self.scrubber.set_yielding(self.log_is_behind(now));
+        match self.scrubber.scrub_reason() {
+            None | Some(ScrubReason::Routine) if log_signs && now >= self.renewal.retry_at => {
+                self.scrubber.request(ScrubReason::Receipts);
                 self.renewal.pause = LONGEST_PAUSE.min(2 * self.renewal.pause);
                 self.renewal.retry_at = now + self.renewal.pause;
             }
-            Some(Errand::Receipts) => {
+            Some(ScrubReason::Receipts) => {
                 self.renewal.retry_at = now + self.renewal.pause;
-                if self.patrol.lacks_receipts() && !log_signs {
-                    self.patrol.give_up_receipts();
+                if self.scrubber.lacks_receipts() && !log_signs {
+                    self.scrubber.give_up_receipts();
                 }
             }
             _ => {}
@@ -87,24 +87,24 @@ impl ServerCore {
             Ok(Done::Found(None)) => false,
             _ => true,
         };
-        self.patrol.on_looked_up(lacks_receipt.then_some(chunk));
+        self.scrubber.on_looked_up(lacks_receipt.then_some(chunk));
         // A full disk keeps its reserve for the notes of new copies, and for frees.
         if lacks_receipt && self.disks.is_disk_full(disk) {
-            self.patrol.give_up_receipts();
+            self.scrubber.give_up_receipts();
         }
     }
 
     /// Call when any job on a copy ends. A disk may refuse a note, and after new keys a voter may sign
-    /// before it has a warrant again. No walk that has begun can be relied on to come back to that copy.
+    /// before it has a voter certificate again. No walk that has begun can be relied on to come back to that copy.
     pub(super) fn check_note(&mut self, chunk: &Chunk, is_saved: bool) {
-        let next_walk = Some(self.patrol.next_walk());
+        let next_walk = Some(self.scrubber.next_walk());
         if !self.trust().expects_receipts()
             && self.renewal.owed_walk != next_walk
             && let Some(record) = self.copies.record_being_noted(chunk).cloned()
             && !(is_saved && self.has_receipt(&record))
         {
             self.renewal.owed_walk = next_walk;
-            self.patrol.give_up_receipts();
+            self.scrubber.give_up_receipts();
         }
     }
 

@@ -25,8 +25,8 @@ use chunkcast_wire::{
 
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
+use super::log_binding::LogBindings;
 use super::purge::Purge;
-use super::standing::Standings;
 
 /// Enough to find all the rival contents of one ID.
 const COPIES_LOOKED_AT: usize = 64;
@@ -103,7 +103,7 @@ impl Retirements {
         &mut self,
         now: Time,
         route: u64,
-        standings: &Standings,
+        log_bindings: &LogBindings,
     ) -> Option<Message> {
         if !self.page.is_empty() {
             return None;
@@ -114,20 +114,20 @@ impl Retirements {
             self.next
         } else {
             let is_due = |&first: &u64| first < self.next && now >= self.backfill_at;
-            let first = standings.first_unarchived(now).filter(is_due)?;
+            let first = log_bindings.first_unarchived(now).filter(is_due)?;
             self.backfill_at = Time::NEVER;
             first
         };
         Some(Message::Request { number: 0, request: Request::Retirements { from } })
     }
 
-    pub fn on_page(&mut self, first: u64, page: Vec<Retirement>, standings: &mut Standings) {
+    pub fn on_page(&mut self, first: u64, page: Vec<Retirement>, log_bindings: &mut LogBindings) {
         if first > self.next || !self.page.is_empty() {
             return;
         }
         let unverified = self.unverified.values().map(|&(number, _)| number);
         let swept = unverified.chain(self.refused_from).fold(self.next, u64::min);
-        standings.archive(swept, first, page.clone());
+        log_bindings.archive(swept, first, page.clone());
         // A voter holds one request of each server, so after an old page, too, it is asked again.
         self.asked_by = None;
         if first < self.next {
@@ -140,7 +140,7 @@ impl Retirements {
     pub fn poll(
         &mut self,
         now: Time,
-        standings: &Standings,
+        log_bindings: &LogBindings,
         purge: &Purge,
         copies: &Copies,
         jobs: &mut Jobs,
@@ -154,7 +154,7 @@ impl Retirements {
         }
         self.refused_from.take_if(|_| purge.is_idle());
         if let (Step::New, Some(retirement)) = (&self.step, self.page.front())
-            && !standings.is_saving()
+            && !log_bindings.is_saving()
             && now >= self.repeat_at
         {
             let id = ChunkId::new(retirement.target.name()).expect("a target's name is an ID");

@@ -11,8 +11,8 @@ use chunkcast_wire::{
 use super::ServerCore;
 use super::copies::Want;
 use super::jobs::Purpose;
-use super::patrol::Errand;
 use super::reads::Read;
+use super::scrubber::ScrubReason;
 
 /// How many `Ask`s wait for the disks at once. Further clients are told to wait.
 const MAX_OPEN_ANSWERS: usize = 1024;
@@ -28,7 +28,7 @@ pub struct ScrubRequest {
     stream: StreamId,
     number: u64,
     walk: u64,
-    errand: Errand,
+    scrub_reason: ScrubReason,
 }
 
 pub struct Connection {
@@ -127,15 +127,18 @@ impl ServerCore {
             }
             // Only the log that the disks belong to can say which copies it has no record of.
             Request::Discard
-                if self.registrar.session().is_none() || self.standings.owes_report() =>
+                if self.session_manager.session().is_none() || self.log_bindings.owes_report() =>
             {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
             Request::Scrub | Request::Discard => {
-                let errand =
-                    if request == Request::Scrub { Errand::Urgent } else { Errand::Discard };
-                let walk = self.patrol.request(errand);
-                self.scrub_requests.push(ScrubRequest { stream, number, walk, errand });
+                let scrub_reason = if request == Request::Scrub {
+                    ScrubReason::Urgent
+                } else {
+                    ScrubReason::Discard
+                };
+                let walk = self.scrubber.request(scrub_reason);
+                self.scrub_requests.push(ScrubRequest { stream, number, walk, scrub_reason });
                 None
             }
             Request::Recovery(request) if is_admin => {
@@ -145,11 +148,17 @@ impl ServerCore {
         }
     }
 
-    pub(super) fn answer_scrub_requests(&mut self, errand: Errand, walk: u64, net: &mut NetOut) {
+    pub(super) fn answer_scrub_requests(
+        &mut self,
+        scrub_reason: ScrubReason,
+        walk: u64,
+        net: &mut NetOut,
+    ) {
         let is_done = |request: &mut ScrubRequest| {
             request.walk <= walk
-                && (request.errand == errand || request.errand == Errand::Urgent)
-                && request.errand <= errand
+                && (request.scrub_reason == scrub_reason
+                    || request.scrub_reason == ScrubReason::Urgent)
+                && request.scrub_reason <= scrub_reason
         };
         for request in self.scrub_requests.extract_if(.., is_done) {
             net.send(request.stream, Message::Reply { number: request.number, reply: Reply::Done });
@@ -171,7 +180,7 @@ impl ServerCore {
             || planted(Flaw::ServeBeforeCommit);
         let reply = match result {
             Ok(Done::Read { bytes, noted }) if noted || committed => {
-                self.tally.served_bytes += bytes.len() as u64;
+                self.metrics.served_bytes += bytes.len() as u64;
                 Reply::Bytes(bytes)
             }
             other => {

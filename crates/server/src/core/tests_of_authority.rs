@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_store::{Copy, Identity, Standing};
+use chunkcast_store::{Copy, Identity, LogBinding};
 use chunkcast_wire::{
     Admission, ClusterId, Incarnations, LeaderStatus, MapUpdate, Mark, Outcome, Request, Retirable,
-    Retirement, Role, Seat, ServerId, SimulatedAdmin, SimulatedKey, StreamOp, WarrantSigner,
+    Retirement, Role, Seat, ServerId, SimulatedAdmin, SimulatedKey, StreamOp,
+    VoterCertificateSigner,
 };
 
 use super::tests::{chunk, placement};
@@ -34,12 +35,12 @@ struct Seen {
 
 /// The real voter is gone. The thief hands out a map of `founding` in which it is the only voter,
 /// makes the server claim its copy again, says that the run is retired, and offers `retirement`.
-/// It has a warrant from the real voter, as if it had once had a seat.
+/// It has a voter certificate from the real voter, as if it had once had a seat.
 fn attack(founding: Founding, retirement: Retirement) -> Seen {
     attack_with(founding, Role::Server(VOTER), retirement)
 }
 
-/// The same, with a warrant that `signer` has signed.
+/// The same, with a voter certificate that `signer` has signed.
 fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen {
     attack_saying(Outcome::Retired, founding, signer, retirement)
 }
@@ -48,12 +49,17 @@ fn attack_with(founding: Founding, signer: Role, retirement: Retirement) -> Seen
 fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Retirement) -> Seen {
     let map = ClusterMap::seed(location(0).addr, &[0, 1, 2].map(location), &[VOTER]);
     let seats = vec![Seat { id: SeatId(9), server: THIEF, joining: None }];
-    let warrants = vec![SimulatedKey(CLUSTER, signer).warrant(founding, THIEF)];
-    let forged =
-        MapUpdate { version: u64::MAX, seats, warrants, founding: Some(founding), ..map.whole() };
+    let voter_certificates = vec![SimulatedKey(CLUSTER, signer).voter_certificate(founding, THIEF)];
+    let forged = MapUpdate {
+        version: u64::MAX,
+        seats,
+        voter_certificates,
+        founding: Some(founding),
+        ..map.whole()
+    };
     let disk = Recovered {
-        identity: Identity { incarnation: 1, session: 1, lapses_made_good: 0 },
-        standing: Standing { founding: Some(Founding::first(1)), ..Standing::default() },
+        identity: Identity { incarnation: 1, session: 1, expiries_made_good: 0 },
+        log_binding: LogBinding { founding: Some(Founding::first(1)), ..LogBinding::default() },
         ..Recovered::default()
     };
     let config = ServerConfig::new(location(0), SimulatedAdmin.verifier(CLUSTER), 1);
@@ -89,7 +95,8 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                     Message::Register(request) => {
                         seen.registered = true;
                         let incarnations = Incarnations::one(1);
-                        let admission = Admission::Welcome { session: 2, incarnations, lapses: 1 };
+                        let admission =
+                            Admission::Welcome { session: 2, incarnations, expiries: 1 };
                         vec![Message::Admitted { nonce: request.nonce, admission }]
                     }
                     Message::Claims(Claims { session, claims, .. }) => {
@@ -127,7 +134,7 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                 Job::SaveIdentity(_)
                 | Job::SaveMap(_)
                 | Job::SaveScrubCursor(_)
-                | Job::SaveStanding { .. } => Done::Saved,
+                | Job::SaveLogBinding { .. } => Done::Saved,
                 _ => {
                     seen.deleted = true;
                     Done::Saved

@@ -33,7 +33,7 @@ struct Rig {
     old_claims: usize,
     verified: BTreeSet<Chunk>,
     /// How often the server has been fenced. Each time it gets the next session.
-    lapses: u32,
+    expiries: u32,
     /// A copy whose ID the log has given to other bytes.
     conflict: Option<Chunk>,
     /// The counts of unexplained copies that the server has sent.
@@ -74,7 +74,7 @@ impl Rig {
             written: 0,
             old_claims: 0,
             verified: BTreeSet::new(),
-            lapses: 0,
+            expiries: 0,
             conflict: None,
             counts: Vec::new(),
         }
@@ -124,8 +124,8 @@ impl Rig {
             Message::Register(request) => {
                 let mut incarnations = Incarnations::one(1);
                 incarnations.0[1] = if self.spare.is_some() { 2 } else { 0 };
-                let (session, lapses) = (1 + self.lapses, self.lapses);
-                let admission = Admission::Welcome { session, incarnations, lapses };
+                let (session, expiries) = (1 + self.expiries, self.expiries);
+                let admission = Admission::Welcome { session, incarnations, expiries };
                 vec![Message::Admitted { nonce: request.nonce, admission }]
             }
             Message::Claims(Claims { session, claims, .. }) => {
@@ -190,9 +190,9 @@ fn receipts_wait_for_a_log_that_is_overloaded() {
     assert!(rig.run(10) && rig.all_have_receipts());
 }
 
-/// After new keys, a voter that is no founder has no warrant until a leader signs it again.
+/// After new keys, a voter that is no founder has no voter certificate until a leader signs it again.
 #[test]
-fn a_voter_without_a_warrant_neither_ends_the_walk_nor_starves_the_scrub() {
+fn a_voter_without_a_voter_certificate_neither_ends_the_walk_nor_starves_the_scrub() {
     let mut rig = Rig { signer: ServerId(1), ..Rig::new() };
     assert!(!rig.run(100) && rig.old_claims < 50, "{}", rig.old_claims);
     assert_eq!(rig.verified.len(), OLD_COPIES);
@@ -217,20 +217,20 @@ fn receipts_leave_the_reserve_of_a_full_disk_alone_although_another_has_room() {
 
 /// With a count of 0, `status` says `healthy`, and `drain` that the disk can go.
 #[test]
-fn an_unexplained_copy_stays_counted_until_a_walk_after_a_lapse_has_ended() {
+fn an_unexplained_copy_stays_counted_until_a_walk_after_an_expiry_has_ended() {
     // This copy sorts last, and a walk takes 5 s to come to it.
     let mut rig = Rig { conflict: Some(chunk(99)), ..Rig::new() };
     rig.run(10);
     rig.core.config.heal_bytes_per_s = 4_000_000;
-    let counts_after_a_lapse = |rig: &mut Rig| {
-        rig.lapses += 1;
-        rig.core.registrar.on_session_ended(rig.lapses);
+    let counts_after_an_expiry = |rig: &mut Rig| {
+        rig.expiries += 1;
+        rig.core.session_manager.on_session_ended(rig.expiries);
         rig.counts.clear();
         rig.run(10);
         rig.counts.dedup();
         rig.counts.clone()
     };
-    assert_eq!(counts_after_a_lapse(&mut rig), [1]);
+    assert_eq!(counts_after_an_expiry(&mut rig), [1]);
     rig.conflict = None;
-    assert_eq!(counts_after_a_lapse(&mut rig), [1, 0]);
+    assert_eq!(counts_after_an_expiry(&mut rig), [1, 0]);
 }

@@ -1,6 +1,6 @@
 //! Metrics and health checks over HTTP.
 //!
-//! The core's thread pins up a copy of its vitals a few times a second, and the HTTP thread reads
+//! The core's thread publishes a copy of its vitals a few times a second, and the HTTP thread reads
 //! only that. So a scrape never waits for the core, nor the core for a scrape.
 
 use std::net::{SocketAddr, TcpListener};
@@ -33,7 +33,7 @@ pub fn bind(addr: SocketAddr) -> Result<(TcpListener, TcpListener), ServerError>
     bound.map_err(|error| ServerError::Metrics(addr, error))
 }
 
-/// The core, pinning up its vitals.
+/// The core, publishing its vitals.
 pub struct Monitored {
     core: ServerCore,
     board: Board,

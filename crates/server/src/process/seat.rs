@@ -10,7 +10,7 @@ use chunkcast_disk::{Disk, OpenFolder, is_shortage};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
-    BootNote, LANES, LOG_LANE, VoterConfig, VoterCore, VoterEffect, VoterInput, Work,
+    BootNote, LOG_WORKER, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS, Work,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
@@ -240,14 +240,14 @@ impl SeatHost {
         let driver = Driver::new(endpoint.with_streams_max(self.streams_max));
         let handle = driver.handle();
 
-        // The core bounds the work that it has out. A lane ends when the voter's thread does.
-        let (mut lanes, mut threads) = (Vec::new(), Vec::new());
-        for number in 0..LANES {
-            let (lane, queue) = mpsc::channel::<Work>();
+        // The core bounds the work that it has out. A worker ends when the voter's thread does.
+        let (mut workers, mut threads) = (Vec::new(), Vec::new());
+        for number in 0..WORKERS {
+            let (worker, queue) = mpsc::channel::<Work>();
             let (disk, handle) = (voter_disk.clone(), handle.clone());
-            lanes.push(lane);
+            workers.push(worker);
             threads.push(spawn("voter-disk", move || {
-                if number == LOG_LANE {
+                if number == LOG_WORKER {
                     chunkcast_sys::raise_thread_priority();
                 }
                 for work in queue {
@@ -271,7 +271,7 @@ impl SeatHost {
             }
             let tell = |event| drop(events.send(event));
             let result = driver.run(Watched(core, generation), |effect| match effect {
-                VoterEffect::Work(work) => drop(lanes[work.lane()].send(work)),
+                VoterEffect::Work(work) => drop(workers[work.worker()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {
                     space.set(used_bytes, reserve_bytes);
                     inputs.send(VoterInput::Quota(space.quota_bytes()));

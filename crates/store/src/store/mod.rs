@@ -25,9 +25,9 @@ pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
 use crate::label::{self, MAP_FILE, SCRUB_CURSOR_FILE};
+use crate::log_binding::SavedLogBinding;
 use crate::segments::Segments;
-use crate::standing::SavedStanding;
-use crate::{Copy, Done, Failure, Job, Meter, Pulse, Standing, StoreConfig};
+use crate::{Copy, Done, Failure, Job, LogBinding, Meter, Pulse, StoreConfig};
 
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
 const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
@@ -61,7 +61,7 @@ pub struct Store {
     /// What salvage has found, and the server has not been told of yet.
     salvaged: Mutex<Vec<Chunk>>,
     checkpointing: Mutex<()>,
-    standing: Mutex<SavedStanding>,
+    log_binding: Mutex<SavedLogBinding>,
     /// Its address tells this store's partial records from those of the server's other disks.
     owner_token: Arc<()>,
 }
@@ -85,7 +85,7 @@ impl Drop for LongJob<'_> {
 pub(crate) enum Task {
     Write(Write),
     Change(Change),
-    Errand(Errand),
+    SoloJob(SoloJob),
 }
 
 /// A job that writes to a segment.
@@ -95,7 +95,7 @@ pub(crate) enum Write {
 }
 
 /// A job that shares nothing with others.
-pub(crate) enum Errand {
+pub(crate) enum SoloJob {
     Verify(Chunk),
     Read(Chunk),
     Lookup(ChunkId),
@@ -105,7 +105,7 @@ pub(crate) enum Errand {
     SaveScrubCursor(Chunk),
     ReadArchive { offset: u64 },
     ClearArchive,
-    SaveStanding { standing: Standing, first: u64, retirements: Vec<Retirement> },
+    SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
     Measure,
 }
 
@@ -124,20 +124,20 @@ impl From<Job> for Task {
             Job::Free(chunk) => Task::Change(Change::Free(chunk)),
             Job::SaveIdentity(identity) => Task::Change(Change::Identity(identity)),
             Job::Retire(run) => Task::Change(Change::Retire(run)),
-            Job::Measure => Task::Errand(Errand::Measure),
-            Job::Verify(chunk) => Task::Errand(Errand::Verify(chunk)),
-            Job::Read(chunk) => Task::Errand(Errand::Read(chunk)),
-            Job::Lookup(id) => Task::Errand(Errand::Lookup(id)),
-            Job::List { after, limit } => Task::Errand(Errand::List { after, limit }),
+            Job::Measure => Task::SoloJob(SoloJob::Measure),
+            Job::Verify(chunk) => Task::SoloJob(SoloJob::Verify(chunk)),
+            Job::Read(chunk) => Task::SoloJob(SoloJob::Read(chunk)),
+            Job::Lookup(id) => Task::SoloJob(SoloJob::Lookup(id)),
+            Job::List { after, limit } => Task::SoloJob(SoloJob::List { after, limit }),
             Job::Walk { after, limit, begins } => {
-                Task::Errand(Errand::Walk { after, limit, begins })
+                Task::SoloJob(SoloJob::Walk { after, limit, begins })
             }
-            Job::SaveScrubCursor(chunk) => Task::Errand(Errand::SaveScrubCursor(chunk)),
-            Job::SaveMap(map) => Task::Errand(Errand::SaveMap(map)),
-            Job::ReadArchive { offset } => Task::Errand(Errand::ReadArchive { offset }),
-            Job::ClearArchive => Task::Errand(Errand::ClearArchive),
-            Job::SaveStanding { standing, first, retirements } => {
-                Task::Errand(Errand::SaveStanding { standing, first, retirements })
+            Job::SaveScrubCursor(chunk) => Task::SoloJob(SoloJob::SaveScrubCursor(chunk)),
+            Job::SaveMap(map) => Task::SoloJob(SoloJob::SaveMap(map)),
+            Job::ReadArchive { offset } => Task::SoloJob(SoloJob::ReadArchive { offset }),
+            Job::ClearArchive => Task::SoloJob(SoloJob::ClearArchive),
+            Job::SaveLogBinding { log_binding, first, retirements } => {
+                Task::SoloJob(SoloJob::SaveLogBinding { log_binding, first, retirements })
             }
         }
     }
@@ -158,7 +158,7 @@ impl Store {
             match job.into() {
                 Task::Write(write) => writes.extend([(place, write)]),
                 Task::Change(change) => changes.extend([(place, change)]),
-                Task::Errand(errand) => errands.push((place, errand)),
+                Task::SoloJob(solo_job) => errands.push((place, solo_job)),
             }
         }
         let mut outcomes: Vec<(usize, Outcome)> = Vec::new();
@@ -169,7 +169,8 @@ impl Store {
             }
         }
         outcomes.extend(changes.0.into_iter().zip(self.change(changes.1)));
-        outcomes.extend(errands.into_iter().map(|(place, errand)| (place, self.perform(errand))));
+        outcomes
+            .extend(errands.into_iter().map(|(place, solo_job)| (place, self.perform(solo_job))));
         if self.needs_maintenance() {
             (0..MAX_INLINE_MAINTENANCE_STEPS).all(|_| self.maintain());
         }
@@ -181,23 +182,23 @@ impl Store {
         self.meter.clone()
     }
 
-    pub(crate) fn perform(&self, errand: Errand) -> Outcome {
-        match errand {
+    pub(crate) fn perform(&self, solo_job: SoloJob) -> Outcome {
+        match solo_job {
             // No chunk is stored under such a name, so all that it has are retired, and wait for room.
-            Errand::Verify(chunk) | Errand::Read(chunk)
+            SoloJob::Verify(chunk) | SoloJob::Read(chunk)
                 if self.index.has_outdated_retirement_of(&chunk.id) =>
             {
                 Err(Failure::Missing)
             }
-            Errand::Lookup(id) if self.index.has_outdated_retirement_of(&id) => {
+            SoloJob::Lookup(id) if self.index.has_outdated_retirement_of(&id) => {
                 Ok(Done::Found(None))
             }
-            Errand::Verify(chunk) => self.verify(&chunk),
-            Errand::Read(chunk) => {
+            SoloJob::Verify(chunk) => self.verify(&chunk),
+            SoloJob::Read(chunk) => {
                 let (bytes, slot) = self.read(&chunk)?;
                 Ok(Done::Read { bytes, noted: slot.noted.is_some() })
             }
-            Errand::Lookup(id) => {
+            SoloJob::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
                 let record = |(chunk, slot): (_, Slot)| Some(Record::new(chunk, slot.noted?));
                 let mut found = rivals.into_iter().find_map(record);
@@ -206,35 +207,35 @@ impl Store {
                 }
                 Ok(Done::Found(found))
             }
-            Errand::List { after, limit } => self.list(after, limit, |_| true),
-            Errand::Walk { after, limit, begins } => {
+            SoloJob::List { after, limit } => self.list(after, limit, |_| true),
+            SoloJob::Walk { after, limit, begins } => {
                 if begins {
                     self.index.begin_walk();
                 }
                 self.list(after, limit, |slot| self.index.is_older_than_walk(slot))
             }
-            Errand::ReadArchive { offset } => {
-                let saved = *crate::lock(&self.standing);
+            SoloJob::ReadArchive { offset } => {
+                let saved = *crate::lock(&self.log_binding);
                 let page = saved.read_archive(&*self.disk, offset).or_else(|error| {
                     self.unreadable("the archive of retirements", error).and(Ok(None))
                 })?;
                 page.map(Done::Archive).ok_or(Failure::Damaged)
             }
-            Errand::ClearArchive => {
+            SoloJob::ClearArchive => {
                 self.check_writable()?;
-                let cleared = crate::lock(&self.standing).clear_archive(&*self.disk);
+                let cleared = crate::lock(&self.log_binding).clear_archive(&*self.disk);
                 cleared.map(|()| Done::Saved).map_err(|e| self.fail_unless_full(e))
             }
-            Errand::SaveStanding { standing, first, retirements } => {
+            SoloJob::SaveLogBinding { log_binding, first, retirements } => {
                 self.check_writable()?;
-                let mut saved = crate::lock(&self.standing);
+                let mut saved = crate::lock(&self.log_binding);
                 saved.journal_pages = self.mark().writes;
                 saved
-                    .save(&*self.disk, standing, first, &retirements)
+                    .save(&*self.disk, log_binding, first, &retirements)
                     .map_err(|e| self.fail_unless_full(e))?;
                 Ok(Done::Saved)
             }
-            Errand::Measure => {
+            SoloJob::Measure => {
                 // What the file system and the voter leave to the store changes without notice.
                 self.request_maintenance();
                 self.check_writable()?;
@@ -244,7 +245,7 @@ impl Store {
                 self.check_some_files().map_err(|error| self.fail(error))?;
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
             }
-            Errand::SaveScrubCursor(chunk) => {
+            SoloJob::SaveScrubCursor(chunk) => {
                 self.check_writable()?;
                 label::replace(
                     &*self.disk,
@@ -254,7 +255,7 @@ impl Store {
                 .map_err(|e| self.fail_unless_full(e))?;
                 Ok(Done::Saved)
             }
-            Errand::SaveMap(map) => {
+            SoloJob::SaveMap(map) => {
                 self.check_writable()?;
                 label::replace(&*self.disk, MAP_FILE, &map)
                     .map_err(|e| self.fail_unless_full(e))?;

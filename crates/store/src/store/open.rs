@@ -12,8 +12,8 @@ use super::{Change, LongJob, Store};
 use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
+use crate::log_binding::SavedLogBinding;
 use crate::segments::{self, Segments};
-use crate::standing::SavedStanding;
 use crate::{Failure, Identity, Meter, OpenError, Recovered, StoreConfig};
 
 struct Loaded {
@@ -94,8 +94,8 @@ impl Store {
         let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
         let checkpointed = index.occupancies();
         index.replay(&tail)?;
-        let standing = SavedStanding::load(&*disk)?;
-        if let Some(identity) = standing.identity {
+        let log_binding = SavedLogBinding::load(&*disk)?;
+        if let Some(identity) = log_binding.identity {
             index.set_identity(identity);
         }
         index.outdate_retirements();
@@ -107,7 +107,7 @@ impl Store {
             index.forget_file(file);
         }
         let store = Store {
-            standing: Mutex::new(standing),
+            log_binding: Mutex::new(log_binding),
             disk,
             config,
             meter,
@@ -153,13 +153,13 @@ impl Store {
         if store.lacks_copies()? {
             identity.incarnation = 0;
         }
-        let SavedStanding { standing, archived, .. } = *crate::lock(&store.standing);
+        let SavedLogBinding { log_binding, archived, .. } = *crate::lock(&store.log_binding);
         let recovered = Recovered {
             identity,
             mark: store.mark(),
             map,
             scrub_cursor,
-            standing,
+            log_binding,
             archived,
             position: store.index.position(),
             undecided: store.index.undecided()?,
@@ -170,13 +170,13 @@ impl Store {
 
     /// Lost pages may have carried out retirements, so the server must go through them all again.
     fn forget_lost_retirements(&self, tail: &Tail) -> io::Result<()> {
-        let saved = &mut *crate::lock(&self.standing);
+        let saved = &mut *crate::lock(&self.log_binding);
         let first_lost = tail.lost.first().copied().unwrap_or(tail.next_page);
-        if first_lost >= saved.journal_pages || saved.standing.swept == 0 {
+        if first_lost >= saved.journal_pages || saved.log_binding.swept == 0 {
             return Ok(());
         }
-        saved.standing.swept = 0;
-        match saved.save(&*self.disk, saved.standing, 0, &[]) {
+        saved.log_binding.swept = 0;
+        match saved.save(&*self.disk, saved.log_binding, 0, &[]) {
             // The server saves it with the first page of retirements.
             Err(error) if super::is_full(&error) => Ok(()),
             result => result,

@@ -30,7 +30,7 @@ fn one(store: &Store, job: Job) -> Result<Done, Failure> {
 }
 
 fn identity(session: u32) -> Identity {
-    Identity { incarnation: 1, session, lapses_made_good: 0 }
+    Identity { incarnation: 1, session, expiries_made_good: 0 }
 }
 
 fn retire(run: &str) -> Job {

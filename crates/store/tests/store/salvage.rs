@@ -1,7 +1,7 @@
 //! A journal that has lost its end, together with a second fault.
 
 use chunkcast_disk::{Access, Disk};
-use chunkcast_store::Standing;
+use chunkcast_store::LogBinding;
 use chunkcast_wire::{Retirable, SimulatedAdmin};
 
 use crate::*;
@@ -129,16 +129,16 @@ fn retirements_that_were_lost_with_the_journals_end_are_asked_for_again() {
     one(&store, Frame::new(1, 100).keep()).unwrap();
     one(&store, retire("run")).unwrap();
     let signed = SimulatedAdmin.retire(ClusterId(1), Retirable::from_name("run/").unwrap());
-    let standing = Standing { swept: 1, ..Default::default() };
-    one(&store, Job::SaveStanding { standing, first: 0, retirements: vec![signed] }).unwrap();
+    let log_binding = LogBinding { swept: 1, ..Default::default() };
+    one(&store, Job::SaveLogBinding { log_binding, first: 0, retirements: vec![signed] }).unwrap();
     disk.kill();
-    assert_eq!(reopen(&disk).1.standing.swept, 1);
+    assert_eq!(reopen(&disk).1.log_binding.swept, 1);
     zero_pages(&disk, 2..9);
     let (store, recovered) = reopen(&disk);
-    assert_eq!(recovered.standing.swept, 0);
+    assert_eq!(recovered.log_binding.swept, 0);
     (2..9).for_each(|session| drop(one(&store, Job::SaveIdentity(identity(session)))));
     disk.power_loss();
-    assert_eq!(reopen(&disk).1.standing.swept, 0, "though the journal is as long again");
+    assert_eq!(reopen(&disk).1.log_binding.swept, 0, "though the journal is as long again");
 }
 
 #[test]

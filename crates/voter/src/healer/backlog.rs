@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_placement::Condition;
 use chunkcast_wire::{ChunkId, Retirable, ServerId, Time};
 
-/// For each condition. More are only counted, and found again by a later survey.
+/// For each condition. More are only counted, and found again by a later table scan.
 const MAX_TRACKED: u64 = if cfg!(test) { 64 } else { 1 << 18 };
 /// After this many failures a chunk goes behind all others, so that it cannot starve them.
 const MAX_PROMPT_TRIES: u8 = 3;
@@ -125,7 +125,7 @@ impl Backlog {
         }
     }
 
-    /// Where to survey from, once a class that overflowed has run out of chunks to try.
+    /// Where to table scan from, once a class that overflowed has run out of chunks to try.
     pub fn wants_refill(&self) -> Option<ChunkId> {
         let next = self.queue.keys().next();
         let hopeful = |rank| next.is_some_and(|&(next, due, _)| next <= rank && due == Time::ZERO);

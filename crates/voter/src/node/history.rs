@@ -7,21 +7,21 @@
 use std::collections::BTreeSet;
 
 use chunkcast_consensus::PeerMessage;
-use chunkcast_placement::{Command, Ledger};
+use chunkcast_placement::{Command, StateMachine};
 use chunkcast_wire::{
     Digest, LogPosition, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
 };
 
 use super::VoterCore;
-use crate::council::Council;
 use crate::machine::batch_entry;
+use crate::voter_message::VoterMessage;
 
 /// More than all the seats have at once. One is enough to keep the log in doubt.
 const MAX_DOUBTS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Doubts {
-    /// Those for which the ledger has no roll call yet.
+    /// Those for which the state machine has no roll call yet.
     open: BTreeSet<u64>,
     own_is_raised: bool,
     /// The term in which this voter last began an epoch, and the doubts that it named.
@@ -48,18 +48,21 @@ impl Doubts {
         self.closed_for_reads = last_read;
     }
 
-    /// Whether this ledger may have skipped the closing, which it cannot tell before it has applied
+    /// Whether this state machine may have skipped the closing, which it cannot tell before it has applied
     /// that far. The message that brings it there can also confirm a read.
-    pub fn may_have_missed_the_closing(&self, read: u64, ledger: &Ledger) -> bool {
-        read <= self.closed_for_reads && !ledger.went_back()
+    pub fn may_have_missed_the_closing(&self, read: u64, state_machine: &StateMachine) -> bool {
+        read <= self.closed_for_reads && !state_machine.went_back()
     }
 
-    pub fn wrap(&self, message: PeerMessage, ledger: &Ledger) -> Council {
-        let position = self.closed_at.or(ledger.position()).filter(|_| ledger.is_in_doubt());
-        let position = position.map(|at| (at, ledger.went_back()));
+    pub fn wrap(&self, message: PeerMessage, state_machine: &StateMachine) -> VoterMessage {
+        let position =
+            self.closed_at.or(state_machine.position()).filter(|_| state_machine.is_in_doubt());
+        let position = position.map(|at| (at, state_machine.went_back()));
         match self.any() || position.is_some() {
-            true => Council::RaftInDoubt(self.open.iter().copied().collect(), position, message),
-            false => Council::Raft(message),
+            true => {
+                VoterMessage::RaftInDoubt(self.open.iter().copied().collect(), position, message)
+            }
+            false => VoterMessage::Raft(message),
         }
     }
 }
@@ -67,15 +70,16 @@ impl Doubts {
 impl VoterCore {
     /// Call before the replica is polled, and again before its outputs are carried out.
     pub(super) fn review_doubts(&mut self) {
-        let (doubts, ledger) = (&mut self.doubts, &self.machine.ledger);
+        let (doubts, state_machine) = (&mut self.doubts, &self.machine.state_machine);
         if self.replica.rests_on_trust() && !std::mem::replace(&mut doubts.own_is_raised, true) {
             doubts.open.insert(random_name(self.config.seed, 0, 0));
         }
-        doubts.open.retain(|&doubt| !ledger.has_doubt(doubt));
+        doubts.open.retain(|&doubt| !state_machine.has_doubt(doubt));
         // Doubts live in memory, so a restart must raise them anew. Recovering may end in one.
         self.replica.withhold_note(doubts.any() || self.replica.is_recovering());
-        doubts.closed_at = doubts.closed_at.or(ledger.position()).filter(|_| ledger.went_back());
-        let in_doubt = ledger.is_in_doubt();
+        doubts.closed_at =
+            doubts.closed_at.or(state_machine.position()).filter(|_| state_machine.went_back());
+        let in_doubt = state_machine.is_in_doubt();
         if std::mem::replace(&mut doubts.log_was_in_doubt, in_doubt) && !in_doubt {
             // The claims that were left pending meanwhile were not counted.
             self.intake.report_loss();
@@ -114,18 +118,18 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         let ServerProgress { number, session, position, .. } = progress;
-        let ledger = &self.machine.ledger;
+        let state_machine = &self.machine.state_machine;
         // This is ahead of the server's claims in the intake, so the log judges it before them.
-        if ledger.needs_showing(server, position) {
+        if state_machine.needs_showing(server, position) {
             self.intake.push(&Command::Shown { server, position });
         }
-        let went_back = ledger.has_later_claims(server, &progress);
+        let went_back = state_machine.has_later_claims(server, &progress);
         if went_back {
             net.send(stream, Message::WentBack { number });
         }
         let session = session.filter(|_| !went_back);
-        self.guests.on_progress(stream, session, position);
-        self.guests.update_position(server, ledger);
+        self.connections.on_progress(stream, session, position);
+        self.connections.update_position(server, state_machine);
         self.report_sessions(now, vec![(server, session)], net);
     }
 
@@ -136,10 +140,10 @@ impl VoterCore {
         sessions: Vec<(ServerId, Option<Session>)>,
         net: &mut NetOut,
     ) {
-        if let Some(office) = &mut self.office {
-            office.liveness.on_sessions(self.config.me, &sessions);
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.liveness.on_sessions(self.config.me, &sessions);
         } else if let Some(leader) = self.other_leader() {
-            self.say(now, leader, &Council::Sessions(sessions), net);
+            self.say(now, leader, &VoterMessage::Sessions(sessions), net);
         }
     }
 }

@@ -12,8 +12,8 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
-use crate::council::Council;
 use crate::queries::{Asker, awaited_witness};
+use crate::voter_message::VoterMessage;
 
 const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
 /// Further proofs are proposed all the same, and may be repeated.
@@ -47,11 +47,13 @@ impl VoterCore {
         request: RecoveryRequest,
         net: &mut NetOut,
     ) {
-        let ledger = &self.machine.ledger;
+        let state_machine = &self.machine.state_machine;
         let request = match request {
             RecoveryRequest::Describe if self.has_state => {
-                let reply =
-                    RecoveryReply::Voter { map: ledger.map().whole(), applied: ledger.index() };
+                let reply = RecoveryReply::Voter {
+                    map: state_machine.map().whole(),
+                    applied: state_machine.index(),
+                };
                 return asker.reply(Reply::Recovery(reply), net);
             }
             RecoveryRequest::Inherit(mut page) => {
@@ -81,12 +83,12 @@ impl VoterCore {
         mut page: Vec<Retirement>,
         net: &mut NetOut,
     ) {
-        let (ledger, records) = (&self.machine.ledger, &self.machine.records);
-        if ledger.session(server).0 == 0 || page.len() > MAX_PAGE_RETIREMENTS {
+        let (state_machine, records) = (&self.machine.state_machine, &self.machine.records);
+        if state_machine.session(server).0 == 0 || page.len() > MAX_PAGE_RETIREMENTS {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
         page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
-        if !page.is_empty() && !ledger.inherits_from(server) {
+        if !page.is_empty() && !state_machine.inherits_from(server) {
             let targets = page.into_iter().map(|it| it.target).collect();
             return asker.reply(Reply::Recovery(RecoveryReply::Overtaken(targets)), net);
         }
@@ -102,38 +104,42 @@ impl VoterCore {
         sites: &[ServerSites],
         net: &mut NetOut,
     ) {
-        let ledger = &self.machine.ledger;
-        if ledger.session(server).0 != session {
+        let state_machine = &self.machine.state_machine;
+        if state_machine.session(server).0 != session {
             return;
         }
         // They may have a chunk's last copy, or be made up. So the report waits until they register
         // or an admin introduces them.
-        if ledger.owes_report(server) && !ledger.has_taken_step(&RecoveryStep::Introduce(strangers))
+        if state_machine.owes_report(server)
+            && !state_machine.has_taken_step(&RecoveryStep::Introduce(strangers))
         {
             return;
         }
         // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
         // Not even a part of it is taken, since that would let unmarked copies be adopted.
-        if sites.iter().any(|it| ledger.has_admitted_without(it) || ledger.may_admit_without(it)) {
+        if sites
+            .iter()
+            .any(|it| state_machine.has_admitted_without(it) || state_machine.may_admit_without(it))
+        {
             return;
         }
-        if ledger.lacks_report(server, complete) {
+        if state_machine.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
-        } else if complete && self.can_serve() && !ledger.owes_report(server) {
-            self.guests.tell(server, Message::ReportTaken, net);
+        } else if complete && self.can_serve() && !state_machine.owes_report(server) {
+            self.connections.tell(server, Message::ReportTaken, net);
         }
     }
 
     /// A reader must not wait until the healer has come to its chunk. Only the leader knows which voter
     /// a server uses, so all are told.
     pub(super) fn demand_wanted_receipts(&mut self, now: Time, net: &mut NetOut) {
-        let map = self.machine.ledger.map();
+        let map = self.machine.state_machine.map();
         for (server, ids) in std::mem::take(&mut self.queries.wanted_receipts) {
-            let demand = Council::ShowReceipts(server, ids.clone());
+            let demand = VoterMessage::ShowReceipts(server, ids.clone());
             for seat in map.seats.iter().filter(|seat| seat.server != self.config.me) {
                 self.peers.send(now, seat.server, &demand, map, net);
             }
-            self.guests.tell(server, Message::ShowReceipts(ids), net);
+            self.connections.tell(server, Message::ShowReceipts(ids), net);
         }
     }
 
@@ -145,7 +151,7 @@ impl VoterCore {
         chunk: Chunk,
         receipt: &Receipt,
     ) {
-        let (ledger, proposed) = (&self.machine.ledger, &mut self.proposed_proofs);
+        let (state_machine, proposed) = (&self.machine.state_machine, &mut self.proposed_proofs);
         if now >= proposed.forget_at {
             proposed.ids.clear();
             proposed.forget_at = now + FORGET_PROOFS_EVERY;
@@ -154,7 +160,7 @@ impl VoterCore {
             && awaited_witness(&self.machine, &chunk.id).is_ok_and(|it| it == Some(server))
             && let Ok(Some(entry)) = self.machine.records.find(&chunk.id)
             && (entry.digest, entry.size) == (chunk.digest, chunk.size)
-            && self.warrants.trust().is_committed(ledger.map(), &chunk, receipt)
+            && self.voter_certificates.trust().is_committed(state_machine.map(), &chunk, receipt)
         {
             if proposed.ids.len() < MAX_PROOFS_REMEMBERED {
                 proposed.ids.insert(chunk.id.clone());
@@ -164,22 +170,24 @@ impl VoterCore {
     }
 
     pub(super) fn announce_succession(&mut self, now: Time, net: &mut NetOut) {
-        let (ledger, announcer) = (&self.machine.ledger, &mut self.announcer);
+        let (state_machine, announcer) = (&self.machine.state_machine, &mut self.announcer);
         if now < announcer.due_at {
             return;
         }
         announcer.due_at = now + ANNOUNCE_SUCCESSOR;
         announcer.streams.drain(..).for_each(|stream| net.close(stream));
-        if self.office.is_none() || ledger.founding().is_none_or(|it| it.recoveries == 0) {
+        if self.leader_state.is_none()
+            || state_machine.founding().is_none_or(|it| it.recoveries == 0)
+        {
             return;
         }
         let after = announcer.last.take();
-        let absent = ledger.map().members.values().map(|member| member.location);
+        let absent = state_machine.map().members.values().map(|member| member.location);
         let absent =
-            absent.filter(|at| Some(at.server) > after && ledger.session(at.server).0 == 0);
+            absent.filter(|at| Some(at.server) > after && state_machine.session(at.server).0 == 0);
         for location in absent.take(MAX_ANNOUNCEMENTS_AT_ONCE) {
             let stream = net.open(location.addr);
-            net.send(stream, Message::Map(ledger.map().whole()));
+            net.send(stream, Message::Map(state_machine.map().whole()));
             announcer.streams.push(stream);
             announcer.last = Some(location.server);
         }

@@ -7,7 +7,7 @@ use chunkcast_wire::codec;
 /// A page is closed once it is this long.
 pub(super) const PAGE_BYTES: usize = 512 << 10;
 
-/// A longer page travels in parts. One row can be larger than a message, since the ledger is one.
+/// A longer page travels in parts. One row can be larger than a message, since the state machine is one.
 const MAX_PART_BYTES: usize = 2 * PAGE_BYTES;
 
 const COPIED: u8 = 0;

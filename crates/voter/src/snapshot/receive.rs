@@ -12,15 +12,15 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::Item;
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
-use crate::council::Council;
 use crate::folder::Slot;
-use crate::machine::Machine;
+use crate::machine::Applier;
+use crate::voter_message::VoterMessage;
 use crate::work::Job;
 
 /// Pages go to the disk this much at a time, so that they make files of a good size. Both ends
 /// give up on a write that takes too long.
 const BYTES_PER_COMMIT: usize = 24 << 20;
-/// Well above the ledger with the most pending claims that it takes.
+/// Well above the state machine with the most pending claims that it takes.
 const MAX_PAGE_BYTES: usize = 512 << 20;
 
 /// What the stored pages hold that is not in the spare table yet.
@@ -112,7 +112,7 @@ pub(crate) enum Step {
         rows: Bytes,
         last: bool,
     },
-    Install(Slot, Box<Machine>, Position),
+    Install(Slot, Box<Applier>, Position),
     /// Closing a table can take long, so it too is done off the voter's thread.
     Discard(Slot, Arc<dyn Table>),
 }
@@ -120,8 +120,8 @@ pub(crate) enum Step {
 pub(crate) enum Stepped {
     /// With the rows that are not in the table yet.
     Stored(Arc<dyn Table>, Gathered),
-    Whole(Box<Machine>, Position),
-    Installed(Box<Machine>, Position),
+    Whole(Box<Applier>, Position),
+    Installed(Box<Applier>, Position),
     Discarded,
 }
 
@@ -139,7 +139,7 @@ impl Step {
                 if !last {
                     return Ok(Stepped::Stored(table, gathered));
                 }
-                Ok(match Machine::load(table)? {
+                Ok(match Applier::load(table)? {
                     (machine, Some(position)) => Stepped::Whole(Box::new(machine), position),
                     (_, None) => Stepped::Discarded,
                 })
@@ -174,7 +174,7 @@ struct Transfer {
 
 #[derive(Default)]
 pub(crate) struct Progress {
-    pub reply: Option<(ServerId, Council)>,
+    pub reply: Option<(ServerId, VoterMessage)>,
     pub installed: Option<Position>,
 }
 
@@ -248,7 +248,7 @@ impl Inbound {
     pub fn on_stepped(
         &mut self,
         stepped: Stepped,
-        machine: &mut Machine,
+        machine: &mut Applier,
         out: &mut Out,
     ) -> Progress {
         self.step_out = false;
@@ -262,7 +262,7 @@ impl Inbound {
                     transfer.gathered = gathered;
                 }
             }
-            Stepped::Whole(new, position) if position.index > machine.ledger.index() => {
+            Stepped::Whole(new, position) if position.index > machine.state_machine.index() => {
                 self.installing = true;
                 self.submit(Step::Install(self.spare, new, position), out);
                 return progress;
@@ -278,7 +278,7 @@ impl Inbound {
         }
         if let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.stepping) {
             (transfer.stepping, transfer.stored) = (false, transfer.stored + 1);
-            let reply = Council::PageStored { transfer: transfer.id, next: transfer.stored };
+            let reply = VoterMessage::PageStored { transfer: transfer.id, next: transfer.stored };
             progress.reply = stored.then_some((transfer.from, reply));
             self.transfer.take_if(|_| ended);
         }

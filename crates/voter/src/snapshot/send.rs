@@ -12,8 +12,8 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::{Item, PAGE_BYTES, in_parts};
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
-use crate::council::Council;
-use crate::machine::Machine;
+use crate::machine::Applier;
+use crate::voter_message::VoterMessage;
 use crate::work::Job;
 
 /// A receiver that is this far behind the checkpoints alone, about 256 MiB, would never catch up.
@@ -84,7 +84,7 @@ impl Transfer {
         matches!(self.scan, Scan::Closed)
     }
 
-    fn next_page(&mut self) -> Option<Council> {
+    fn next_page(&mut self) -> Option<VoterMessage> {
         if self.sent - self.stored >= MAX_PAGES_IN_FLIGHT {
             return None;
         }
@@ -98,7 +98,7 @@ impl Transfer {
         };
         let number = self.sent;
         self.sent += 1;
-        Some(Council::Page { transfer: self.id, number, rows, last: self.is_closed() })
+        Some(VoterMessage::Page { transfer: self.id, number, rows, last: self.is_closed() })
     }
 
     fn has_ended(&self, now: Time) -> bool {
@@ -118,7 +118,7 @@ impl Outbound {
         Outbound { transfers: BTreeMap::new(), last_id: seed }
     }
 
-    pub fn start(&mut self, now: Time, to: ServerId, machine: &mut Machine) {
+    pub fn start(&mut self, now: Time, to: ServerId, machine: &mut Applier) {
         self.last_id = self.last_id.wrapping_add(1);
         let transfer = Transfer {
             id: self.last_id,
@@ -173,12 +173,12 @@ impl Outbound {
     }
 
     /// The next page that a receiver has room for.
-    pub fn next_message(&mut self) -> Option<(ServerId, Council)> {
+    pub fn next_message(&mut self) -> Option<(ServerId, VoterMessage)> {
         self.transfers.iter_mut().find_map(|(&to, transfer)| Some((to, transfer.next_page()?)))
     }
 
     /// Starts the reads that are due. Returns the receivers whose transfers ended, well or not.
-    pub fn poll(&mut self, now: Time, machine: &Machine, out: &mut Out) -> Vec<ServerId> {
+    pub fn poll(&mut self, now: Time, machine: &Applier, out: &mut Out) -> Vec<ServerId> {
         let ended = self.transfers.extract_if(.., |_, transfer| transfer.has_ended(now));
         let ended = ended.map(|(to, _)| to).collect();
         for transfer in self.transfers.values_mut() {

@@ -6,10 +6,11 @@ use chunkcast_wire::*;
 use super::SECOND;
 use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
 use super::upkeep::has_five_seats_without;
-use crate::council::{Council, Lane};
 use crate::counts::Count;
+use crate::voter_message::{Channel, VoterMessage};
 
-const PROBE: Council = Council::Probe(Count { boot: 0, lane: Lane::Bulk, round_trips: 0 });
+const PROBE: VoterMessage =
+    VoterMessage::Probe(Count { boot: 0, channel: Channel::Bulk, round_trips: 0 });
 
 fn signed(name: &str) -> Retirement {
     SimulatedAdmin.retire(CLUSTER, Retirable::from_name(name).unwrap())
@@ -28,8 +29,9 @@ fn a_voters_key_cannot_retire_a_run() {
     let mut batch = Vec::new();
     Command::RetireUnsigned(run).append_to(&mut batch);
     Command::Retire(forged.clone()).append_to(&mut batch);
-    for council in [Council::Forward(batch.into()), Council::Retire(forged.clone())] {
-        cluster.guest(thief).say_aside(location(leader).voter_addr(), council.message());
+    for voter_message in [VoterMessage::Forward(batch.into()), VoterMessage::Retire(forged.clone())]
+    {
+        cluster.connection(thief).say_aside(location(leader).voter_addr(), voter_message.message());
     }
     let denied = Reply::Refused(Refusal::Denied);
     assert_eq!(cluster.ask_as(thief, leader, Request::Retire(forged.clone())), denied);
@@ -114,15 +116,18 @@ fn only_an_admin_with_a_true_signature_can_retire_a_name_that_holds_nothing() {
 }
 
 #[test]
-fn a_server_that_never_had_a_seat_is_not_heard_in_council() {
+fn a_server_that_never_had_a_seat_is_not_heard_in_voter_message() {
     const THIEF: u16 = 5;
     let mut cluster = Cluster::start(6, 3);
     let founding = cluster.status().custody.founding.unwrap();
-    let own =
-        SimulatedKey(CLUSTER, Role::Server(ServerId(THIEF))).warrant(founding, ServerId(THIEF));
+    let own = SimulatedKey(CLUSTER, Role::Server(ServerId(THIEF)))
+        .voter_certificate(founding, ServerId(THIEF));
     // Every kind of message passes the same check, and this one would be answered.
-    for council in [PROBE, Council::Warrants(founding, vec![own]), PROBE] {
-        assert_eq!(cluster.say(THIEF, 0, council.message()), StreamEvent::Closed { denied: false });
+    for voter_message in [PROBE, VoterMessage::VoterCertificates(founding, vec![own]), PROBE] {
+        assert_eq!(
+            cluster.say(THIEF, 0, voter_message.message()),
+            StreamEvent::Closed { denied: false }
+        );
     }
     assert!(matches!(cluster.say(1, 0, PROBE.message()), StreamEvent::Message(_)));
 }
@@ -142,7 +147,7 @@ fn a_voter_hears_those_that_were_all_seated_after_its_time() {
         gone.push(founder);
         let seated = |c: &mut Cluster| {
             let leader = c.leader();
-            let seats = &c.voters[&leader].core.ledger().map().seats;
+            let seats = &c.voters[&leader].core.state_machine().map().seats;
             seats.len() == 5 && seats.iter().all(|it| !gone.contains(&it.server.0))
         };
         cluster.until("the new seat", seated);
@@ -151,11 +156,12 @@ fn a_voter_hears_those_that_were_all_seated_after_its_time() {
     cluster.cut.clear();
     cluster.open_voter(0);
     let leader = cluster.leader();
-    let map = cluster.voters[&leader].core.ledger().map().clone();
-    let mut answer = |council: Council| cluster.say(leader, 0, council.message());
+    let map = cluster.voters[&leader].core.state_machine().map().clone();
+    let mut answer = |voter_message: VoterMessage| cluster.say(leader, 0, voter_message.message());
     assert_eq!(answer(PROBE), StreamEvent::Closed { denied: false });
-    let shown = Council::Warrants(map.founding.unwrap(), map.warrants).message();
-    cluster.guest(leader).say_aside(location(0).voter_addr(), shown);
+    let shown =
+        VoterMessage::VoterCertificates(map.founding.unwrap(), map.voter_certificates).message();
+    cluster.connection(leader).say_aside(location(0).voter_addr(), shown);
     assert!(matches!(cluster.say(leader, 0, PROBE.message()), StreamEvent::Message(_)));
 }
 
@@ -167,10 +173,10 @@ fn frees_its_copy_after(before: impl Fn(&mut Cluster)) -> bool {
     cluster.write(0..2, &[5, 6, 7]);
     before(&mut cluster);
     for (server, kind) in [(8, ClaimKind::Replaces(SUSPECTS)), (5, ClaimKind::Holds)] {
-        cluster.guest(server).claim(chunk(0), kind);
+        cluster.connection(server).claim(chunk(0), kind);
         cluster.run(SECOND);
     }
-    cluster.guests[&5].outcomes.iter().any(|it| matches!(it.1, Outcome::Surplus { .. }))
+    cluster.connections[&5].outcomes.iter().any(|it| matches!(it.1, Outcome::Surplus { .. }))
 }
 
 #[test]

@@ -21,7 +21,7 @@ impl Run {
     fn load(&mut self) {
         for _ in 0..self.rng.random_range(1..120) {
             for server in rand::seq::index::sample(&mut self.rng, SERVERS.into(), 4) {
-                self.cluster.guest(server as u16).claim(chunk(self.written), ClaimKind::Holds);
+                self.cluster.connection(server as u16).claim(chunk(self.written), ClaimKind::Holds);
             }
             self.written += 1;
             self.cluster.run(Duration::from_millis(50));
@@ -67,8 +67,9 @@ fn whatever_a_server_was_told_stays_true_on_every_voter() {
         let mut run = Run { cluster, rng, written: 0 };
         (0..8).for_each(|_| run.strike());
         let Run { mut cluster, written, .. } = run;
-        cluster
-            .until("all outcomes", |c| c.guests.values().all(|guest| guest.open_claims.is_empty()));
+        cluster.until("all outcomes", |c| {
+            c.connections.values().all(|connection| connection.open_claims.is_empty())
+        });
         cluster.until_status("calm", |status| {
             let seated =
                 status.seats.len() == 5 && status.seats.iter().all(|s| s.joining.is_none());
@@ -84,7 +85,9 @@ fn whatever_a_server_was_told_stays_true_on_every_voter() {
         let mut generations = std::collections::BTreeMap::new();
         generations
             .extend(records.iter().map(|r| ((&r.chunk.id, r.placement.generation), r.placement)));
-        for (id, outcome) in cluster.guests.values().flat_map(|guest| &guest.outcomes) {
+        for (id, outcome) in
+            cluster.connections.values().flat_map(|connection| &connection.outcomes)
+        {
             if let Outcome::Holder { placement, .. } | Outcome::Surplus { placement } = *outcome {
                 let last = &records[records.binary_search_by_key(&id, |r| &r.chunk.id).unwrap()];
                 assert!(placement.generation <= last.placement.generation);

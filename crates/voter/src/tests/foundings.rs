@@ -13,7 +13,7 @@ fn voters_of_two_foundings_never_form_one_group() {
     cluster.write(0..3, &[0, 1, 2]);
     cluster.run(3 * SECOND);
     let old = (cluster.leader() + 1) % 5;
-    let (before, term) = (cluster.voters[&old].core.ledger().clone(), cluster.status().term);
+    let (before, term) = (cluster.voters[&old].core.state_machine().clone(), cluster.status().term);
     cluster.paused.insert(old);
     let genesis = Genesis {
         cluster: CLUSTER,
@@ -34,7 +34,7 @@ fn voters_of_two_foundings_never_form_one_group() {
     let Reply::Status(status) = cluster.ask((old + 1) % 5, Request::Status) else { panic!() };
     assert_eq!((status.leader, status.awaited_voters), (None, vec![ServerId(old)]));
     emptied().for_each(|server| cluster.restart_voter(server, true));
-    cluster.until("they register", |c| emptied().all(|it| c.guests[&it].session.is_some()));
+    cluster.until("they register", |c| emptied().all(|it| c.connections[&it].session.is_some()));
     cluster.write(10..11, &Vec::from_iter(emptied()));
     while cluster.status().term <= term + 1 {
         let leader = cluster.leader();
@@ -45,7 +45,7 @@ fn voters_of_two_foundings_never_form_one_group() {
 
     cluster.paused.clear();
     cluster.run(2 * SECOND);
-    assert_eq!(cluster.voters.get(&old).map(|it| it.core.ledger()), Some(&before));
+    assert_eq!(cluster.voters.get(&old).map(|it| it.core.state_machine()), Some(&before));
     let Reply::Status(status) = cluster.ask(old, Request::Status) else { panic!() };
     assert_eq!((status.leader, status.custody.founding), (None, before.founding()));
     let answer = cluster.ask(old, Request::Locate(super::chunk(0).id));

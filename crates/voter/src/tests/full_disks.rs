@@ -9,12 +9,12 @@ use crate::succeed;
 /// Every voter's folder is lost, and all servers have reported to the successor.
 fn recovering(servers: u16, with_room: u16) -> Cluster {
     let mut cluster = Cluster::start_with(servers, 1, SECOND * 3600);
-    let map = cluster.voters[&0].core.ledger().map().clone();
+    let map = cluster.voters[&0].core.state_machine().map().clone();
     let founding = map.founding.unwrap().successor(1).unwrap();
     let seed = map.for_successor(founding, ServerId(0));
     (0..servers).for_each(|server| drop(cluster.kill(server)));
     cluster.forget_founding();
-    cluster.guest(CLIENT).map = seed.clone();
+    cluster.connection(CLIENT).map = seed.clone();
     (0..servers).for_each(|server| cluster.add(server));
     cluster.no_room.extend(with_room..servers);
     succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed).unwrap();
@@ -22,12 +22,12 @@ fn recovering(servers: u16, with_room: u16) -> Cluster {
     cluster.run(SECOND);
     let adopt = RecoveryStep::Adopt { heard: (0..servers).map(ServerId).collect() };
     cluster.ask(0, Request::Recovery(RecoveryRequest::Step(adopt)));
-    cluster.until("all register", |c| (0..servers).all(|it| c.guests[&it].session.is_some()));
+    cluster.until("all register", |c| (0..servers).all(|it| c.connections[&it].session.is_some()));
     for server in 0..servers {
-        let session = cluster.guests[&server].session.unwrap();
+        let session = cluster.connections[&server].session.unwrap();
         let reported =
             Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() };
-        cluster.guest(server).say_aside(location(0).voter_addr(), reported);
+        cluster.connection(server).say_aside(location(0).voter_addr(), reported);
     }
     run_and_tell_spaces(&mut cluster, 40);
     cluster
@@ -44,7 +44,7 @@ fn run_and_tell_full(cluster: &mut Cluster, seconds: u32, full: &BTreeSet<u16>) 
         for server in Vec::from_iter(cluster.disks.keys().copied()) {
             let free_bytes = if full.contains(&server) { 0 } else { 1 << 40 };
             let space = Space { capacity_bytes: 1 << 40, free_bytes, ..Space::default() };
-            cluster.guest(server).say_aside(leader, Message::Space(space));
+            cluster.connection(server).say_aside(leader, Message::Space(space));
         }
         cluster.run(4 * SECOND);
     }
@@ -52,7 +52,10 @@ fn run_and_tell_full(cluster: &mut Cluster, seconds: u32, full: &BTreeSet<u16>) 
 
 fn assert_open(cluster: &mut Cluster) {
     let leader = cluster.leader();
-    assert!(cluster.voters[&leader].core.ledger().knows_every_chunk(), "the log is still shut");
+    assert!(
+        cluster.voters[&leader].core.state_machine().knows_every_chunk(),
+        "the log is still shut"
+    );
 }
 
 #[test]
@@ -86,7 +89,9 @@ fn a_successor_with_room_for_three_voters_survives_two_old_disks() {
     }
     let tell_empty_and_run = |cluster: &mut Cluster| {
         for (server, voter) in [(3, 0), (3, 1), (4, 0), (4, 1)] {
-            cluster.guest(server).say_aside(location(voter).voter_addr(), Message::SeatIsEmpty);
+            cluster
+                .connection(server)
+                .say_aside(location(voter).voter_addr(), Message::SeatIsEmpty);
         }
         cluster.run(5 * SECOND);
     };
@@ -114,7 +119,7 @@ fn whichever_full_server_gets_room_becomes_the_fourth_voter() {
 fn a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote() {
     let voters = |cluster: &mut Cluster| {
         let leader = cluster.leader();
-        let seats = cluster.voters[&leader].core.ledger().map().seats.iter();
+        let seats = cluster.voters[&leader].core.state_machine().map().seats.iter();
         Vec::from_iter(seats.filter(|it| it.joining.is_none()).map(|it| it.server.0))
     };
     for (servers, seconds_of_room) in [(4, 4), (5, 4), (4, 24)] {
@@ -146,7 +151,7 @@ fn two_old_disks_lose_no_commit_while_a_seat_is_replaced(begin: impl Fn() -> Clu
         let back_up = |c: &Cluster| [leader, follower].map(|it| (it, c.disks[&it].snapshot()));
         let early = back_up(&cluster);
         let space = Space { capacity_bytes: 1 << 40, free_bytes: 1 << 40, ..Space::default() };
-        cluster.guest(3).say_aside(location(leader).voter_addr(), Message::Space(space));
+        cluster.connection(3).say_aside(location(leader).voter_addr(), Message::Space(space));
         cluster.no_room.clear();
         for (seats, voters) in [(3, 3), (4, 3), (4, 4)].into_iter().take(step + 1) {
             cluster.until("the next step", |c| count_seats(c, leader) == (seats, voters));
@@ -154,10 +159,10 @@ fn two_old_disks_lose_no_commit_while_a_seat_is_replaced(begin: impl Fn() -> Clu
         let backups = if backed_up_early { early } else { back_up(&cluster) };
         cluster.cut.insert(away);
         let holders = [leader, follower, 3];
-        holders.iter().for_each(|&it| cluster.guest(it).claim(chunk(0), ClaimKind::Holds));
+        holders.iter().for_each(|&it| cluster.connection(it).claim(chunk(0), ClaimKind::Holds));
         // Long enough for a server to leave the voter that is cut off.
         cluster.run(5 * SECOND);
-        let is_confirmed = !cluster.guests[&leader].outcomes.is_empty();
+        let is_confirmed = !cluster.connections[&leader].outcomes.is_empty();
         assert_eq!(is_confirmed, step == 2, "two voters are a majority at step {step}");
         for (voter, backup) in backups {
             cluster.stop_voter(voter);
@@ -178,7 +183,7 @@ fn two_old_disks_lose_no_commit_while_a_seat_is_replaced(begin: impl Fn() -> Clu
 
 /// All of them, and those that vote.
 fn count_seats(cluster: &Cluster, voter: u16) -> (usize, usize) {
-    let seats = &cluster.voters[&voter].core.ledger().map().seats;
+    let seats = &cluster.voters[&voter].core.state_machine().map().seats;
     (seats.len(), seats.iter().filter(|it| it.joining.is_none()).count())
 }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use chunkcast_disk::sim::Snapshot;
 
 use super::*;
-use crate::council::Council;
 use crate::tests::cluster::location;
+use crate::voter_message::VoterMessage;
 
 const UNAVAILABLE: Reply = Reply::Refused(Refusal::Unavailable);
 /// No server is fenced in these tests, unless one says so.
@@ -46,10 +46,13 @@ fn assert_closed(cluster: &mut Cluster) {
     let leader = cluster.leader();
     assert_eq!(cluster.ask(leader, Request::Locate(chunk(0).id)), UNAVAILABLE);
     let other = Chunk::of(chunk(0).id, b"other bytes").unwrap();
-    (0..3).for_each(|server| cluster.guest(server).claim(other.clone(), ClaimKind::Holds));
+    (0..3).for_each(|server| cluster.connection(server).claim(other.clone(), ClaimKind::Holds));
     cluster.run(SECOND * 15);
     assert_eq!(cluster.status().chunks, 0);
-    assert!((0..3).all(|server| cluster.guests[&server].outcomes.is_empty()), "none is released");
+    assert!(
+        (0..3).all(|server| cluster.connections[&server].outcomes.is_empty()),
+        "none is released"
+    );
 }
 
 #[test]
@@ -61,13 +64,13 @@ fn a_restored_log_stays_closed_however_slow_the_servers_that_know_are() {
     cut_power(&mut cluster);
     assert_closed(&mut cluster);
     assert_eq!(cluster.status().custody.history.awaited, [6, 7, 8].map(ServerId));
-    let (leader, known) = (cluster.leader(), cluster.guests[&6].position.unwrap());
-    assert!(cluster.voters[&leader].core.ledger().index() > known.index);
+    let (leader, known) = (cluster.leader(), cluster.connections[&6].position.unwrap());
+    assert!(cluster.voters[&leader].core.state_machine().index() > known.index);
 
     cluster.paused.remove(&6);
     cluster.until_status("it notices", |status| status.custody.history.went_back);
     assert_closed(&mut cluster);
-    assert_eq!(cluster.guests[&6].position, Some(known), "the evidence stays");
+    assert_eq!(cluster.connections[&6].position, Some(known), "the evidence stays");
 }
 
 #[test]
@@ -85,7 +88,7 @@ fn a_doubt_outlasts_a_restart_of_every_process_before_the_roll_call() {
 #[should_panic(expected = "Located(None)")]
 fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent() {
     let mut cluster = lose_a_commit(Cluster::start_with(9, 11, HOUR));
-    cluster.guest(6).position = None;
+    cluster.connection(6).position = None;
     cluster.paused.remove(&6);
     cluster.run(SECOND * 3);
     assert_closed(&mut cluster);
@@ -131,8 +134,10 @@ fn a_restored_log_takes_no_retirement_that_a_voter_accepted_before() {
     for went_back in [false, true] {
         cluster.run(SECOND * 3);
         assert_eq!(cluster.status().custody.history.went_back, went_back);
-        let (leader, order) = (cluster.leader(), Council::Retire(retirement.clone()));
-        cluster.guest((leader + 1) % 5).say_aside(location(leader).voter_addr(), order.message());
+        let (leader, order) = (cluster.leader(), VoterMessage::Retire(retirement.clone()));
+        cluster
+            .connection((leader + 1) % 5)
+            .say_aside(location(leader).voter_addr(), order.message());
         cluster.run(SECOND);
         assert_eq!(cluster.status().custody.retirements, 0);
         cluster.paused.clear();
@@ -164,7 +169,9 @@ fn one_server_that_has_followed_a_successor_closes_the_log_from_before_the_recov
     cluster.run(SECOND);
     let mut map = cluster.kill(6).map;
     map.founding = map.founding.unwrap().successor(1);
-    cluster.guests.insert(6, super::guest::Guest::new(Some(cluster::location(6)), map));
+    cluster
+        .connections
+        .insert(6, super::connection::Connection::new(Some(cluster::location(6)), map));
     cluster.run(SECOND);
     assert!(!cluster.status().custody.history.needs_recovery(), "it may be a stolen key");
     cut_power(&mut cluster);
@@ -177,8 +184,9 @@ fn a_new_servers_false_position_stops_no_write_in_a_log_that_was_never_in_doubt(
     let mut cluster = Cluster::start_with(8, 15, HOUR);
     cluster.run(SECOND);
     cluster.add(8);
-    let position = cluster.guests[&7].position;
-    cluster.guest(8).position = position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
+    let position = cluster.connections[&7].position;
+    cluster.connection(8).position =
+        position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
     cluster.until_status("it is shown", |status| status.custody.history.ahead == [ServerId(8)]);
     cluster.write(0..1, &[5, 6, 7]);
 }
@@ -278,10 +286,10 @@ fn voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are
     for seed in 30..38 {
         let mut cluster = Cluster::start(9, seed);
         cluster.run(SECOND);
-        let position = cluster.guests[&0].position;
+        let position = cluster.connections[&0].position;
         cluster.deaf.extend(0..9);
         let away = trust_three_old_disks(&mut cluster, seed % 2 == 1);
-        cluster.guests.values_mut().for_each(|guest| guest.position = position);
+        cluster.connections.values_mut().for_each(|connection| connection.position = position);
         cluster.deaf.clear();
         cluster.write(100..101, &[6, 7, 8]);
         away.into_iter().for_each(|voter| cluster.open_voter(voter));
@@ -314,7 +322,7 @@ fn voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return
         cluster.until_status("it notices", |status| status.custody.history.went_back);
         // The closed log grows past the end of theirs.
         for number in 50..150 {
-            cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+            cluster.connection(6).claim(chunk(number), ClaimKind::Holds);
             cluster.run(SECOND / 100);
         }
         for voter in away {
@@ -348,7 +356,7 @@ fn voters_that_get_their_folders_back_after_a_restore_deny_no_chunk() {
         restore(&mut cluster, backup);
         cluster.until_status("it notices", |status| status.custody.history.went_back);
         for number in 50..150 {
-            cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+            cluster.connection(6).claim(chunk(number), ClaimKind::Holds);
             cluster.run(SECOND / 100);
         }
         restore(&mut cluster, newer);
@@ -374,7 +382,7 @@ fn voters_that_have_other_commits_make_no_majority() {
     restore(&mut cluster, backup);
     cluster.until_status("it notices", |status| status.custody.history.went_back);
     for number in 50..150 {
-        cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+        cluster.connection(6).claim(chunk(number), ClaimKind::Holds);
         cluster.run(SECOND / 100);
     }
     restore(&mut cluster, newer);
@@ -443,8 +451,8 @@ fn new_leaders_and_single_restarts_hold_no_roll_call() {
     cluster.run(SECOND * 3);
     assert_eq!(cluster.status().custody.history, HistoryStatus::default());
     assert_eq!(
-        cluster.guests[&11].position.unwrap().epoch,
-        cluster.guests[&5].position.unwrap().epoch
+        cluster.connections[&11].position.unwrap().epoch,
+        cluster.connections[&5].position.unwrap().epoch
     );
 }
 
@@ -452,12 +460,13 @@ fn new_leaders_and_single_restarts_hold_no_roll_call() {
 fn one_servers_false_position_stops_no_write() {
     let mut cluster = Cluster::start(9, 6);
     cut_power(&mut cluster);
-    let position = cluster.guests[&8].position;
-    cluster.guest(8).position = position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
+    let position = cluster.connections[&8].position;
+    cluster.connection(8).position =
+        position.map(|it| LogPosition { epoch: 1, index: u64::MAX, ..it });
     cluster.until_status("it is shown", |status| status.custody.history.ahead == [ServerId(8)]);
     cluster.write(0..1, &[5, 6, 7]);
     assert!(!cluster.status().custody.history.went_back);
-    cluster.guest(8).position = None;
+    cluster.connection(8).position = None;
     cluster.until_status("it is over", |status| status.custody.history.ahead.is_empty());
 }
 
@@ -475,24 +484,24 @@ fn a_server_is_up_only_as_the_process_that_the_log_has_registered() {
     assert!(!is_up(&mut cluster, 8), "its stream has closed");
 
     cluster.add(8);
-    cluster.guest(8).holds_back = true;
+    cluster.connection(8).holds_back = true;
     cluster.run(SECOND * 2);
     assert!(!is_up(&mut cluster, 8), "the log has not judged its disks");
-    cluster.guest(8).holds_back = false;
+    cluster.connection(8).holds_back = false;
     cluster.until("it is up", |cluster| is_up(cluster, 8));
 }
 
 #[test]
 fn an_idle_process_learns_that_another_has_taken_its_session() {
     let mut cluster = Cluster::start_with(9, 8, HOUR);
-    cluster.guest(8).holds_back = true;
+    cluster.connection(8).holds_back = true;
     let (location, disks) = (cluster::location(8), vec![Some(DiskState::default())]);
-    let replaces = cluster.guests[&8].session.unwrap();
+    let replaces = cluster.connections[&8].session.unwrap();
     let twin = Message::Register(Registration { location, nonce: 1, replaces, disks });
-    cluster.guest(8).say_aside(cluster::location(0).voter_addr(), twin);
+    cluster.connection(8).say_aside(cluster::location(0).voter_addr(), twin);
     cluster.run(SECOND);
     assert!(!is_up(&mut cluster, 8));
-    assert_eq!(cluster.guests[&8].session, None);
+    assert_eq!(cluster.connections[&8].session, None);
 }
 
 #[test]
@@ -500,8 +509,8 @@ fn a_server_that_is_resumed_from_a_snapshot_is_told_so() {
     let mut cluster = Cluster::start_with(9, 9, HOUR);
     cluster.write(0..10, &[6, 7, 8]);
     cut_power(&mut cluster);
-    assert!(cluster.guests.values().all(|guest| !guest.went_back));
-    cluster.guest(8).resume_from_snapshot();
+    assert!(cluster.connections.values().all(|connection| !connection.went_back));
+    cluster.connection(8).resume_from_snapshot();
     cluster.run(SECOND);
-    assert!(cluster.guests[&8].went_back && !is_up(&mut cluster, 8));
+    assert!(cluster.connections[&8].went_back && !is_up(&mut cluster, 8));
 }

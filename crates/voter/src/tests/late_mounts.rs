@@ -19,57 +19,57 @@ fn site(mount_depth: u8) -> Option<Site> {
 /// Every voter's folder is lost. All but [`BARE`] have registered with the successor.
 fn successor() -> Cluster {
     let mut cluster = Cluster::start(SERVERS, 1);
-    let map = cluster.voters[&0].core.ledger().map().clone();
+    let map = cluster.voters[&0].core.state_machine().map().clone();
     let founding = map.founding.unwrap().successor(1).unwrap();
     let seed = map.for_successor(founding, ServerId(0));
     (0..SERVERS).for_each(|server| drop(cluster.kill(server)));
     cluster.forget_founding();
-    cluster.guest(CLIENT).map = seed.clone();
+    cluster.connection(CLIENT).map = seed.clone();
     (0..SERVERS).for_each(|server| cluster.add(server));
-    cluster.guest(BARE).holds_back = true;
+    cluster.connection(BARE).holds_back = true;
     crate::succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed).unwrap();
     cluster.open_voter(0);
     cluster.run(SECOND);
     let adopt = RecoveryStep::Adopt { heard: vec![ServerId(0), ServerId(RIVAL)] };
     assert_eq!(cluster.ask(0, Request::Recovery(RecoveryRequest::Step(adopt))), Reply::Done);
-    cluster.until("they register", |c| (0..BARE).all(|it| c.guests[&it].session.is_some()));
+    cluster.until("they register", |c| (0..BARE).all(|it| c.connections[&it].session.is_some()));
     cluster
 }
 
 fn register_anew(cluster: &mut Cluster, site: Option<Site>) {
-    let guest = cluster.guest(BARE);
-    (guest.site, guest.session, guest.holds_back) = (site, None, false);
-    cluster.until("it registers", |c| c.guests[&BARE].session.is_some());
+    let connection = cluster.connection(BARE);
+    (connection.site, connection.session, connection.holds_back) = (site, None, false);
+    cluster.until("it registers", |c| c.connections[&BARE].session.is_some());
 }
 
 fn report(cluster: &mut Cluster, server: u16) {
     let recalled = ServerSites { server: ServerId(BARE), session: 1, by_disk: vec![site(2)] };
     let sites = Vec::from_iter((server == WITNESS).then_some(recalled));
-    let session = cluster.guests[&server].session.unwrap();
-    let complete = cluster.guests[&server].open_claims.is_empty();
+    let session = cluster.connections[&server].session.unwrap();
+    let complete = cluster.connections[&server].open_claims.is_empty();
     let reported = Message::Reported { session, complete, strangers: Vec::new(), sites };
-    cluster.guest(server).say_aside(location(0).voter_addr(), reported);
+    cluster.connection(server).say_aside(location(0).voter_addr(), reported);
     cluster.run(SECOND);
 }
 
 fn mount_late(witness_reports_first: bool) {
     let mut cluster = successor();
     let rival = Chunk::of(chunk(0).id, b"other bytes").unwrap();
-    cluster.guest(RIVAL).claim(rival, ClaimKind::Inherited { marked: None, damaged: false });
+    cluster.connection(RIVAL).claim(rival, ClaimKind::Inherited { marked: None, damaged: false });
     if witness_reports_first {
         report(&mut cluster, WITNESS);
     }
     register_anew(&mut cluster, site(1));
     (0..SERVERS).for_each(|server| report(&mut cluster, server));
     cluster.run(3 * SECOND);
-    assert!(!cluster.voters[&0].core.ledger().knows_every_chunk(), "the log has opened");
+    assert!(!cluster.voters[&0].core.state_machine().knows_every_chunk(), "the log has opened");
     let answer = cluster.ask(0, Request::Locate(chunk(0).id));
 
     register_anew(&mut cluster, site(2));
     let marked = Some([BARE, 0, WITNESS].map(ServerId));
-    cluster.guest(BARE).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
-    cluster.until("its claim is settled", |c| c.guests[&BARE].open_claims.is_empty());
-    let outcome = cluster.guests[&BARE].outcomes[0].1;
+    cluster.connection(BARE).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
+    cluster.until("its claim is settled", |c| c.connections[&BARE].open_claims.is_empty());
+    let outcome = cluster.connections[&BARE].outcomes[0].1;
     let is_rival = matches!(&answer, Reply::Located(Some(it)) if it.chunk != chunk(0));
     assert!(!is_rival, "a reader got the rival's record, and the last copy got {outcome:?}");
     assert_eq!(answer, Reply::Refused(Refusal::Unavailable));
@@ -93,9 +93,9 @@ fn a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live() 
     let mut cluster = successor();
     let holders = [0, WITNESS, RIVAL];
     let kind = ClaimKind::Inherited { marked: Some(holders.map(ServerId)), damaged: false };
-    holders.iter().for_each(|&holder| cluster.guest(holder).claim(chunk(0), kind));
+    holders.iter().for_each(|&holder| cluster.connection(holder).claim(chunk(0), kind));
     cluster.run(3 * SECOND);
-    assert!(!cluster.voters[&0].core.ledger().knows_every_chunk(), "the log has opened");
+    assert!(!cluster.voters[&0].core.state_machine().knows_every_chunk(), "the log has opened");
     if let Reply::Located(Some(record)) = cluster.ask(0, Request::Locate(chunk(0).id)) {
         let generation = record.placement.generation;
         assert!(generation <= 1, "generation {generation} is above the old log's");

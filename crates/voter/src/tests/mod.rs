@@ -3,9 +3,9 @@
 mod authority;
 mod chaos;
 mod cluster;
+mod connection;
 mod foundings;
 mod full_disks;
-mod guest;
 mod history;
 mod late_mounts;
 mod own_disks;
@@ -27,7 +27,8 @@ fn every_voter_gives_the_same_placement() {
     let mut cluster = Cluster::start(9, 1);
     let wait = cluster.write(0..1, &[5, 6, 7]);
     assert!(wait <= Duration::from_millis(12), "no timer delays an idle log: {wait:?}");
-    let (_, Outcome::Holder { placement, whole: true, .. }) = cluster.guests[&5].outcomes[0] else {
+    let (_, Outcome::Holder { placement, whole: true, .. }) = cluster.connections[&5].outcomes[0]
+    else {
         panic!()
     };
     for voter in 0..5 {
@@ -58,7 +59,7 @@ fn a_flood_makes_large_entries_and_says_busy() {
     cluster.write(0..40_000, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
     let status = cluster.status();
     assert!(status.chunks == 40_000 && status.batches < 100, "{status:?}");
-    assert!(cluster.guests.values().all(|guest| guest.saw_overload));
+    assert!(cluster.connections.values().all(|connection| connection.saw_overload));
     assert_eq!(cluster.list(0).len(), 40_000);
 }
 
@@ -107,19 +108,19 @@ fn a_key_speaks_only_for_itself() {
     let mut batch = Vec::new();
     chunkcast_placement::Command::Fence { server: ServerId(6), session: 1 }.append_to(&mut batch);
     let leader = cluster.leader();
-    let forged = crate::council::Council::Forward(batch.into()).message();
-    cluster.guest(7).say_aside(cluster::location(leader).voter_addr(), forged);
+    let forged = crate::voter_message::VoterMessage::Forward(batch.into()).message();
+    cluster.connection(7).say_aside(cluster::location(leader).voter_addr(), forged);
     cluster.run(SECOND);
-    assert_eq!(cluster.guests[&6].session, Some(1), "only a voter forwards commands");
+    assert_eq!(cluster.connections[&6].session, Some(1), "only a voter forwards commands");
 }
 
 #[test]
 fn a_lone_claim_expires_through_the_log() {
     let mut cluster = Cluster::start(6, 5);
-    cluster.guest(5).be_patient();
-    cluster.guest(5).claim(chunk(0), ClaimKind::Holds);
-    let wait = cluster.until("expiry", |c| !c.guests[&5].outcomes.is_empty());
-    assert_eq!((cluster.guests[&5].outcomes[0].1, wait.as_secs()), (Outcome::Expired, 10));
+    cluster.connection(5).be_patient();
+    cluster.connection(5).claim(chunk(0), ClaimKind::Holds);
+    let wait = cluster.until("expiry", |c| !c.connections[&5].outcomes.is_empty());
+    assert_eq!((cluster.connections[&5].outcomes[0].1, wait.as_secs()), (Outcome::Expired, 10));
 }
 
 #[test]
@@ -150,7 +151,7 @@ fn a_flood_of_listings_from_one_key_holds_up_neither_another_key_nor_the_log() {
     let leader = cluster.leader();
     let request = Request::List { prefix: String::new(), after: None, limit: u32::MAX };
     let list = Message::Request { number: 0, request };
-    cluster.guest(8).flood(cluster::location(leader).voter_addr(), list, 40_000);
+    cluster.connection(8).flood(cluster::location(leader).voter_addr(), list, 40_000);
     cluster.run(Duration::from_millis(20));
 
     let asked_at = cluster.now;
@@ -190,7 +191,7 @@ fn no_turn_of_a_voter_reads_much_however_deep_the_ids_are() {
     };
     for number in 0..2000 {
         let chunk = Chunk::of(deep_id(number), b"").unwrap();
-        (5..8).for_each(|server| cluster.guest(server).claim(chunk.clone(), ClaimKind::Holds));
+        (5..8).for_each(|server| cluster.connection(server).claim(chunk.clone(), ClaimKind::Holds));
     }
     let applying = run(&mut cluster);
     assert_eq!(cluster.status().chunks, 2000);
@@ -199,7 +200,7 @@ fn no_turn_of_a_voter_reads_much_however_deep_the_ids_are() {
     let lookups = (0..48).map(|n| Request::Lookup((n << 7..(n + 1) << 7).map(deep_id).collect()));
     for request in lookups.chain([follow]) {
         let to = cluster::location(leader).voter_addr();
-        cluster.guest(8).say_aside(to, Message::Request { number: 0, request });
+        cluster.connection(8).say_aside(to, Message::Request { number: 0, request });
     }
     let answering = run(&mut cluster);
     assert!(applying < 60_000 && answering < 12_000, "{applying} and {answering} reads");
@@ -211,9 +212,11 @@ fn a_key_with_costly_requests_gets_no_more_time_than_one_with_cheap_ones() {
     cluster.write(0..2100, &[5, 6, 7]);
     let to = cluster::location(cluster.leader()).voter_addr();
     let request = Request::List { prefix: String::new(), after: None, limit: u32::MAX };
-    cluster.guest(8).flood(to, Message::Request { number: 0, request }, 1000);
+    cluster.connection(8).flood(to, Message::Request { number: 0, request }, 1000);
     let locate = Message::Request { number: 0, request: Request::Locate(chunk(0).id) };
-    let streams = Vec::from_iter((0..500).map(|_| cluster.guest(7).say_aside(to, locate.clone())));
-    let answered = |c: &mut Cluster| streams.iter().all(|it| c.guests[&7].aside.contains_key(it));
+    let streams =
+        Vec::from_iter((0..500).map(|_| cluster.connection(7).say_aside(to, locate.clone())));
+    let answered =
+        |c: &mut Cluster| streams.iter().all(|it| c.connections[&7].aside.contains_key(it));
     assert!(cluster.until("the answers", answered) < Duration::from_millis(30));
 }

@@ -6,7 +6,7 @@ use chunkcast_wire::*;
 
 use super::SECOND;
 use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
-use super::guest::Guest;
+use super::connection::Connection;
 
 const WITNESS: u16 = 0;
 
@@ -18,21 +18,22 @@ fn successor() -> (Cluster, Message) {
     let (founding, servers) = (old.successor(1).unwrap(), Vec::from_iter((0..5).map(location)));
     let mut map = ClusterMap::seed(location(9).addr, &servers, &[ServerId(WITNESS)]);
     map.founding = Some(founding);
-    map.warrants = vec![SimulatedKey(CLUSTER, Role::Admin).warrant(founding, ServerId(WITNESS))];
+    map.voter_certificates =
+        vec![SimulatedKey(CLUSTER, Role::Admin).voter_certificate(founding, ServerId(WITNESS))];
     cluster.forget_founding();
-    cluster.guests.insert(CLIENT, Guest::new(None, map.clone()));
+    cluster.connections.insert(CLIENT, Connection::new(None, map.clone()));
     cluster.add(WITNESS);
     crate::succeed(&*cluster.disks[&WITNESS].shared(), CLUSTER, &map).unwrap();
     cluster.open_voter(WITNESS);
     cluster.run(3 * SECOND);
     let adopt = RecoveryRequest::Step(RecoveryStep::Adopt { heard: vec![ServerId(WITNESS)] });
     assert_eq!(cluster.ask(WITNESS, Request::Recovery(adopt)), Reply::Done);
-    cluster.until("it registers", |c| c.guests[&WITNESS].session.is_some());
+    cluster.until("it registers", |c| c.connections[&WITNESS].session.is_some());
 
     let marked = Some([WITNESS, 3, 4].map(ServerId));
-    cluster.guest(WITNESS).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
+    cluster.connection(WITNESS).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
     cluster.run(SECOND);
-    let session = cluster.guests[&WITNESS].session.unwrap();
+    let session = cluster.connections[&WITNESS].session.unwrap();
     say(
         &mut cluster,
         Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() },
@@ -46,7 +47,7 @@ fn successor() -> (Cluster, Message) {
 }
 
 fn say(cluster: &mut Cluster, message: Message) {
-    cluster.guest(WITNESS).say_aside(location(WITNESS).voter_addr(), message);
+    cluster.connection(WITNESS).say_aside(location(WITNESS).voter_addr(), message);
     cluster.run(Duration::from_millis(5));
 }
 
@@ -55,7 +56,7 @@ fn locate(cluster: &mut Cluster) -> Reply {
 }
 
 fn index(cluster: &Cluster) -> u64 {
-    cluster.voters[&WITNESS].core.ledger().index()
+    cluster.voters[&WITNESS].core.state_machine().index()
 }
 
 /// Each reader's question has the witness show its receipt again.
@@ -80,11 +81,11 @@ fn the_receipt_of_a_retired_chunk_is_neither_demanded_nor_put_in_the_log() {
     let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::from_name("run/").unwrap());
     let inherit = Request::Recovery(RecoveryRequest::Inherit(vec![retirement]));
     assert_eq!(cluster.ask(WITNESS, inherit), Reply::Done);
-    cluster.guest(WITNESS).receipts_demanded.clear();
+    cluster.connection(WITNESS).receipts_demanded.clear();
     let before = index(&cluster);
     assert_eq!(locate(&mut cluster), Reply::Retired);
     say(&mut cluster, proof);
     cluster.run(Duration::from_millis(20));
-    let demands = cluster.guests[&WITNESS].receipts_demanded.len();
+    let demands = cluster.connections[&WITNESS].receipts_demanded.len();
     assert_eq!((demands, index(&cluster) - before), (0, 0));
 }

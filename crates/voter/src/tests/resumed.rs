@@ -304,22 +304,25 @@ fn forge_an_entry(seed: u64, next: fn(&mut Cluster, u16, u16)) {
     (cluster.cut, cluster.paused) = (Default::default(), [a, b, c].into());
     cluster.resume_voter(old, &mut twin, true);
     let command = Message::Unexplained { copies: 1 };
-    cluster.guest(6).say_aside(cluster::location(old).voter_addr(), command);
+    cluster.connection(6).say_aside(cluster::location(old).voter_addr(), command);
     cluster.run(SECOND);
     next(&mut cluster, old, c);
     cluster.paused.clear();
     cluster.run(SECOND * 15);
-    assert_ledgers_agree(&cluster, seed);
+    assert_state_machines_agree(&cluster, seed);
     assert_all_list(&mut cluster, 5);
 }
 
-fn assert_ledgers_agree(cluster: &Cluster, seed: u64) {
-    let ledgers = Vec::from_iter(cluster.voters.values().map(|it| it.core.ledger()));
-    assert!(ledgers.iter().all(|it| *it == ledgers[0]), "seed {seed}: the voters have diverged");
+fn assert_state_machines_agree(cluster: &Cluster, seed: u64) {
+    let state_machines = Vec::from_iter(cluster.voters.values().map(|it| it.core.state_machine()));
+    assert!(
+        state_machines.iter().all(|it| *it == state_machines[0]),
+        "seed {seed}: the voters have diverged"
+    );
 }
 
 #[test]
-fn what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger() {
+fn what_a_resumed_leader_logs_before_it_is_told_reaches_no_state_machine() {
     (0..4).for_each(|seed| forge_an_entry(seed, |_, _, _| {}));
     let tell_it_before_any_election = |cluster: &mut Cluster, _, knowing| {
         cluster.paused.remove(&knowing);
@@ -329,7 +332,7 @@ fn what_a_resumed_leader_logs_before_it_is_told_reaches_no_ledger() {
 }
 
 #[test]
-fn what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger() {
+fn what_a_resumed_leader_logs_before_it_loses_power_reaches_no_state_machine() {
     let cut_power = |cluster: &mut Cluster, old, _| {
         cluster.stop_voter(old);
         cluster.paused.clear();
@@ -340,7 +343,7 @@ fn what_a_resumed_leader_logs_before_it_loses_power_reaches_no_ledger() {
 }
 
 #[test]
-fn what_a_resumed_leader_logs_before_all_lose_power_reaches_no_ledger() {
+fn what_a_resumed_leader_logs_before_all_lose_power_reaches_no_state_machine() {
     let cut_all_power = |cluster: &mut Cluster, _, _| {
         (0..5).for_each(|voter| cluster.stop_voter(voter));
         (0..5).for_each(|voter| cluster.open_voter(voter));
@@ -363,9 +366,9 @@ fn a_leader_that_is_resumed_after_a_power_cut_of_all_is_not_followed() {
         cluster.resume_voter(old, &mut twin, true);
         others.into_iter().for_each(|voter| cluster.open_voter(voter));
         let command = Message::Unexplained { copies: 1 };
-        cluster.guest(6).say_aside(cluster::location(old).voter_addr(), command);
+        cluster.connection(6).say_aside(cluster::location(old).voter_addr(), command);
         cluster.run(SECOND * 15);
-        assert_ledgers_agree(&cluster, seed);
+        assert_state_machines_agree(&cluster, seed);
         assert_all_list(&mut cluster, chunks);
     }
 }
@@ -463,7 +466,7 @@ fn resume_three_while_two_are_off(seed: u64, are_counts_lost: bool) {
     cluster.until_status("it notices", |status| status.custody.history.went_back);
     // The closed log grows past the end of theirs.
     for number in 50..150 {
-        cluster.guest(6).claim(chunk(number), ClaimKind::Holds);
+        cluster.connection(6).claim(chunk(number), ClaimKind::Holds);
         cluster.run(SECOND / 100);
     }
     [c, d].into_iter().for_each(|voter| cluster.open_voter(voter));

@@ -26,7 +26,7 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
     cluster.write(0..120_000, &[1, 2, 3]);
     for (id, server) in ["old/0", "zz/0"].into_iter().flat_map(|id| [1, 2, 3].map(|at| (id, at))) {
         let chunk = Chunk { id: id.parse().unwrap(), ..chunk(0) };
-        cluster.guest(server).claim(chunk, ClaimKind::Holds);
+        cluster.connection(server).claim(chunk, ClaimKind::Holds);
     }
     cluster.run(SECOND * 3);
     // The load below fills this much log in under three seconds, and the snapshot takes over ten.
@@ -43,7 +43,7 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
         let id = format!("{run}/{}", number * 7919 % 100_003).parse().unwrap();
         for server in 1..=3 {
             cluster
-                .guest(server)
+                .connection(server)
                 .claim(Chunk { id: Clone::clone(&id), ..chunk(0) }, ClaimKind::Holds);
         }
         // These runs are retired when the copy has passed one, and has yet to reach the other.
@@ -52,7 +52,7 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
             let request = Request::Retire(SimulatedAdmin.retire(ClusterId(1), target));
             assert_eq!(cluster.ask(1, request), Reply::Done);
         }
-        let seats = &cluster.voters[&1].core.ledger().map().seats;
+        let seats = &cluster.voters[&1].core.state_machine().map().seats;
         seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())
     });
     assert!(took > SECOND * 13 && took < SECOND * 25, "{took:?}");
@@ -61,17 +61,17 @@ fn a_voter_is_replaced_under_load_although_its_snapshot_outlasts_the_log() {
 }
 
 #[test]
-fn a_ledger_that_is_larger_than_a_message_is_copied() {
+fn a_state_machine_that_is_larger_than_a_message_is_copied() {
     let mut cluster = Cluster::start(6, 2);
     cluster.kill(0);
     cluster.run(SECOND * 2);
-    cluster.guest(1).be_patient();
+    cluster.connection(1).be_patient();
     for number in 0..60_000 {
         let id = format!("{number:0>MAX_ID_BYTES$}").parse().unwrap();
-        cluster.guest(1).claim(Chunk { id, ..chunk(0) }, ClaimKind::Holds);
+        cluster.connection(1).claim(Chunk { id, ..chunk(0) }, ClaimKind::Holds);
     }
     cluster.until("a new voter", |cluster| {
-        let seats = &cluster.voters[&1].core.ledger().map().seats;
+        let seats = &cluster.voters[&1].core.state_machine().map().seats;
         seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())
     });
     assert!(rows(&cluster, 5)[0].1.len() > 16 << 20, "the claims have not expired yet");

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use chunkcast_wire::Time;
 
-use super::outlet::Outlet;
 use super::roster::Roster;
 use super::stream::Parcel;
+use super::transmitter::Transmitter;
 use super::{RelayFile, lock};
 use crate::{Arrival, Fabric};
 
@@ -35,27 +35,27 @@ pub struct Hub {
     state: Mutex<State>,
     clock: Condvar,
     stopping: AtomicBool,
-    pub outlets: Vec<Outlet>,
+    pub transmitters: Vec<Transmitter>,
     pub proxies: Vec<Mailbox>,
 }
 
 /// The threads to wake, a bit for each.
 #[derive(Default, PartialEq)]
 struct Wakes {
-    outlets: u64,
+    transmitters: u64,
     proxies: u64,
 }
 
 impl Hub {
-    pub fn new(file: &RelayFile, outlets: Vec<Outlet>, proxies: Vec<mio::Waker>) -> Hub {
+    pub fn new(file: &RelayFile, transmitters: Vec<Transmitter>, proxies: Vec<mio::Waker>) -> Hub {
         let fabric = Fabric::one_of(file.relays, file.fabric.clone(), file.seed);
-        let roster = Roster::new(outlets.len());
+        let roster = Roster::new(transmitters.len());
         Hub {
             origin: Instant::now(),
             state: Mutex::new(State { fabric, roster, clock_wakes_at: Time::ZERO }),
             clock: Condvar::new(),
             stopping: AtomicBool::new(false),
-            outlets,
+            transmitters,
             proxies: proxies
                 .into_iter()
                 .map(|waker| Mailbox { parcels: Mutex::default(), waker })
@@ -105,14 +105,14 @@ impl Hub {
         }
     }
 
-    /// Fills outlets and mailboxes while the model is locked, which keeps deliveries in order.
+    /// Fills transmitters and mailboxes while the model is locked, which keeps deliveries in order.
     fn dispatch(&self, state: &mut State, now: Time) -> Wakes {
         let mut wakes = Wakes::default();
         while let Some(arrival) = state.fabric.poll(now) {
             match arrival {
                 Arrival::Datagrams(delivery) => {
                     let Some(lane) = state.roster.lane(delivery.to) else { continue };
-                    wakes.outlets |= u64::from(self.outlets[lane].put(delivery)) << lane;
+                    wakes.transmitters |= u64::from(self.transmitters[lane].put(delivery)) << lane;
                 }
                 Arrival::Written(_, parcel) => {
                     let mut parcels = lock(&self.proxies[parcel.lane].parcels);
@@ -127,7 +127,7 @@ impl Hub {
     fn wake(&self, wakes: Wakes) {
         let set = |bits: u64| (0..u64::BITS as usize).filter(move |lane| bits >> lane & 1 == 1);
         set(wakes.proxies).for_each(|lane| drop(self.proxies[lane].waker.wake()));
-        set(wakes.outlets).for_each(|lane| self.outlets[lane].start());
+        set(wakes.transmitters).for_each(|lane| self.transmitters[lane].start());
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -136,7 +136,7 @@ impl Hub {
 
     pub fn stop(&self) {
         self.stopping.store(true, Ordering::Release);
-        self.outlets.iter().for_each(Outlet::close);
+        self.transmitters.iter().for_each(Transmitter::close);
         self.proxies.iter().for_each(|proxy| drop(proxy.waker.wake()));
         // Waits out a clock thread that has seen no stop and is about to sleep.
         drop(lock(&self.state));

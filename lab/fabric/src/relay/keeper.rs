@@ -11,7 +11,7 @@ use super::control::{Answer, Command, read_message, write_message};
 use super::drops::SocketDrops;
 use super::hub::Hub;
 use super::lock;
-use super::outlet::Outlet;
+use super::transmitter::Transmitter;
 use crate::Counters;
 
 /// Listing a thousand sockets is slow, so the timeline places the host's drops only this well.
@@ -48,8 +48,8 @@ impl Keeper {
         let watched: Vec<Addr> =
             self.hub.with(|state, _| state.roster.at_home().chain([self.listen]).collect());
         let mut drops = lock(&self.drops);
-        let new =
-            drops.sample(&watched) + self.hub.outlets.iter().map(Outlet::take_drops).sum::<u64>();
+        let new = drops.sample(&watched)
+            + self.hub.transmitters.iter().map(Transmitter::take_drops).sum::<u64>();
         self.hub.with(|state, now| state.fabric.count_host_drops(now, new));
     }
 

@@ -1,7 +1,7 @@
 //! The relay: the switch model, run on real packets.
 //!
 //! ```text
-//! UDP ─► inlets ──┐              ┌─► outlets ─► UDP
+//! UDP ─► inlets ──┐              ┌─► transmitters ─► UDP
 //!                 ├─► the hub ───┤
 //! TCP ─► proxies ─┘  (the model) └─► proxies ─► TCP
 //! ```
@@ -16,10 +16,10 @@ mod hub;
 mod inlet;
 mod keeper;
 mod metrics;
-mod outlet;
 mod proxy;
 mod roster;
 mod stream;
+mod transmitter;
 
 use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
@@ -34,7 +34,7 @@ pub use self::control::Controller;
 pub use self::file::RelayFile;
 use self::hub::Hub;
 use self::keeper::Keeper;
-use self::outlet::Outlet;
+use self::transmitter::Transmitter;
 
 /// Every node connects at once when a cluster starts or a voter dies.
 const ACCEPT_BACKLOG: usize = 4096;
@@ -83,9 +83,9 @@ impl Relay {
         let (listener, addr) = listen(file.listen)?;
         let bind = |_| inlet::bind(addr).map_err(|error| cannot_listen(addr, error));
         let inlets: Vec<_> = (0..lanes).map(bind).collect::<io::Result<_>>()?;
-        let outlets = inlets.iter().map(|socket| socket.try_clone().map(Outlet::new));
-        let outlets = outlets.collect::<io::Result<_>>()?;
-        let hub = Arc::new(Hub::new(file, outlets, wakers.collect::<io::Result<_>>()?));
+        let transmitters = inlets.iter().map(|socket| socket.try_clone().map(Transmitter::new));
+        let transmitters = transmitters.collect::<io::Result<_>>()?;
+        let hub = Arc::new(Hub::new(file, transmitters, wakers.collect::<io::Result<_>>()?));
         let (sockets, threads, failures) = (Vec::new(), Vec::new(), mpsc::channel());
         let mut relay = Relay { addr, control_addr: None, hub, sockets, threads, failures };
         relay.start_datagrams(inlets)?;
@@ -111,7 +111,7 @@ impl Relay {
             self.sockets.push(socket.try_clone()?.into());
             self.spawn("receive", move |hub| inlet::receive(hub, &socket))?;
             self.spawn("send", move |hub| {
-                hub.outlets[lane].run();
+                hub.transmitters[lane].run();
                 Ok(())
             })?;
         }

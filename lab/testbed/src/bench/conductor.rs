@@ -10,13 +10,14 @@ use chunkcast_check::ROLLBACK_NS;
 use chunkcast_client::Client;
 use chunkcast_wire::ClusterStatus;
 use chunkcast_workload::{
-    Council, FaultKind, Host, MILLISECOND, Nanos, SECOND, Schedule, Step, Target, Targets, Workload,
+    FaultKind, Host, MILLISECOND, Membership, Nanos, SECOND, Schedule, Step, Target, Targets,
+    Workload,
 };
 
 use super::clients::Clients;
 use super::meter::Meter;
 use super::{Journal, Progress};
-use crate::{Clock, Cluster, Fault, council, interrupt, status};
+use crate::{Clock, Cluster, Fault, interrupt, membership, status};
 
 const TURN: Nanos = 50 * MILLISECOND;
 /// With 600 servers a roll call takes milliseconds, so it is rare and never just before a fault.
@@ -78,25 +79,25 @@ impl Backups {
         Backups { due: due.into(), begun: 0, under_way: VecDeque::new() }
     }
 
-    fn begin_due(&mut self, now: Nanos, cluster: &Cluster, council: &Council) {
+    fn begin_due(&mut self, now: Nanos, cluster: &Cluster, membership: &Membership) {
         let is_due = |(at, aim): &mut (Nanos, Targets)| {
             *at <= now + ROLLBACK_NS
-                && (council.leader.is_some() || !aim.0.contains(&Target::Leader))
+                && (membership.leader.is_some() || !aim.0.contains(&Target::Leader))
         };
         while let Some((fires_at, aim)) = self.due.pop_front_if(is_due) {
             let in_reach = |&server: &u16| {
                 aim.0.iter().any(|&target| match target {
                     Target::Host(host) => host == Host::Server(server),
                     Target::Rack(rack) => cluster.plan.rack_of(server) == rack,
-                    Target::Leader => council.leader == Some(server),
-                    Target::Voters(_) => council.voters.contains(&server),
+                    Target::Leader => membership.leader == Some(server),
+                    Target::Voters(_) => membership.voters.contains(&server),
                     Target::All | Target::Random(_) | Target::NonLeaders(_) => true,
                 })
             };
             let servers: Vec<u16> = cluster.servers().into_iter().filter(in_reach).collect();
             let (cluster, id) = (cluster.clone(), self.begun);
             let copying = std::thread::spawn(move || cluster.remember_disks(&servers, id));
-            let leader = council.leader.filter(|_| aim.0.contains(&Target::Leader));
+            let leader = membership.leader.filter(|_| aim.0.contains(&Target::Leader));
             self.under_way.push_back(Backup { id, fires_at, leader, copying });
             self.begun += 1;
         }
@@ -174,10 +175,11 @@ impl Conductor {
     }
 
     fn next_step(&mut self, cluster: &Cluster) -> Option<Step> {
-        let (now, mut council) = (self.clock.now(), self.lookout.look(council).unwrap_or_default());
-        self.backups.begin_due(now, cluster, &council);
-        council.leader = self.backups.leader_due(now).or(council.leader);
-        self.schedule.next(now, &council)
+        let (now, mut membership) =
+            (self.clock.now(), self.lookout.look(membership).unwrap_or_default());
+        self.backups.begin_due(now, cluster, &membership);
+        membership.leader = self.backups.leader_due(now).or(membership.leader);
+        self.schedule.next(now, &membership)
     }
 
     fn carry_out(

@@ -9,8 +9,9 @@ const CLUSTER: ClusterId = ClusterId(1);
 /// A map whose only voter is `voter`, with the word of `signer` for that.
 fn map(founding: Founding, version: u64, voter: u16, signer: Role) -> MapUpdate {
     let seats = vec![Seat { id: SeatId(9), server: ServerId(voter), joining: None }];
-    let warrants = vec![SimulatedKey(CLUSTER, signer).warrant(founding, ServerId(voter))];
-    MapUpdate { version, seats, warrants, founding: Some(founding), ..map_of(9).whole() }
+    let voter_certificates =
+        vec![SimulatedKey(CLUSTER, signer).voter_certificate(founding, ServerId(voter))];
+    MapUpdate { version, seats, voter_certificates, founding: Some(founding), ..map_of(9).whole() }
 }
 
 fn server(number: u16) -> Role {
@@ -67,11 +68,11 @@ fn an_ordinary_servers_map_says_where_to_look_for_chunks_and_no_more() {
 #[test]
 fn a_voter_that_was_seated_after_all_founders_were_gone_is_found_in_spite_of_a_liar() {
     let genuine = map(Founding::first(1), 5, 8, server(0));
-    let (hearsay, lie) = (genuine.clone(), MapUpdate { version: u64::MAX, ..genuine.clone() });
+    let (gossip, lie) = (genuine.clone(), MapUpdate { version: u64::MAX, ..genuine.clone() });
     let mut client = client(None);
-    run(&mut client, &[(5, &lie), (6, &hearsay), (8, &genuine)]);
+    run(&mut client, &[(5, &lie), (6, &gossip), (8, &genuine)]);
     assert!(client.route().is_some());
-    assert_eq!((client.map().whole(), client.directory().whole()), (genuine, hearsay));
+    assert_eq!((client.map().whole(), client.directory().whole()), (genuine, gossip));
 }
 
 #[test]

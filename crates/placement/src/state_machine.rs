@@ -1,0 +1,693 @@
+//! The rule itself.
+
+mod custody;
+mod history;
+mod opening;
+mod recovery;
+mod retiring;
+mod sites;
+mod suspected;
+mod witnesses;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use chunkcast_wire::{
+    Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
+    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session, Site, Suspicion,
+};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::custody::Custody;
+use self::history::History;
+use self::opening::Opening;
+pub use self::recovery::VOTERS_TO_OPEN;
+pub use self::retiring::is_pinned;
+use self::suspected::Suspected;
+use crate::account::Account;
+use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
+use crate::{
+    Command, Condition, Confirmed, CopyHealth, Entry, MapHistory, Notice, Records, Totals, format3,
+    format4,
+};
+
+/// With more replaced copies than this, a server claims everything on its disks again instead.
+const MAX_REPLACED_PER_SERVER: usize = 4096;
+/// Beyond this many cleared suspects, further ones may be replaced although they have answered.
+const MAX_CLEARED_SUSPECTS: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Counters {
+    /// Every chunk ever committed. `chunks` and `bytes` lose those that are retired.
+    pub commits: u64,
+    pub chunks: u64,
+    pub bytes: u64,
+    /// Log entries that placed at least one chunk.
+    pub batches: u64,
+    pub leaders: u64,
+    /// Copies rebuilt, mended or moved.
+    pub rebuilt: u64,
+}
+
+/// All the log's state but the records.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateMachine {
+    /// The entry being applied, or else the last one.
+    index: u64,
+    term: u64,
+    map_history: MapHistory,
+    accounts: BTreeMap<ServerId, Account>,
+    pending: Pending,
+    counters: Counters,
+    last_placing_index: u64,
+    upheavals: u64,
+    /// Whether a record ever needed work for a reason that `upheavals` does not count.
+    ever_flagged: bool,
+    custody: Custody,
+    /// For how long each silent server that is not yet fenced has been silent, in milliseconds.
+    silences: BTreeMap<ServerId, u64>,
+    /// The copies that retries have replaced, until their servers confirm that they are freed.
+    replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
+    /// Suspects that have answered a suspicion with a fresh claim, and the index of that claim.
+    /// They expire as pending claims do.
+    cleared: BTreeMap<(ChunkId, ServerId, Suspicion), u64>,
+    opening: Option<Opening>,
+    history: History,
+    suspected: Suspected,
+    /// False in a successor from before that rule, which applies its entries as it did then.
+    counts_witnesses: bool,
+    /// Where each server's stores last lay, by disk.
+    sites: BTreeMap<ServerId, Vec<Option<Site>>>,
+}
+
+impl StateMachine {
+    /// The state before the first entry. Every founding voter must be given the same `seed`.
+    pub fn found(seed: ClusterMap) -> StateMachine {
+        StateMachine {
+            index: 0,
+            term: 0,
+            map_history: MapHistory::found(seed),
+            accounts: Default::default(),
+            pending: Pending::default(),
+            counters: Counters::default(),
+            last_placing_index: 0,
+            upheavals: 0,
+            ever_flagged: false,
+            custody: Custody::default(),
+            silences: BTreeMap::new(),
+            replaced: BTreeMap::new(),
+            cleared: BTreeMap::new(),
+            opening: None,
+            history: History::default(),
+            suspected: Suspected::default(),
+            counts_witnesses: false,
+            sites: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn upgrade(mut old: format3::StateMachine) -> StateMachine {
+        let unnumbered = std::mem::take(&mut old.map_history.retired);
+        StateMachine {
+            index: old.index,
+            term: old.term,
+            map_history: MapHistory::upgrade(old.map_history),
+            accounts: old.accounts,
+            pending: old.pending,
+            counters: old.counters,
+            last_placing_index: old.last_placing_index,
+            upheavals: old.upheavals,
+            ever_flagged: old.ever_flagged,
+            custody: Custody { unnumbered, ..Custody::default() },
+            silences: BTreeMap::new(),
+            replaced: BTreeMap::new(),
+            cleared: BTreeMap::new(),
+            opening: None,
+            history: History::default(),
+            suspected: Suspected::default(),
+            counts_witnesses: false,
+            sites: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn from_format4(old: format4::StateMachine) -> StateMachine {
+        StateMachine {
+            index: old.index,
+            term: old.term,
+            map_history: MapHistory::from_format4(old.map_history),
+            accounts: old.accounts,
+            pending: old.pending,
+            counters: old.counters,
+            last_placing_index: old.last_placing_index,
+            upheavals: old.upheavals,
+            ever_flagged: old.ever_flagged,
+            custody: old.custody,
+            silences: old.silences,
+            replaced: old.replaced,
+            cleared: old.cleared,
+            opening: None,
+            history: History::default(),
+            suspected: Suspected::default(),
+            counts_witnesses: false,
+            sites: BTreeMap::new(),
+        }
+    }
+
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    pub fn map_history(&self) -> &MapHistory {
+        &self.map_history
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        self.map_history.map()
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn pending_chunks(&self) -> usize {
+        self.pending.chunks()
+    }
+
+    /// The claims that wait for others, and those that servers owe for their replaced copies.
+    pub fn pending_claims(&self) -> usize {
+        self.pending.claims().count() + self.replaced.values().map(BTreeSet::len).sum::<usize>()
+    }
+
+    /// The pending claims of draining servers. Each may yet make its server a holder.
+    pub fn draining_claims(&self) -> usize {
+        let is_draining = |server| self.map().members.get(&server).is_some_and(|it| it.draining);
+        self.pending.claims().filter(|claim| is_draining(claim.holder.server)).count()
+    }
+
+    /// Whether [`Command::Expire`] would release anything.
+    pub fn has_pending_through(&self, index: u64) -> bool {
+        !self.is_in_doubt()
+            && (self.pending.claims().any(|claim| claim.index <= index)
+                || self.cleared.values().any(|&cleared_at| cleared_at <= index)
+                || self.suspected.has_through(index))
+    }
+
+    /// A server's newest session, and whether it is still open.
+    pub fn session(&self, server: ServerId) -> (Session, bool) {
+        self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
+    }
+
+    /// The copies of `server` that retries have replaced, and that it has yet to report as freed.
+    pub fn replaced_copies(&self, server: ServerId) -> impl Iterator<Item = &Chunk> {
+        self.replaced.get(&server).into_iter().flatten()
+    }
+
+    /// Whether a fresh copy may take this holder's place, because a writer has lately suspected it.
+    /// Entries from before logs had epochs were applied on the claimant's word alone.
+    pub fn is_suspected(&self, id: &ChunkId, server: ServerId) -> bool {
+        self.suspected.has(id, server) || !self.history.has_begun()
+    }
+
+    /// The silences that leaders have recorded with [`Command::Silent`].
+    pub fn silences(&self) -> impl Iterator<Item = (ServerId, Duration)> {
+        self.silences.iter().map(|(&server, &millis)| (server, Duration::from_millis(millis)))
+    }
+
+    /// The recorded silence of one server. It is zero if there is none.
+    pub fn silence(&self, server: ServerId) -> Duration {
+        Duration::from_millis(self.silences.get(&server).copied().unwrap_or(0))
+    }
+
+    /// Counts the events that may change the [`Condition`] of records without touching them.
+    pub fn upheavals(&self) -> u64 {
+        self.upheavals
+    }
+
+    /// Whether every record is known to be settled without looking at any.
+    pub fn never_troubled(&self) -> bool {
+        self.counters.chunks == 0 || (self.upheavals == 0 && !self.ever_flagged)
+    }
+
+    /// Moves on to a log entry. Its commands, if it has any, follow.
+    pub fn begin_entry(&mut self, index: u64, term: u64) {
+        self.counters.leaders += u64::from(term > self.term);
+        (self.index, self.term) = (index, term);
+    }
+
+    /// Mirrors a change of the log's membership in the map.
+    pub fn set_seats(&mut self, seats: Vec<Seat>) {
+        self.map_history.set_seats(seats);
+        self.review_recovery();
+    }
+
+    /// Fails only if `records` cannot be read. The state machine is then of no further use.
+    pub fn apply(
+        &mut self,
+        command: Command,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if !matches!(command, Command::Begin { .. }) {
+            self.history.on_command(self.index);
+        }
+        match command {
+            Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
+            Command::Shown { server, position } => self.on_shown(server, position),
+            Command::Succeeded(server) => self.on_succeeded(server),
+            Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
+            Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
+            Command::Claims(claims) => self.claims(claims, records, notices)?,
+            // The server asks again.
+            Command::Register(_) | Command::OldRegisterAt(..) | Command::RegisterAt(..)
+                if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
+            Command::Register(registration) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register(registration);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::OldRegisterAt(registration, sites) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register_at(registration, &sites, false);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::RegisterAt(registration, sites) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register_at(registration, &sites, true);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::Fence { server, session } => {
+                if let Some(&member) = self.map().members.get(&server)
+                    && !member.fenced
+                    && self.session(server).0 == session
+                {
+                    self.set_member(Member { fenced: true, ..member });
+                    self.silences.remove(&server);
+                    self.set_in_touch(server, false);
+                    self.expiry(server, notices);
+                }
+            }
+            Command::Silent { server, session, millis } => {
+                let unfenced = self.map().members.get(&server).is_some_and(|it| !it.fenced);
+                if unfenced && self.session(server).0 == session {
+                    self.silences.insert(server, millis);
+                    self.silences.retain(|_, millis| *millis > 0);
+                }
+            }
+            Command::Expire { .. } if self.is_in_doubt() => {}
+            Command::Expire { through } => {
+                self.cleared.retain(|_, cleared_at| *cleared_at > through);
+                self.suspected.expire(through);
+                let expired = self.pending.take(|claim| claim.index <= through);
+                notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
+            }
+            Command::Found(founding) => self.set_founding(founding, records),
+            Command::FoundAnew(founding) => self.found_anew(founding, records),
+            Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
+            Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
+            Command::Retire(it) if is_pinned(records, &it.target)? => {}
+            Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
+            Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
+            Command::Recover(step) => self.take_step(step),
+            Command::Reported { server, complete } => self.on_reported(server, complete),
+            Command::Report { server, session, complete } => {
+                if self.session(server).0 == session {
+                    self.on_reported(server, complete);
+                }
+            }
+            Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
+            Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
+            Command::VoterCertificate(voter_certificate) => {
+                self.map_history.add_voter_certificate(voter_certificate)
+            }
+            Command::Purge => {}
+            Command::Drain { server, draining } => {
+                if let Some(&member) = self.map().members.get(&server) {
+                    self.set_member(Member { draining, ..member });
+                    // It was not told of the copies that moved away, and frees them by asking.
+                    if member.draining && !draining {
+                        self.expiry(server, notices);
+                    }
+                    self.review_recovery();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For records that did not come through the rule.
+    pub(crate) fn set_totals(&mut self, totals: Totals) {
+        self.counters.chunks = totals.chunks;
+        self.counters.bytes = totals.bytes;
+    }
+
+    fn set_member(&mut self, member: Member) {
+        let copy_health = |member: &Member| (member.incarnations, member.fenced, member.draining);
+        let old = self.map().members.get(&member.location.server);
+        // No record names a server that has never registered.
+        let holds = old.is_some_and(|old| !old.incarnations.is_empty());
+        self.upheavals += u64::from(holds && old.map(copy_health) != Some(copy_health(&member)));
+        self.map_history.set_member(member);
+    }
+
+    /// Ends the session, and makes the next one claim everything on the disk again.
+    fn expiry(&mut self, server: ServerId, notices: &mut Vec<Notice>) {
+        if let Some(account) = self.accounts.get_mut(&server) {
+            account.open = false;
+            account.expiries += 1;
+            notices.push(Notice::SessionEnded { server, session: account.session });
+            self.pending.take(|claim| claim.holder.server == server);
+            self.replaced.remove(&server);
+        }
+    }
+
+    fn register(&mut self, request: Registration) -> Admission {
+        let server = request.location.server;
+        let old = self.map().members.get(&server).copied();
+        let mut incarnations = old.map(|member| member.incarnations).unwrap_or_default();
+        let first = self.first_account(&request);
+        let mut account = self.accounts.get(&server).copied().unwrap_or(first);
+        let repeated = account.open
+            && account.nonce == request.nonce
+            && request.replaces == account.session - 1;
+        let has_disk = request.disks.iter().take(MAX_DISKS).any(Option::is_some);
+        if request.replaces == account.session && has_disk {
+            let session = account.session + 1;
+            account =
+                Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
+            incarnations = account.admit(incarnations, &request.disks);
+            self.include_in_roll_call(server);
+            self.accounts.insert(server, account);
+            self.silences.remove(&server);
+            self.custody.foreign.remove(&server);
+            self.pending.take(|claim| claim.holder.server == server);
+            let (location, draining) = (request.location, old.is_some_and(|old| old.draining));
+            self.set_member(Member { location, incarnations, fenced: false, draining });
+            self.on_registered(server, old.is_none(), &request.disks);
+        } else if !repeated {
+            return Admission::Outdated { newest: account.session };
+        }
+        Admission::Welcome { session: account.session, incarnations, expiries: account.expiries }
+    }
+
+    fn claims(
+        &mut self,
+        batch: Claims,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let Claims { server, session, disk, mark, mut claims } = batch;
+        let current = self.accounts.get_mut(&server).filter(|a| a.open && a.session == session);
+        let (Some(account), Some(member)) = (current, self.map_history.map().members.get(&server))
+        else {
+            notices.push(Notice::SessionEnded { server, session });
+            return Ok(());
+        };
+        let Some(incarnation) = member.incarnations.of(disk) else { return Ok(()) };
+        let holder = Holder { server, incarnation };
+        account.witness(disk, mark);
+        claims.retain(|claim| account.accept(claim.number));
+        let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
+        for Claim { number, chunk, kind } in claims {
+            if in_doubt {
+                let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+                if matches!(outcome, Outcome::Holder { .. }) {
+                    records.confirm(Confirmed { server, session, number, chunk });
+                }
+                notices.push(Notice::Outcome { server, session, number, outcome });
+                continue;
+            }
+            let replaced_copy = self.take_replaced(server, &chunk);
+            let Chunk { id, digest, size } = chunk;
+            let content = (digest, size);
+            let claim = PendingClaim { holder, session, number, content, index: self.index };
+            // An ID with pending claims is neither retired nor committed, which spares two lookups
+            // in three.
+            let contested = self.pending.has(&id);
+            if !contested && records.is_retired(id.as_str())? {
+                notices.push(tell(&claim, Outcome::Retired));
+                continue;
+            }
+            let committed = if contested { None } else { records.get(&id)? };
+            let outcome = match (committed, kind) {
+                (Some(entry), _) => self.weigh((id, entry), claim, kind, records, notices)?,
+                (None, ClaimKind::Inherited { .. }) => {
+                    self.adopt(id, claim, kind, records, notices)?
+                }
+                // A server that has not reported may hold other bytes under this ID.
+                (None, _) if !self.takes_new_ids() => Outcome::Expired,
+                (None, ClaimKind::Damaged | ClaimKind::Absent) => {
+                    self.pending.withdraw(&id, server, content);
+                    Outcome::Expired
+                }
+                _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
+                (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
+                    match self.pending.add(&id, claim) {
+                        None => Outcome::Pending,
+                        Some(all) => {
+                            self.commit(id, claim, &all, records, notices)?;
+                            continue;
+                        }
+                    }
+                }
+            };
+            if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
+                self.follow_replaced_copy(server, chunk, outcome);
+            }
+            notices.push(tell(&claim, outcome));
+        }
+        Ok(())
+    }
+
+    /// A log that may have lost commits only repeats to a holder what it has decided before.
+    fn outcome_in_doubt(
+        &self,
+        chunk: &Chunk,
+        claimant: Holder,
+        kind: ClaimKind,
+        records: &mut impl Records,
+    ) -> io::Result<Outcome> {
+        if kind.is_damaged() || records.is_retired(chunk.id.as_str())? {
+            return Ok(Outcome::Pending);
+        }
+        let held = records.get(&chunk.id)?.filter(|entry| {
+            (entry.digest, entry.size) == (chunk.digest, chunk.size)
+                && entry.placement.holders.contains(&claimant)
+                && !entry.has_damage()
+                && !self.is_unsettled(entry)
+        });
+        Ok(held.map_or(Outcome::Pending, |entry| Outcome::Holder {
+            placement: self.current_placement(entry.placement),
+            whole: entry.is_whole(self.map()),
+            existing: true,
+        }))
+    }
+
+    fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {
+        let replaced = self.replaced.get_mut(&server)?;
+        let taken = replaced.take(chunk);
+        if replaced.is_empty() {
+            self.replaced.remove(&server);
+        }
+        taken
+    }
+
+    /// Makes sure that a replaced copy which is still on its disk is freed even if its server stops.
+    fn follow_replaced_copy(&mut self, server: ServerId, chunk: Chunk, outcome: Outcome) {
+        match outcome {
+            // The server is reminded until it answers that the copy is absent.
+            Outcome::Surplus { .. } => _ = self.replaced.entry(server).or_default().insert(chunk),
+            // The copy must stay while its chunk is short of holders, which may be for ever. Only the
+            // server's memory follows it from here, so after a restart it claims all copies again.
+            Outcome::Pending => {
+                let account = self.accounts.get_mut(&server).expect("its session is open");
+                account.expiries = account.expiries.wrapping_add(1);
+            }
+            Outcome::Holder { .. } | Outcome::Conflict | Outcome::Expired | Outcome::Retired => {}
+        }
+    }
+
+    /// Makes the first placement of an ID from the claims that agree with `third`.
+    fn commit(
+        &mut self,
+        id: ChunkId,
+        third: PendingClaim,
+        claims: &[PendingClaim],
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let mut winners = claims.iter().filter(|claim| claim.content == third.content);
+        let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
+        let placement = Placement { generation: self.first_generation() + 1, holders };
+        let (digest, size) = third.content;
+        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
+        // Pending claims die with their session, so all three holders are sound.
+        let won = Outcome::Holder { placement, whole: true, existing: false };
+        notices.extend(claims.iter().map(|claim| {
+            tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
+        }));
+        for claim in claims.iter().filter(|claim| claim.content == third.content) {
+            records.confirm(confirmed(&id, claim));
+        }
+        let condition = entry.condition(self.map());
+        if condition != Condition::Settled {
+            self.ever_flagged = true;
+            notices.push(Notice::Changed { id: id.clone(), condition });
+        }
+        self.insert(id, entry, records)
+    }
+
+    fn insert(&mut self, id: ChunkId, entry: Entry, records: &mut impl Records) -> io::Result<()> {
+        records.announce(self.counters.commits, id.clone());
+        records.insert(id, entry)?;
+        self.counters.commits += 1;
+        self.counters.chunks += 1;
+        self.counters.bytes += u64::from(entry.size);
+        self.counters.batches += u64::from(self.last_placing_index != self.index);
+        self.last_placing_index = self.index;
+        Ok(())
+    }
+
+    /// Settles a claim on committed bytes. Retries, healing and returning servers all come here.
+    fn revise(
+        &mut self,
+        id: ChunkId,
+        old: Entry,
+        claim: PendingClaim,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        let claimant = claim.holder;
+        let old = Entry { placement: self.current_placement(old.placement), ..old };
+        let mut entry = old;
+        let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
+        let kind = self.without_cleared_suspects(&id, claimant.server, kind);
+        if kind.is_damaged() {
+            entry.damaged |= own.map_or(0, |place| 1 << place);
+            self.ever_flagged = true;
+            // Only the server's memory knows that this copy may be replaced. If it was an error
+            // that passed, no scrub would free it after a restart, so that must claim all again.
+            if let Some(account) = self.accounts.get_mut(&claimant.server).filter(|_| entry != old)
+            {
+                account.expiries = account.expiries.wrapping_add(1);
+            }
+        } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server, kind))
+        {
+            if own.is_none() {
+                self.tell_replaced(&id, &old, place, notices);
+            }
+            entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
+            entry.placement.holders[place] = claimant;
+            entry.damaged &= !(1 << place);
+            let is_inherited = matches!(kind, ClaimKind::Inherited { .. });
+            self.counters.rebuilt += u64::from(entry != old && !is_inherited);
+        }
+        if entry != old {
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+            records.update(id.clone(), entry);
+        }
+        let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
+        match kind {
+            _ if !kind.is_damaged() && placement.names(claimant.server) => {
+                if !self.is_unsettled(&entry) {
+                    records.confirm(confirmed(&id, &claim));
+                }
+                Outcome::Holder { placement, whole, existing: true }
+            }
+            _ if whole => Outcome::Surplus { placement },
+            // The server has no copy to keep and no place to fill.
+            ClaimKind::Absent if own.is_none() => Outcome::Expired,
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// A retry sends its chunk to several servers at once, and its suspects may be among them. One
+    /// that stores the chunk again has confirmed its copy, and the writer may be acknowledged with it.
+    /// The retry's other claims, which are still on their way, must then not displace it. A later
+    /// suspicion may, as the server may have died since. Those whom no writer has named go too.
+    fn without_cleared_suspects(
+        &mut self,
+        id: &ChunkId,
+        claimant: ServerId,
+        kind: ClaimKind,
+    ) -> ClaimKind {
+        let ClaimKind::Replaces(mut suspects) = kind else { return kind };
+        if suspects.contains(claimant) && self.cleared.len() < MAX_CLEARED_SUSPECTS {
+            self.cleared.insert((id.clone(), claimant, suspects.1), self.index);
+        }
+        for server in suspects.0.into_iter().flatten() {
+            if !self.is_suspected(id, server)
+                || self.cleared.contains_key(&(id.clone(), server, suspects.1))
+            {
+                suspects.remove(server);
+            }
+        }
+        ClaimKind::Replaces(suspects)
+    }
+
+    /// Lets the holder at `place` know that its copy is no longer in the record. It frees the copy
+    /// only after it has claimed it again and the log has released that claim.
+    fn tell_replaced(
+        &mut self,
+        id: &ChunkId,
+        old: &Entry,
+        place: usize,
+        notices: &mut Vec<Notice>,
+    ) {
+        let Holder { server, incarnation } = old.placement.holders[place];
+        let member = self.map().members.get(&server);
+        let has_that_disk = member.is_some_and(|it| it.incarnations.contains(incarnation));
+        if !has_that_disk || !self.session(server).1 {
+            // After a session expiry or with a new incarnation, it claims all its copies again anyway.
+            return;
+        }
+        let chunk = old.record(id.clone()).chunk;
+        if old.standings(self.map())[place] == CopyHealth::Settled {
+            // A retry found it silent, so it may well miss the notice, and the log must remember. But
+            // it may only be overloaded, and then ending its session would overload it further.
+            let replaced = self.replaced.entry(server).or_default();
+            if replaced.len() >= MAX_REPLACED_PER_SERVER {
+                return self.expiry(server, notices);
+            }
+            replaced.insert(chunk.clone());
+        }
+        notices.push(Notice::Replaced { server, chunk });
+    }
+
+    /// The holder in the worst standing, if `claimant` is better or the claim names that holder as
+    /// a suspect. Of equals, one in the claimant's own rack.
+    fn place_to_take(&self, entry: &Entry, claimant: ServerId, kind: ClaimKind) -> Option<usize> {
+        let members = &self.map().members;
+        let rack = |server| members.get(&server).map(|member| member.location.rack);
+        let draining = members.get(&claimant).is_some_and(|member| member.draining);
+        let own = if draining { CopyHealth::Draining } else { CopyHealth::Settled };
+        let (standings, servers) = (entry.standings(self.map()), entry.placement.servers());
+        let suspected = |server| matches!(kind, ClaimKind::Replaces(it) if it.contains(server));
+        (0..servers.len())
+            .filter(|&place| standings[place] < own || suspected(servers[place]))
+            .min_by_key(|&place| (standings[place], rack(servers[place]) != rack(claimant)))
+    }
+}
+
+fn confirmed(id: &ChunkId, claim: &PendingClaim) -> Confirmed {
+    let PendingClaim { holder, session, number, content: (digest, size), .. } = *claim;
+    Confirmed {
+        server: holder.server,
+        session,
+        number,
+        chunk: Chunk { id: id.clone(), digest, size },
+    }
+}
+
+fn tell(claim: &PendingClaim, outcome: Outcome) -> Notice {
+    let PendingClaim { holder, session, number, .. } = *claim;
+    Notice::Outcome { server: holder.server, session, number, outcome }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,82 @@
+//! What a new log must hear before it is *open*: before it calls an ID `not-found`, lists a run, or
+//! takes bytes under an ID that it has no record of.
+//!
+//! A log that `init` made cannot know that it is the first. But an earlier one put each chunk on
+//! three servers, and those would never register here. So it waits until fewer than three servers
+//! are unheard or of another founding. A successor waits for all, as [`recovery`](super::recovery)
+//! explains.
+
+use std::collections::BTreeSet;
+
+use chunkcast_wire::{DiskNumber, Founding, REPLICAS, RecoveryStage, ServerId, Wait};
+use serde::{Deserialize, Serialize};
+
+use super::StateMachine;
+use crate::Records;
+
+/// A log from a release before this rule has none, and applies its entries as that release did.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Opening {
+    /// In a log that `init` made: the servers of the cluster file that have never registered, and
+    /// are not declared lost.
+    pub unheard: BTreeSet<ServerId>,
+    /// Servers that an admin has declared lost, and that have not registered since.
+    pub lost: BTreeSet<ServerId>,
+    pub lost_disks: BTreeSet<(ServerId, DiskNumber)>,
+    /// The configured disks without which a server that owes its report has last registered,
+    /// unless they are declared lost.
+    pub missing_disks: BTreeSet<(ServerId, DiskNumber)>,
+    /// Where a successor's generations and cursors start.
+    pub first_generation: u32,
+    pub first_cursor: u64,
+    /// In a successor that is shut: the voters of the log that it replaces.
+    pub former_voters: BTreeSet<ServerId>,
+}
+
+impl StateMachine {
+    /// Whether bytes may be committed under an ID that has no record. One or two foreign servers do
+    /// not prevent it, or a forgotten machine from a test installation could stop all ingest.
+    pub fn takes_new_ids(&self) -> bool {
+        self.recovery_stage() == RecoveryStage::Complete
+            && !self.may_not_be_first()
+            && !self.is_in_doubt()
+    }
+
+    /// Why it calls no ID `not-found`, if it does not. A reason to refuse new IDs comes first.
+    pub fn wait(&self) -> Option<Wait> {
+        let reasons = [
+            (self.history.went_back(), Wait::WentBack),
+            (self.is_in_doubt(), Wait::RollCall),
+            (self.recovery_stage() != RecoveryStage::Complete, Wait::Recovery),
+            (!self.awaited_at_founding().is_empty(), Wait::Founding),
+            (!self.custody.foreign.is_empty(), Wait::Foreign),
+            (self.history.is_disputed(), Wait::WentBack),
+        ];
+        reasons.into_iter().find_map(|(holds, wait)| holds.then_some(wait))
+    }
+
+    /// The foreign servers whose IDs writers must leave alone. One that has ever registered here is
+    /// not among them, so the key of a server in service gives a thief no say in which IDs are free.
+    pub fn foreign_since_founding(&self) -> impl Iterator<Item = ServerId> {
+        self.opening.iter().flat_map(|it| it.unheard.intersection(&self.custody.foreign)).copied()
+    }
+
+    fn may_not_be_first(&self) -> bool {
+        let absent = |it: &Opening| it.unheard.union(&self.custody.foreign).take(REPLICAS).count();
+        self.opening.as_ref().is_some_and(|opening| absent(opening) == REPLICAS)
+    }
+
+    /// The servers of the cluster file that have not been heard from, while they keep the log shut.
+    pub(super) fn awaited_at_founding(&self) -> Vec<ServerId> {
+        let opening = self.opening.iter().filter(|_| self.may_not_be_first());
+        opening.flat_map(|it| it.unheard.difference(&self.custody.foreign)).copied().collect()
+    }
+
+    pub(super) fn found_anew(&mut self, founding: Founding, records: &mut impl Records) {
+        if self.founding().is_none() && self.accounts.is_empty() {
+            let unheard = self.map().members.keys().copied().collect();
+            self.opening = Some(Opening { unheard, ..Opening::default() });
+        }
+        self.set_founding(founding, records);
+    }
+}

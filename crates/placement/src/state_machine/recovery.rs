@@ -1,0 +1,483 @@
+//! The rule of a successor log, while it learns from the servers what the lost log had committed.
+//!
+//! Disks are lost already, so any one server, or any one of its disks, may have the last copy of a
+//! chunk. Until each has reported or an admin has declared it lost, an ID with no record is not
+//! called `not-found`, and no other bytes may take it.
+//!
+//! The same rule keeps two logs from being open. A server that has reported never hears an earlier
+//! log again, and stops that log's voter if it has one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use chunkcast_wire::{
+    ChunkId, ClaimKind, ClusterMap, Digest, DiskState, Founding, Holder, Location, MAX_DISKS,
+    Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
+    Registration, Retirable, ServerId, VOTERS,
+};
+use serde::{Deserialize, Serialize};
+
+use super::custody::Custody;
+use super::opening::Opening;
+use super::{Counters, StateMachine, tell};
+use crate::account::Account;
+use crate::entry::Evidence;
+use crate::pending::PendingClaim;
+use crate::{Entry, Notice, Records, oldest_in_feed};
+
+/// With so many voters, no one or two servers that are cut off are a majority.
+pub const VOTERS_TO_OPEN: usize = VOTERS - 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    stage: RecoveryStage,
+    /// The servers that have not finished reporting.
+    owing: BTreeMap<ServerId, Owes>,
+    /// Those of them that are in touch, and have something left that they can report.
+    awaited: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Owes {
+    UnmarkedCopies,
+    AllCopies,
+}
+
+impl Recovery {
+    fn servers_owing(&self, at_least: Owes) -> impl Iterator<Item = &ServerId> {
+        self.owing.iter().filter(move |(_, owes)| **owes >= at_least).map(|(server, _)| server)
+    }
+
+    fn awaits(&self, at_least: Owes) -> bool {
+        self.servers_owing(at_least).any(|server| self.awaited.contains(server))
+    }
+
+    fn has_heard_enough_of(&self, at_least: Owes, opening: Option<&Opening>) -> bool {
+        let mut owing = self.servers_owing(at_least);
+        match opening {
+            Some(it) => owing.all(|server| it.lost.contains(server)),
+            None => !self.awaits(at_least) && owing.count() < REPLICAS,
+        }
+    }
+
+    /// Before the servers in touch have reported, every chunk looks short of copies.
+    fn allows_healing(&self) -> bool {
+        match self.stage {
+            RecoveryStage::InheritingRetirements => false,
+            RecoveryStage::AdoptingCommitted => !self.awaits(Owes::AllCopies),
+            RecoveryStage::AdoptingUnmarked => !self.awaits(Owes::UnmarkedCopies),
+            RecoveryStage::Complete => true,
+        }
+    }
+}
+
+impl StateMachine {
+    /// The state before the first entry of the successor whose first map is `seed`. It keeps this
+    /// state machine's records and retirements, and of what it says about the servers trusts only where
+    /// their stores lay.
+    pub fn into_successor(
+        mut self,
+        mut seed: ClusterMap,
+        records: &mut impl Records,
+    ) -> StateMachine {
+        let founding = seed.founding.expect("a successor's map names it");
+        // A voter that was upgraded, and never had a leader since, has retirements to number.
+        self.set_founding(founding, records);
+        seed.count_is_in_doubt |= self.map().count_is_in_doubt;
+        let owing = seed.members.keys().map(|&server| (server, Owes::AllCopies)).collect();
+        let stage = RecoveryStage::InheritingRetirements;
+        let recovery = Some(Recovery { stage, owing, awaited: BTreeSet::new() });
+        let opening = Opening {
+            first_generation: founding.first_generation(),
+            first_cursor: founding.first_cursor(),
+            ..Opening::default()
+        };
+        let Counters { chunks, bytes, .. } = self.counters;
+        let mut successor = StateMachine {
+            counters: Counters {
+                commits: opening.first_cursor,
+                chunks,
+                bytes,
+                ..Counters::default()
+            },
+            ever_flagged: true,
+            custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
+            opening: Some(opening),
+            counts_witnesses: true,
+            sites: self.sites,
+            ..StateMachine::found(seed)
+        };
+        // Servers have the seed as version 1, and the groups may just have been planned anew.
+        successor.map_history.set_founding(founding);
+        successor
+    }
+
+    /// A log that `init` made has nothing to recover.
+    pub fn recovery_stage(&self) -> RecoveryStage {
+        self.custody.recovery.as_ref().map_or(RecoveryStage::Complete, |recovery| recovery.stage)
+    }
+
+    /// Whether this is a shut successor that no majority of the servers, or of the former voters,
+    /// has joined. Another log may then have one. A server that is declared lost counts as joined.
+    pub fn is_in_minority(&self) -> bool {
+        let Some(Opening { former_voters, lost, .. }) = &self.opening else { return false };
+        let is_away = |voter: &&ServerId| self.session(**voter).0 == 0 && !lost.contains(voter);
+        let lacks_voters = || {
+            let away = former_voters.iter().filter(is_away).count();
+            away > 0 && 2 * away >= former_voters.len()
+        };
+        let lacks_servers = 2 * (self.accounts.len() + lost.len()) <= self.map().members.len();
+        self.recovery_stage() != RecoveryStage::Complete && (lacks_servers || lacks_voters())
+    }
+
+    pub fn allows_healing(&self) -> bool {
+        !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
+    }
+
+    /// Whether a server that is not declared lost may yet report a marked copy to this shut successor.
+    pub(super) fn awaits_witnesses(&self) -> bool {
+        self.recovery_stage() < RecoveryStage::AdoptingUnmarked
+    }
+
+    pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
+        let (recovery, none) = (self.custody.recovery.as_ref()?, Opening::default());
+        let Opening { lost, missing_disks, .. } = self.opening.as_ref().unwrap_or(&none);
+        let owing = recovery.owing.keys().filter(|server| !lost.contains(server));
+        let (mut reporting, mut unheard): (Vec<_>, Vec<_>) =
+            owing.partition(|server| recovery.awaited.contains(server));
+        let is_held_up = recovery.stage == RecoveryStage::AdoptingCommitted;
+        reporting.retain(|server| !is_held_up || recovery.owing[server] == Owes::AllCopies);
+        unheard.retain(|&server| !self.lacks_a_disk(server) || !self.session(server).1);
+        let missing_disks = missing_disks.iter().filter(|(server, _)| !lost.contains(server));
+        Some(RecoveryStatus {
+            stage: recovery.stage,
+            reporting,
+            unheard,
+            missing_disks: missing_disks.copied().collect(),
+            count_is_in_doubt: self.map().count_is_in_doubt,
+            outlived: self.map().outlived.iter().copied().collect(),
+        })
+    }
+
+    /// Whether this successor would open if it had enough voters.
+    pub fn lacks_only_voters(&self) -> bool {
+        self.recovery_status().is_some_and(|it| it.lacks_only_voters())
+    }
+
+    pub fn owes_report(&self, server: ServerId) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|it| it.owing.contains_key(&server))
+    }
+
+    /// Whether [`Command::Report`](crate::Command::Report) would tell the log anything.
+    pub fn lacks_report(&self, server: ServerId, complete: bool) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|recovery| match recovery.owing.get(&server) {
+            Some(_) if self.lacks_a_disk(server) => recovery.awaited.contains(&server),
+            owes => owes.is_some_and(|&owes| complete || owes == Owes::AllCopies),
+        })
+    }
+
+    fn lacks_a_disk(&self, server: ServerId) -> bool {
+        let disks = (server, 0)..=(server, u8::MAX);
+        self.opening.as_ref().is_some_and(|it| it.missing_disks.range(disks).next().is_some())
+    }
+
+    /// Whether retirements that only this server has archived may still be in force. They are not
+    /// if an earlier log has opened without them, and so called their names free.
+    pub fn inherits_from(&self, server: ServerId) -> bool {
+        self.owes_report(server) && !self.map().outlived.contains(&server)
+    }
+
+    /// Whether it is too late to inherit this retirement, because the log is open and has chunks
+    /// under the name.
+    pub fn has_overtaken(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
+        Ok(self.recovery_stage() == RecoveryStage::Complete && records.totals(target)?.chunks > 0)
+    }
+
+    pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {
+        let is_over = self.recovery_stage() == RecoveryStage::Complete;
+        match (step, &self.opening) {
+            (RecoveryStep::Adopt { .. }, _) => {
+                self.recovery_stage() > RecoveryStage::InheritingRetirements
+            }
+            (RecoveryStep::DeclareLost(servers), opening) => servers.iter().all(|&server| {
+                let is_lost = |it: &Opening| {
+                    it.lost.contains(&server) || !self.map().members.contains_key(&server)
+                };
+                !self.is_foreign(server)
+                    && !self.history.awaits(server)
+                    && opening.as_ref().map_or(!self.owes_report(server), is_lost)
+            }),
+            (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
+                disks.iter().all(|disk| opening.lost_disks.contains(disk))
+            }
+            (RecoveryStep::DoubtCount(doubt), Some(_)) => {
+                is_over || self.map().count_is_in_doubt == *doubt
+            }
+            (RecoveryStep::Introduce(servers), _) => {
+                is_over || servers.iter().all(|at| self.map().members.contains_key(&at.server))
+            }
+            (RecoveryStep::FormerVoters(voters), Some(opening)) => {
+                is_over || voters.iter().all(|voter| opening.former_voters.contains(voter))
+            }
+            (RecoveryStep::RecallSites(page), _) => {
+                is_over || page.iter().all(|it| self.sites_with(it).is_none())
+            }
+            (_, None) => true,
+        }
+    }
+
+    /// The placement of an inherited record, as this log gives it out. The old log may have given
+    /// out later generations than the one that was inherited, and all of those are below this one.
+    pub fn current_placement(&self, placement: Placement) -> Placement {
+        Placement { generation: placement.generation.max(self.first_generation()), ..placement }
+    }
+
+    pub(super) fn first_generation(&self) -> u32 {
+        self.opening.as_ref().map_or(self.counter_base(), |opening| opening.first_generation)
+    }
+
+    /// The number of the oldest commit that a follower can still be given.
+    pub fn oldest_cursor(&self) -> u64 {
+        let first = self.opening.as_ref().map_or(0, |opening| opening.first_cursor);
+        oldest_in_feed(self.counters.commits).max(first)
+    }
+
+    pub(super) fn counter_base(&self) -> u32 {
+        self.founding().map_or(0, Founding::counter_base)
+    }
+
+    /// The account of a server that has yet to register. Two successors of one log count from the
+    /// same base, so a server that comes from the other goes on from where it was there.
+    pub(super) fn first_account(&self, request: &Registration) -> Account {
+        let base = self.counter_base();
+        let mut account = Account { session: base, last_incarnation: base, ..Account::default() };
+        if let Some(founding) = self.founding().filter(|_| self.opening.is_some() && base > 0) {
+            let of_sibling = |&counter: &u32| founding.could_have_counted_to(counter);
+            let incarnations = request.disks.iter().flatten().map(|disk| disk.incarnation);
+            account.session = Some(request.replaces).filter(of_sibling).unwrap_or(base);
+            // A disk that is away or disowned does not name its own, and a store that is given that
+            // again takes it for the same log. Each session gave out one for each disk at most.
+            let is_nameless = |disk: &Option<DiskState>| disk.is_none_or(|it| it.incarnation == 0);
+            let most = base.saturating_add((account.session - base) * MAX_DISKS as u32);
+            let unnamed = request.disks.iter().any(is_nameless).then_some(most);
+            account.last_incarnation =
+                incarnations.chain(unnamed).filter(of_sibling).fold(base, u32::max);
+        }
+        account
+    }
+
+    pub(super) fn on_registered(
+        &mut self,
+        server: ServerId,
+        is_new: bool,
+        disks: &[Option<DiskState>],
+    ) {
+        if let Some(opening) = &mut self.opening {
+            opening.unheard.remove(&server);
+            opening.lost.remove(&server);
+            opening.missing_disks.retain(|&(owner, _)| owner != server);
+            if let Some(recovery) = &mut self.custody.recovery {
+                recovery.owing.extend(is_new.then_some((server, Owes::AllCopies)));
+                let owed = if recovery.owing.contains_key(&server) { MAX_DISKS } else { 0 };
+                let failed = (0..).zip(disks).take(owed).filter(|(_, disk)| disk.is_none());
+                let failed = failed.map(|(number, _)| (server, number));
+                opening.missing_disks.extend(failed.filter(|it| !opening.lost_disks.contains(it)));
+            }
+        }
+        self.set_in_touch(server, true);
+    }
+
+    pub(super) fn take_step(&mut self, step: RecoveryStep) {
+        let is_over = self.recovery_stage() == RecoveryStage::Complete;
+        match (step, &mut self.opening) {
+            (RecoveryStep::Adopt { heard }, _) => self.change_recovery(|recovery| {
+                recovery.stage = recovery.stage.max(RecoveryStage::AdoptingCommitted);
+                recovery.awaited.extend(heard);
+            }),
+            (RecoveryStep::DeclareLost(servers), _) => self.declare_lost(&servers),
+            (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
+                opening.lost_disks.extend(&disks);
+                let missed = disks.into_iter().filter(|disk| opening.missing_disks.remove(disk));
+                for (server, _) in Vec::from_iter(missed) {
+                    self.set_in_touch(server, self.session(server).1);
+                }
+            }
+            (RecoveryStep::DoubtCount(doubt), Some(_)) if !is_over => {
+                self.map_history.set_count_in_doubt(doubt);
+                self.review_recovery();
+            }
+            (RecoveryStep::Introduce(servers), _) if !is_over => self.introduce(servers),
+            (RecoveryStep::FormerVoters(voters), Some(opening)) if !is_over => {
+                opening.former_voters.extend(voters);
+            }
+            (RecoveryStep::RecallSites(page), _) if !is_over => {
+                for recalled in page {
+                    let sites = self.sites_with(&recalled);
+                    self.sites.extend(sites.map(|it| (recalled.server, it)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn declare_lost(&mut self, servers: &[ServerId]) {
+        self.history.stop_awaiting(servers);
+        let members = &self.map_history.map().members;
+        for server in servers {
+            self.custody.foreign.remove(server);
+            if let Some(opening) = self.opening.as_mut().filter(|_| members.contains_key(server)) {
+                opening.unheard.remove(server);
+                opening.lost.insert(*server);
+            }
+        }
+        let forgets = self.opening.is_none();
+        self.change_recovery(|recovery| {
+            for server in servers {
+                recovery.awaited.remove(server);
+                if forgets {
+                    recovery.owing.remove(server);
+                }
+            }
+        });
+    }
+
+    fn introduce(&mut self, servers: Vec<Location>) {
+        for location in servers {
+            if !self.map().members.contains_key(&location.server) {
+                self.set_member(Member::unregistered(location));
+                self.change_recovery(|it| _ = it.owing.insert(location.server, Owes::AllCopies));
+            }
+        }
+    }
+
+    /// Of a server that has just registered.
+    pub(super) fn demand_report(&mut self, server: ServerId) {
+        self.change_recovery(|recovery| {
+            recovery.owing.insert(server, Owes::AllCopies);
+            recovery.awaited.insert(server);
+        });
+    }
+
+    /// A report that leaves out a disk does not count. The server makes another when it is back.
+    pub(super) fn on_reported(&mut self, server: ServerId, complete: bool) {
+        if self.lacks_a_disk(server) {
+            return self.set_in_touch(server, false);
+        }
+        if complete {
+            self.map_history.set_outlived(server, false);
+        }
+        self.change_recovery(|recovery| match recovery.owing.get_mut(&server) {
+            Some(owes) if !complete => *owes = Owes::UnmarkedCopies,
+            _ => drop(recovery.owing.remove(&server)),
+        });
+    }
+
+    /// Whether the seats are as many as the log needs to open, or as its servers allow.
+    fn has_enough_voters(&self) -> bool {
+        let Some(Opening { lost, .. }) = &self.opening else { return true };
+        let members = self.map().members.iter();
+        let could_vote = members.filter(|(server, it)| it.could_vote() && !lost.contains(server));
+        let voters = self.map().seats.iter().filter(|seat| seat.joining.is_none()).count();
+        voters >= could_vote.take(VOTERS_TO_OPEN).count()
+    }
+
+    pub(super) fn review_recovery(&mut self) {
+        self.change_recovery(|_| {});
+    }
+
+    /// A server is waited for from its registration until it is fenced.
+    pub(super) fn set_in_touch(&mut self, server: ServerId, in_touch: bool) {
+        self.change_recovery(|recovery| match in_touch {
+            true => drop(recovery.awaited.insert(server)),
+            false => drop(recovery.awaited.remove(&server)),
+        });
+    }
+
+    fn change_recovery(&mut self, change: impl FnOnce(&mut Recovery)) {
+        use RecoveryStage::{AdoptingCommitted, AdoptingUnmarked, Complete};
+        let Some(mut recovery) = self.custody.recovery.take() else { return };
+        let allowed_healing = recovery.allows_healing();
+        change(&mut recovery);
+        recovery.awaited.retain(|server| recovery.owing.contains_key(server));
+        let opening = self.opening.as_ref();
+        if recovery.stage == AdoptingCommitted
+            && !self.map().count_is_in_doubt
+            && recovery.has_heard_enough_of(Owes::AllCopies, opening)
+        {
+            recovery.stage = AdoptingUnmarked;
+        }
+        if recovery.stage == AdoptingUnmarked
+            && !self.map().count_is_in_doubt
+            && recovery.has_heard_enough_of(Owes::UnmarkedCopies, opening)
+            && self.has_enough_voters()
+        {
+            recovery.stage = Complete;
+            for &server in recovery.owing.keys().filter(|_| self.opening.is_some()) {
+                self.map_history.set_outlived(server, true);
+            }
+        }
+        self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
+        self.custody.recovery = Some(recovery);
+    }
+
+    /// Settles a [`ClaimKind::Inherited`] on an ID that has no record.
+    pub(super) fn adopt(
+        &mut self,
+        id: ChunkId,
+        claim: PendingClaim,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<Outcome> {
+        let ClaimKind::Inherited { marked, .. } = kind else { unreachable!("the caller checked") };
+        let Some(recovery) = &self.custody.recovery else { return Ok(Outcome::Expired) };
+        if marked.is_none() && recovery.stage < RecoveryStage::AdoptingUnmarked {
+            return Ok(Outcome::Pending);
+        }
+        let evidence = if self.counts_witnesses { Evidence::Lone } else { Evidence::Enough };
+        let Some(entry) = self.reported_entry(claim, kind, evidence) else {
+            return Ok(Outcome::Pending);
+        };
+        // Only a server that returns late can meet the claims of a new write. That is repeated.
+        let overtaken = self.pending.take_id(&id);
+        notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
+        self.insert(id.clone(), entry, records)?;
+        Ok(self.revise(id, entry, claim, kind, records, notices))
+    }
+
+    pub(super) fn reported_entry(
+        &self,
+        claim: PendingClaim,
+        kind: ClaimKind,
+        evidence: Evidence,
+    ) -> Option<Entry> {
+        let marked = if let ClaimKind::Inherited { marked, .. } = kind { marked } else { None };
+        let likely = [claim.holder.server].into_iter().chain(marked.into_iter().flatten());
+        self.first_entry(claim.content, likely, evidence)
+    }
+
+    /// A record always names three servers. With no incarnation a place counts as lost, and goes to
+    /// its own server when that reports, or else to a rebuilt copy.
+    pub(super) fn first_entry(
+        &self,
+        (digest, size): (Digest, u32),
+        likely: impl IntoIterator<Item = ServerId>,
+        evidence: Evidence,
+    ) -> Option<Entry> {
+        let mut holders: Vec<Holder> = Vec::new();
+        for server in likely.into_iter().chain(self.map().members.keys().copied()) {
+            if holders.len() == REPLICAS {
+                break;
+            } else if holders.iter().all(|holder| holder.server != server) {
+                holders.push(Holder { server, incarnation: 0 });
+            }
+        }
+        let (generation, holders) = (self.first_generation(), holders.try_into().ok()?);
+        let placement = Placement { generation, holders };
+        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
+        Some(entry.with_evidence(evidence))
+    }
+}
+
+#[cfg(test)]
+mod tests;

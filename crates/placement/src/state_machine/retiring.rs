@@ -1,0 +1,106 @@
+//! Retiring runs. One entry removes a whole run, in a time that does not depend on its size.
+
+use std::io;
+
+use chunkcast_wire::{Outcome, Retirable, Retirement, Run};
+
+use super::custody::unsigned;
+use super::{StateMachine, tell};
+use crate::{Notice, Records, signature_hash};
+
+/// Whether an upload has [pinned](Retirable::pin) this part before it was retired.
+pub fn is_pinned(records: &impl Records, target: &Retirable) -> io::Result<bool> {
+    let Some(pin) = target.pin() else { return Ok(false) };
+    Ok(!records.is_retired(target.name())? && records.totals(&Retirable::Chunk(pin))?.chunks > 0)
+}
+
+impl StateMachine {
+    /// How many retirements servers can read. They are numbered from 0.
+    pub fn retirements(&self) -> u64 {
+        self.custody.retirements
+    }
+
+    /// Whether the log would make nothing of this retirement, because it has the same already or
+    /// has retired an enclosing run. Another admin's signature for a retired run does count:
+    /// servers that could not verify the first one are still keeping their copies.
+    pub fn has_retirement(
+        &self,
+        records: &impl Records,
+        retirement: &Retirement,
+    ) -> io::Result<bool> {
+        let name = retirement.target.name();
+        match records.signature_of(name)? {
+            Some(signature) => Ok(signature == signature_hash(retirement)),
+            None => records.is_retired(name),
+        }
+    }
+
+    /// Puts back the names of [`Custody::unnumbered`](super::custody::Custody), which a table of
+    /// format 3 has no rows for.
+    pub fn restore_unnumbered(&self, records: &mut impl Records) {
+        for run in &self.custody.unnumbered {
+            records.add_retirement(None, &unsigned(run.clone()));
+        }
+    }
+
+    pub(super) fn retire(
+        &mut self,
+        retirement: &Retirement,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if !retirement.target.is_valid() || self.has_retirement(records, retirement)? {
+            return Ok(());
+        }
+        if !records.is_retired(retirement.target.name())? {
+            self.forget(&retirement.target, records, notices)?;
+        }
+        self.number_retirement(retirement, records);
+        Ok(())
+    }
+
+    pub(super) fn retire_unsigned(
+        &mut self,
+        run: Run,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if self.founding().is_none() && !records.is_retired(run.prefix())? {
+            let retirement = unsigned(run.clone());
+            self.forget(&retirement.target, records, notices)?;
+            records.add_retirement(None, &retirement);
+            self.custody.unnumbered.insert(run);
+            self.map_history.raise_version();
+        }
+        Ok(())
+    }
+
+    pub(super) fn number_retirement(
+        &mut self,
+        retirement: &Retirement,
+        records: &mut impl Records,
+    ) {
+        records.add_retirement(Some(self.custody.retirements), retirement);
+        self.custody.retirements += 1;
+    }
+
+    /// Releases the pending claims, and drops the records, of something that was not retired yet.
+    fn forget(
+        &mut self,
+        target: &Retirable,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let released = self.pending.take_under(target);
+        notices.extend(released.iter().map(|claim| tell(claim, Outcome::Retired)));
+        // This is no upheaval, which would set off a survey of all records.
+        notices.push(Notice::Retired(target.clone()));
+        let removed = records.remove(target)?;
+        self.counters.chunks -= removed.chunks;
+        self.counters.bytes -= removed.bytes;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+//! Which bytes a successor takes for an ID that no surviving voter remembers.
+//!
+//! One server's marked copy must be enough, since it may be the last. But one server may also have a
+//! stolen key. So a record that rests on one *witness* is shown to nobody, and not healed, until that
+//! server shows a receipt for it, or every other has reported its marked copies or is declared lost.
+//! If a second has other bytes, one of the two lies, so a third is honest and decides. With no third
+//! the ID stays taken and unreadable, and both keep their copies.
+
+use std::io;
+
+use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, ServerId};
+
+use super::StateMachine;
+use crate::entry::Evidence;
+use crate::pending::PendingClaim;
+use crate::{Entry, Notice, Records};
+
+impl StateMachine {
+    /// Whether the record's bytes may yet turn out to be made up, so that no client may see it.
+    pub fn is_unsettled(&self, entry: &Entry) -> bool {
+        match entry.evidence() {
+            Evidence::Enough => false,
+            Evidence::Lone => self.awaits_witnesses(),
+            Evidence::Disputed => true,
+        }
+    }
+
+    /// The server whose receipt would settle this record, if it is unsettled and one could.
+    pub fn lone_witness(&self, entry: &Entry) -> Option<ServerId> {
+        let is_awaited = entry.evidence() == Evidence::Lone && self.awaits_witnesses();
+        is_awaited.then_some(entry.placement.holders[0].server)
+    }
+
+    /// The key of any former voter can make a receipt, so the servers in touch have their say first.
+    pub(super) fn on_proven(
+        &mut self,
+        Chunk { id, digest, size }: Chunk,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if self.allows_healing()
+            && !records.is_retired(id.as_str())?
+            && let Some(entry) = records.get(&id)?
+            && (entry.digest, entry.size, entry.evidence()) == (digest, size, Evidence::Lone)
+        {
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+            records.update(id, entry.with_evidence(Evidence::Enough));
+        }
+        Ok(())
+    }
+
+    /// Settles a claim on an ID that has a record.
+    pub(super) fn weigh(
+        &mut self,
+        (id, entry): (ChunkId, Entry),
+        claim: PendingClaim,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<Outcome> {
+        let (server, [first, second, _]) = (claim.holder.server, entry.placement.servers());
+        let agrees = (entry.digest, entry.size) == claim.content;
+        let testifies = matches!(kind, ClaimKind::Inherited { marked: Some(_), .. });
+        // Each recovery hears a dispute anew, since the liar may have been shut out meanwhile.
+        let is_inherited = entry.placement.generation < self.first_generation();
+        let revised = match entry.evidence() {
+            Evidence::Enough => Some(entry),
+            Evidence::Lone if server == first => Some(entry),
+            // A liar can have had its bytes written to other servers, but not marked there.
+            _ if !testifies && self.awaits_witnesses() => {
+                let is_reported = matches!(kind, ClaimKind::Inherited { .. });
+                return Ok(if is_reported { Outcome::Pending } else { Outcome::Expired });
+            }
+            Evidence::Lone if agrees => Some(entry.with_evidence(Evidence::Enough)),
+            Evidence::Lone if self.awaits_witnesses() => {
+                let nothing = (Digest([0; 32]), 0);
+                self.first_entry(nothing, [first, server], Evidence::Disputed)
+            }
+            Evidence::Disputed if testifies && is_inherited => {
+                self.reported_entry(claim, kind, Evidence::Lone)
+            }
+            Evidence::Disputed if testifies && server != first && server != second => {
+                self.reported_entry(claim, kind, Evidence::Enough)
+            }
+            Evidence::Lone | Evidence::Disputed => Some(entry),
+        };
+        let revised = Entry { committed_at: entry.committed_at, ..revised.unwrap_or(entry) };
+        if revised != entry {
+            self.counters.bytes =
+                self.counters.bytes + u64::from(revised.size) - u64::from(entry.size);
+            records.replace(id.clone(), entry.size, revised)?;
+            let condition = revised.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition });
+        }
+        let is_disputed = revised.evidence() == Evidence::Disputed;
+        Ok(match (revised.digest, revised.size) == claim.content && !is_disputed {
+            true => self.revise(id, revised, claim, kind, records, notices),
+            false => Outcome::Conflict,
+        })
+    }
+}

@@ -1,0 +1,576 @@
+//! Making a server's disks look like one store.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use chunkcast_store::{Done, Failure, Job};
+use chunkcast_wire::{Chunk, DiskNumber, Mark, Space, Time};
+
+use super::health::DiskHealth;
+
+type Outcome = Result<Done, Failure>;
+
+/// The server's own tags start at 1.
+const NO_SERVER_JOB: u64 = 0;
+/// Many times what a walk has listed and not yet dealt with.
+const MAX_DUPLICATES: usize = 16_384;
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+
+/// Each disk is a store of its own, and knows nothing of the others.
+///
+/// A chunk's digest ranks the disks. It is written to the first that has room, and looked for in
+/// the same order, so no table says where it is and the first try nearly always finds it.
+///
+/// A broken disk is dropped until the next start, unless it is the last. If it only refuses writes,
+/// reads still fall back on it, because it may have the last copy of a chunk.
+pub struct DiskSet {
+    disks: BTreeMap<DiskNumber, DiskHealth>,
+    /// The dropped disks that still answer.
+    read_only: BTreeMap<DiskNumber, DiskHealth>,
+    /// By the tag of the server's job.
+    pending_jobs: BTreeMap<u64, PendingJob>,
+    /// The jobs that disks have, by their own tags: the disk, and the server's tag.
+    open: BTreeMap<u64, (DiskNumber, u64)>,
+    /// The same of the jobs that met a shortage of descriptors or memory. They run again at the
+    /// next tick, so to the server the disk is only slow.
+    postponed: Vec<(DiskNumber, u64)>,
+    complain_at: Time,
+    /// Chunks that the walk has met on several disks, as after a disk was away. Once the log has
+    /// named one of those disks as a holder, and that disk has noted it, the others free theirs.
+    duplicates: BTreeSet<Chunk>,
+    last_tag: u64,
+    /// For the shell.
+    pub to_run: Vec<(u64, DiskNumber, Job)>,
+    /// For the server, with the disk that gave the outcome.
+    pub finished: Vec<(u64, DiskNumber, Outcome)>,
+    pub dropped: Vec<DiskNumber>,
+    /// The marks that disks have reached by freeing copies.
+    pub freed_marks: Vec<(DiskNumber, Mark)>,
+}
+
+struct PendingJob {
+    job: Job,
+    /// Asked from the back, one at a time, until one satisfies.
+    untried: Vec<DiskNumber>,
+    awaited: usize,
+    best: Option<(DiskNumber, Outcome)>,
+    /// It was a note, whose outcome stands while the duplicates are freed.
+    is_decided: bool,
+}
+
+impl DiskSet {
+    /// There is at least one disk.
+    pub fn new(disks: impl Iterator<Item = DiskNumber>) -> DiskSet {
+        DiskSet {
+            disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
+            read_only: BTreeMap::new(),
+            pending_jobs: BTreeMap::new(),
+            open: BTreeMap::new(),
+            postponed: Vec::new(),
+            complain_at: Time::ZERO,
+            duplicates: BTreeSet::new(),
+            last_tag: 0,
+            to_run: Vec::new(),
+            finished: Vec::new(),
+            dropped: Vec::new(),
+            freed_marks: Vec::new(),
+        }
+    }
+
+    /// For a disk that was found read-only at the start.
+    pub fn on_read_only(&mut self, disk: DiskNumber) {
+        if let Some(health) = self.disks.get_mut(&disk) {
+            health.on_failure(&Failure::Failed("its file system is read-only".into()));
+        }
+        self.drop_broken();
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.disks.values().all(DiskHealth::is_broken)
+    }
+
+    pub fn working(&self) -> usize {
+        self.disks.values().filter(|disk| !disk.is_broken()).count()
+    }
+
+    /// How many disks a read asks.
+    pub fn readable(&self) -> usize {
+        self.disks.len() + self.read_only.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.disks.values().all(DiskHealth::is_full)
+    }
+
+    pub fn is_disk_full(&self, disk: DiskNumber) -> bool {
+        self.disks.get(&disk).is_some_and(DiskHealth::is_full)
+    }
+
+    /// Of all working disks together, once each has been measured.
+    pub fn space(&self) -> Option<Space> {
+        self.disks.values().filter(|disk| !disk.is_broken()).map(DiskHealth::space).sum()
+    }
+
+    /// Runs the job on the disk named, or else wherever it belongs.
+    pub fn submit(&mut self, tag: u64, only: Option<DiskNumber>, job: Job) {
+        let mut untried: Vec<_> = match only {
+            Some(disk) => vec![disk],
+            None => self.disks.keys().copied().collect(),
+        };
+        match &job {
+            Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
+                untried.sort_by_key(|disk| (!self.disks[disk].is_full(), rank(chunk, *disk)));
+            }
+            Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
+            _ => {}
+        }
+        if is_read(&job) {
+            untried.splice(..0, self.read_only.keys().copied());
+        }
+        let at_once = matches!(
+            job,
+            Job::Free(_)
+                | Job::Retire(_)
+                | Job::List { .. }
+                | Job::Walk { .. }
+                | Job::SaveMap(_)
+                | Job::SavePosition(_)
+                | Job::SaveScrubCursor(_)
+        );
+        let count = if at_once { untried.len() } else { 1 };
+        self.pending_jobs
+            .insert(tag, PendingJob { job, untried, awaited: 0, best: None, is_decided: false });
+        self.go_on(tag, count);
+    }
+
+    pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
+        let Some((disk, tag)) = self.open.remove(&own_tag) else { return };
+        match (self.disks.get_mut(&disk), &outcome) {
+            (Some(health), Err(Failure::Shortage)) if tag == NO_SERVER_JOB => {
+                health.on_not_measured();
+            }
+            (_, Err(Failure::Shortage)) => return self.postponed.push((disk, tag)),
+            (Some(health), Err(failure)) => health.on_failure(failure),
+            (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
+            (Some(health), Ok(Done::Advancing)) => health.on_advancing(),
+            (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
+            _ => {}
+        }
+        let job = self.pending_jobs.get(&tag).map(|pending_job| &pending_job.job);
+        let binds =
+            matches!(job, Some(Job::SaveLogBinding { retirements, .. }) if retirements.is_empty());
+        if binds || matches!(job, Some(Job::SaveIdentity(_))) {
+            let blocks_others = outcome == Err(Failure::Full) && self.has_room_beside(disk);
+            self.disks.entry(disk).and_modify(|health| health.on_common_job(now, blocks_others));
+        }
+        self.drop_broken();
+        self.take_outcome(tag, disk, outcome);
+    }
+
+    fn has_room_beside(&self, disk: DiskNumber) -> bool {
+        let has_room = |it: &DiskHealth| it.space().is_some() && !it.is_full() && !it.is_broken();
+        self.disks.iter().any(|(&other, health)| other != disk && has_room(health))
+    }
+
+    pub fn on_tick(&mut self, now: Time) {
+        if !self.postponed.is_empty() && now >= self.complain_at {
+            self.complain_at = now + COMPLAINT_PAUSE;
+            tracing::warn!("{}", Failure::Shortage);
+        }
+        for (disk, tag) in self.postponed.drain(..) {
+            let Some(pending_job) = self.pending_jobs.get(&tag) else { continue };
+            self.last_tag += 1;
+            self.open.insert(self.last_tag, (disk, tag));
+            self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
+        }
+        for (&disk, health) in self.disks.iter_mut().chain(&mut self.read_only) {
+            let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
+            health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
+            if health.start_measuring() {
+                self.last_tag += 1;
+                self.open.insert(self.last_tag, (disk, NO_SERVER_JOB));
+                self.to_run.push((self.last_tag, disk, Job::Measure));
+            }
+        }
+        for (disk, _) in Vec::from_iter(self.read_only.extract_if(.., |_, it| it.is_hung())) {
+            self.give_up_jobs_of(disk);
+        }
+        self.drop_broken();
+    }
+
+    fn drop_broken(&mut self) {
+        while !self.is_broken()
+            && let Some((&disk, _)) = self.disks.iter().find(|(_, health)| health.is_broken())
+        {
+            tracing::error!(disk, "going on without this disk; its copies will be rebuilt");
+            self.read_only.extend(self.disks.remove_entry(&disk).filter(|(_, it)| !it.is_hung()));
+            self.dropped.push(disk);
+            self.give_up_jobs_of(disk);
+        }
+    }
+
+    fn give_up_jobs_of(&mut self, disk: DiskNumber) {
+        let open = self.open.extract_if(.., |_, (on, _)| *on == disk).map(|(_, job)| job);
+        let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
+        for (_, tag) in Vec::from_iter(open.chain(postponed)) {
+            self.take_outcome(tag, disk, Err(Failure::Missing));
+        }
+    }
+
+    fn take_outcome(&mut self, tag: u64, disk: DiskNumber, outcome: Outcome) {
+        let Some(pending_job) = self.pending_jobs.get_mut(&tag) else { return };
+        pending_job.awaited -= 1;
+        if let (Job::Walk { .. }, Some((_, Ok(Done::Listed(earlier)))), Ok(Done::Listed(later))) =
+            (&pending_job.job, &pending_job.best, &outcome)
+        {
+            let is_twice =
+                |chunk: &&Chunk| earlier.binary_search_by(|it| it.chunk.cmp(chunk)).is_ok();
+            if self.duplicates.len() >= MAX_DUPLICATES {
+                self.duplicates.clear();
+            }
+            self.duplicates.extend(later.iter().map(|it| &it.chunk).filter(is_twice).cloned());
+        }
+        if let (Job::Note(record), Ok(_)) = (&pending_job.job, &outcome)
+            && let Some(chunk) = self.duplicates.take(&record.chunk)
+        {
+            pending_job.job = Job::Free(chunk);
+            pending_job.untried =
+                self.disks.keys().copied().filter(|&other| other != disk).collect();
+            pending_job.best = Some((disk, outcome));
+            pending_job.is_decided = true;
+        } else if !pending_job.is_decided
+            && (self.disks.contains_key(&disk) || is_read(&pending_job.job))
+        {
+            if worth(&outcome) == Worth::Final {
+                pending_job.untried.clear();
+            }
+            let earlier = pending_job.best.take();
+            pending_job.best = Some(combine(&pending_job.job, earlier, (disk, outcome)));
+        }
+        if pending_job.awaited == 0 {
+            self.go_on(tag, 1);
+        }
+    }
+
+    /// Asks `count` more disks, or finishes if there are none.
+    fn go_on(&mut self, tag: u64, count: usize) {
+        let Some(pending_job) = self.pending_jobs.get_mut(&tag) else { return };
+        let is_read = is_read(&pending_job.job);
+        let usable = |disk: &DiskNumber| {
+            self.disks.contains_key(disk) || is_read && self.read_only.contains_key(disk)
+        };
+        while pending_job.awaited < count
+            && let Some(disk) = pending_job.untried.pop()
+        {
+            if usable(&disk) {
+                pending_job.awaited += 1;
+                self.last_tag += 1;
+                self.open.insert(self.last_tag, (disk, tag));
+                self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
+            }
+        }
+        if pending_job.awaited == 0 {
+            let best = pending_job.best.take().filter(|(disk, _)| usable(disk));
+            let nowhere =
+                || (self.disks.keys().next().copied().unwrap_or(0), Err(Failure::Missing));
+            let (disk, outcome) = best.unwrap_or_else(nowhere);
+            self.pending_jobs.remove(&tag);
+            self.finished.push((tag, disk, outcome));
+        }
+    }
+}
+
+/// Whether the job only serves a reader, so that no claim can come to rest on its outcome.
+fn is_read(job: &Job) -> bool {
+    matches!(job, Job::Read(_) | Job::Lookup(_))
+}
+
+/// Rendezvous hashing. A digest is random already, so two of its bytes serve each disk.
+fn rank(chunk: &Chunk, disk: DiskNumber) -> [u8; 2] {
+    let (pairs, _) = chunk.digest.0.as_chunks();
+    pairs[usize::from(disk) % pairs.len()]
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Absent,
+    Trouble,
+    /// Good bytes, but another disk may have the copy that is noted.
+    Unnoted,
+    Final,
+}
+
+fn worth(outcome: &Outcome) -> Worth {
+    match outcome {
+        Err(Failure::Missing) | Ok(Done::Found(None)) => Worth::Absent,
+        Err(Failure::Damaged | Failure::Full | Failure::Failed(_) | Failure::Shortage) => {
+            Worth::Trouble
+        }
+        Ok(Done::Read { noted: false, .. }) => Worth::Unnoted,
+        Ok(_) | Err(Failure::WrongBytes) => Worth::Final,
+    }
+}
+
+fn combine(
+    job: &Job,
+    earlier: Option<(DiskNumber, Outcome)>,
+    later: (DiskNumber, Outcome),
+) -> (DiskNumber, Outcome) {
+    let Some(earlier) = earlier else { return later };
+    match (job, earlier, later) {
+        (
+            &(Job::List { limit, .. } | Job::Walk { limit, .. }),
+            (_, Ok(Done::Listed(mut all))),
+            (disk, Ok(Done::Listed(more))),
+        ) => {
+            all.extend(more);
+            all.sort_by(|a, b| (&a.chunk, a.noted.is_none()).cmp(&(&b.chunk, b.noted.is_none())));
+            all.dedup_by(|a, b| a.chunk == b.chunk);
+            all.truncate(limit);
+            (disk, Ok(Done::Listed(all)))
+        }
+        // The disks that lack the copy succeed too, so only a failure tells anything.
+        (Job::Free(_) | Job::Retire(_), (_, Ok(_)), later) => later,
+        (Job::Free(_) | Job::Retire(_), earlier, _) => earlier,
+        // A disk that was dropped before it answered may have the copy.
+        (Job::Lookup(_), (_, Ok(Done::Found(None))), later) => later,
+        (_, earlier, later) if worth(&later.1) > worth(&earlier.1) => later,
+        (_, earlier, _) => earlier,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use chunkcast_store::Copy;
+
+    use super::*;
+    use crate::core::tests::chunk;
+
+    /// Runs one job to its end, and gives the disks that were asked and the outcome.
+    fn run(
+        disk_set: &mut DiskSet,
+        job: Job,
+        disk: impl Fn(DiskNumber) -> Outcome,
+    ) -> (Vec<DiskNumber>, Outcome) {
+        disk_set.submit(1, None, job);
+        let mut asked = Vec::new();
+        while let Some((tag, number, _)) = disk_set.to_run.pop() {
+            asked.push(number);
+            disk_set.on_done(Time::ZERO, tag, disk(number));
+        }
+        let [(_, _, outcome)] = std::mem::take(&mut disk_set.finished).try_into().unwrap();
+        (asked, outcome)
+    }
+
+    fn keep() -> Job {
+        Job::keep(chunk(1), Bytes::new())
+    }
+
+    #[test]
+    fn a_chunk_spills_from_a_full_disk_and_is_found_there() {
+        let mut disk_set = DiskSet::new(0..3);
+        let (home, _) = run(&mut disk_set, keep(), |_| Ok(Done::Saved));
+        let at_home = |failure: Failure| {
+            let home = home[0];
+            move |disk| if disk == home { Err(failure.clone()) } else { Ok(Done::Saved) }
+        };
+        let (written, _) = run(&mut disk_set, keep(), at_home(Failure::Full));
+        let (searched, found) =
+            run(&mut disk_set, Job::Verify(chunk(1)), at_home(Failure::Missing));
+        assert_eq!((written.len(), &searched, found), (2, &written, Ok(Done::Saved)));
+        assert!(!disk_set.is_full());
+    }
+
+    #[test]
+    fn failed_disks_are_dropped_but_for_the_last() {
+        let mut disk_set = DiskSet::new(0..3);
+        let (asked, outcome) = run(&mut disk_set, keep(), |_| Err(Failure::Failed("no".into())));
+        assert_eq!(disk_set.dropped, asked[..2]);
+        assert!(disk_set.is_broken() && matches!(outcome, Err(Failure::Failed(_))));
+    }
+
+    #[test]
+    fn a_read_only_disk_still_serves_reads_but_backs_no_claim() {
+        let mut disk_set = DiskSet::new(0..2);
+        disk_set.on_read_only(1);
+        let only_on_1 = |disk| if disk == 1 { Ok(Done::Saved) } else { Err(Failure::Missing) };
+        let read = run(&mut disk_set, Job::Read(chunk(1)), only_on_1);
+        assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
+        let verify = run(&mut disk_set, Job::Verify(chunk(1)), only_on_1);
+        assert_eq!(verify, (vec![0], Err(Failure::Missing)));
+    }
+
+    #[test]
+    fn a_failed_disk_that_then_hangs_holds_up_no_read_for_ever() {
+        for job in [Job::Read(chunk(1)), Job::Lookup(chunk(1).id)] {
+            let mut disk_set = DiskSet::new(0..2);
+            disk_set.on_read_only(1);
+            disk_set.submit(1, None, job.clone());
+            for now in (0..=62).map(|second| Time(second * 1_000_000_000)) {
+                while let Some((tag, disk, job)) = disk_set.to_run.pop() {
+                    let outcome = match job {
+                        _ if disk == 1 => continue,
+                        Job::Measure => Ok(Done::Measured(Space::default())),
+                        Job::Lookup(_) => Ok(Done::Found(None)),
+                        _ => Err(Failure::Missing),
+                    };
+                    disk_set.on_done(now, tag, outcome);
+                }
+                assert!(
+                    now > Time(59_000_000_000) || disk_set.finished.is_empty(),
+                    "it may be slow"
+                );
+                disk_set.on_tick(now);
+            }
+            assert!(matches!(disk_set.finished[..], [(1, _, Err(_))]), "{job:?} never ends");
+            assert_eq!((disk_set.readable(), &disk_set.dropped[..]), (1, &[1][..]));
+            disk_set.finished.clear();
+            disk_set.to_run.clear();
+            assert_eq!(run(&mut disk_set, job, |_| Err(Failure::Missing)).0, [0]);
+        }
+    }
+
+    #[test]
+    fn a_lookup_fails_if_a_disk_is_dropped_before_it_has_answered() {
+        for lost in 0..2 {
+            let mut disk_set = DiskSet::new(0..2);
+            disk_set.submit(1, None, Job::Lookup(chunk(1).id));
+            while let Some((tag, disk, _)) = disk_set.to_run.pop() {
+                match disk == lost {
+                    true => disk_set.on_read_only(disk),
+                    false => disk_set.on_done(Time::ZERO, tag, Ok(Done::Found(None))),
+                }
+            }
+            assert!(matches!(disk_set.finished[..], [(1, _, Err(_))]), "{:?}", disk_set.finished);
+        }
+    }
+
+    #[test]
+    fn a_release_fails_if_any_disk_refuses_it() {
+        for full in 0..3 {
+            let disk = |disk| if disk == full { Err(Failure::Full) } else { Ok(Done::Saved) };
+            let (_, outcome) = run(&mut DiskSet::new(0..3), Job::Free(chunk(1)), disk);
+            assert_eq!(outcome, Err(Failure::Full));
+        }
+    }
+
+    #[test]
+    fn a_disk_is_dropped_for_hanging_but_not_because_the_process_was_frozen() {
+        let mut disk_set = DiskSet::new(0..2);
+        disk_set.submit(1, None, keep());
+        let mut dropped_after = |seconds: std::ops::Range<u64>| {
+            seconds.for_each(|at| disk_set.on_tick(Time(at * 1_000_000_000)));
+            disk_set.dropped.len()
+        };
+        assert_eq!([0..1, 600..601, 601..661].map(&mut dropped_after), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_disk_is_not_hung_while_its_long_job_advances() {
+        let mut disk_set = DiskSet::new(0..2);
+        disk_set.submit(1, Some(1), Job::SaveIdentity(Default::default()));
+        let mut dropped_after = |seconds: std::ops::Range<u64>, measured: Done| {
+            for now in seconds.map(|at| Time(at * 1_000_000_000)) {
+                disk_set.on_tick(now);
+                for (tag, _, job) in std::mem::take(&mut disk_set.to_run) {
+                    if job == Job::Measure {
+                        disk_set.on_done(now, tag, Ok(measured.clone()));
+                    }
+                }
+            }
+            disk_set.dropped.len()
+        };
+        assert_eq!(dropped_after(0..600, Done::Advancing), 0);
+        assert_eq!(dropped_after(600..662, Done::Measured(Space::default())), 1);
+    }
+
+    #[test]
+    fn a_job_that_meets_a_shortage_waits_for_as_long_as_that_lasts() {
+        let mut disk_set = DiskSet::new(0..2);
+        disk_set.submit(1, None, Job::Verify(chunk(1)));
+        for second in 0..=100 {
+            assert_eq!(disk_set.finished, []);
+            let now = Time(second * 1_000_000_000);
+            disk_set.on_tick(now);
+            let outcome = if second < 100 { Err(Failure::Shortage) } else { Ok(Done::Saved) };
+            assert_eq!(disk_set.to_run.len(), 3, "the job, and a measurement of each disk");
+            for (tag, ..) in std::mem::take(&mut disk_set.to_run) {
+                disk_set.on_done(now, tag, outcome.clone());
+            }
+        }
+        assert!(matches!(disk_set.finished[..], [(1, _, Ok(_))]) && disk_set.dropped.is_empty());
+    }
+
+    #[test]
+    fn a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room() {
+        let session = Job::SaveIdentity(Default::default());
+        // A retirement holds up nothing, and a dropped disk would hold up a recovery.
+        let retirement = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
+        for (job, free_bytes, dropped) in
+            [(&session, 0, vec![]), (&session, 1 << 30, vec![1]), (&retirement, 1 << 30, vec![])]
+        {
+            let mut disk_set = DiskSet::new(0..2);
+            disk_set.on_tick(Time::ZERO);
+            let space = Space { capacity_bytes: 1 << 30, free_bytes, ..Space::default() };
+            for (tag, ..) in std::mem::take(&mut disk_set.to_run) {
+                disk_set.on_done(Time::ZERO, tag, Ok(Done::Measured(space)));
+            }
+            let mut save_at = |seconds: u32, is_full: bool| {
+                let now = Time::ZERO + seconds * Duration::from_secs(1);
+                // A retirement goes to every disk, and must be repeated if one refuses it.
+                disk_set.submit(1, (!matches!(job, Job::Retire(_))).then_some(1), job.clone());
+                while let Some((tag, disk, _)) = disk_set.to_run.pop() {
+                    let is_refused = is_full && disk == 1;
+                    let outcome = if is_refused { Err(Failure::Full) } else { Ok(Done::Saved) };
+                    disk_set.on_done(now, tag, outcome);
+                }
+                (disk_set.finished.pop().unwrap().2.is_ok(), disk_set.dropped.clone())
+            };
+            assert_eq!(save_at(0, true), (false, vec![]), "a moment's fullness drops no disk");
+            assert_eq!(save_at(1, false), (true, vec![]));
+            assert_eq!(save_at(10, true), (false, vec![]));
+            assert_eq!(save_at(15, true), (false, dropped));
+        }
+    }
+
+    #[test]
+    fn a_chunk_that_lies_on_two_disks_stays_only_on_the_one_that_notes_it() {
+        let mut disk_set = DiskSet::new(0..2);
+        let listed = |disk| {
+            let held = (0..=usize::from(disk)).map(|n| Copy { chunk: chunk(n), noted: None });
+            Ok(Done::Listed(held.collect()))
+        };
+        drop(run(&mut disk_set, Job::Walk { after: None, limit: 9, begins: true }, listed));
+        let mut note_on_1 = |index, outcome: Outcome| {
+            let record = chunkcast_wire::Record::new(chunk(index), crate::core::tests::placement());
+            disk_set.submit(1, Some(1), Job::Note(record));
+            let mut others = Vec::new();
+            while let Some((tag, disk, job)) = disk_set.to_run.pop() {
+                let result = if disk == 1 { outcome.clone() } else { Err(Failure::Full) };
+                others.extend((!matches!(job, Job::Note(_))).then_some((disk, job)));
+                disk_set.on_done(Time::ZERO, tag, result);
+            }
+            assert_eq!(std::mem::take(&mut disk_set.finished), [(1, 1, outcome)]);
+            others
+        };
+        assert_eq!(note_on_1(1, Ok(Done::Saved)), []);
+        assert_eq!(note_on_1(0, Err(Failure::Missing)), []);
+        assert_eq!(note_on_1(0, Ok(Done::Saved)), [(0, Job::Free(chunk(0)))]);
+    }
+
+    #[test]
+    fn listings_merge_without_skipping_a_copy() {
+        let listed = |indices: &[usize]| {
+            Ok(Done::Listed(
+                indices.iter().map(|&n| Copy { chunk: chunk(n), noted: None }).collect(),
+            ))
+        };
+        let job = Job::List { after: None, limit: 3 };
+        let (_, page) = run(&mut DiskSet::new(0..2), job, |disk| match disk {
+            0 => listed(&[1, 2, 7]),
+            _ => listed(&[2, 5, 6]),
+        });
+        assert_eq!(page, listed(&[1, 2, 5]));
+    }
+}

@@ -1,0 +1,103 @@
+//! Keeping the newest position of the log that this server has heard of, as evidence against a log
+//! that goes back.
+
+use std::time::Duration;
+
+use chunkcast_store::{Job, Recovered};
+use chunkcast_wire::{
+    Founding, LogPosition, Message, NetOut, ServerProgress, Session, StreamId, Time,
+};
+
+use super::ServerCore;
+use super::jobs::{Jobs, Purpose};
+
+/// Every note saves the position. A server that notes nothing saves it this often, if it has moved.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct HighWaterMark {
+    position: Option<LogPosition>,
+    /// The last that the disks were given.
+    saved: Option<LogPosition>,
+    /// `Time::NEVER` while it is being saved.
+    save_at: Time,
+    /// The route, session and epoch of the last [`Message::Progress`], and its number.
+    shown: Option<(u64, Option<Session>, Option<u64>)>,
+    last_number: u64,
+}
+
+impl HighWaterMark {
+    pub fn new(disks: &[Option<Recovered>], founding: Option<Founding>) -> HighWaterMark {
+        let saved = disks.iter().flatten().filter_map(|disk| disk.position);
+        let position = saved.filter(|it| Some(it.founding) == founding).max_by_key(|it| it.index);
+        HighWaterMark { position, saved: position, ..HighWaterMark::default() }
+    }
+
+    /// For when the server changes to another log.
+    pub fn start_over(&mut self) {
+        self.position = None;
+    }
+
+    /// It moves only along one history, so a log that has gone back cannot erase the evidence,
+    /// however far it has grown since.
+    pub fn on_positions(&mut self, positions: &[LogPosition], founding: Option<Founding>) {
+        let follows = |own| positions.iter().any(|it| it.covers(own));
+        if let Some(&newest) = positions.last().filter(|it| Some(it.founding) == founding)
+            && self.position.is_none_or(follows)
+        {
+            self.position = Some(newest);
+        }
+    }
+
+    /// A writer hears of a note only when it is durable, and with it the position of its verdict.
+    ///
+    /// Call as the job goes to its disk. One that was postponed must not undo those that passed it.
+    pub fn add_position(&self, job: Job) -> Job {
+        match (job, self.position) {
+            (Job::Note(record), Some(position)) => Job::NoteAt(record, position),
+            (Job::SavePosition(_), Some(position)) => Job::SavePosition(position),
+            (job, _) => job,
+        }
+    }
+
+    /// Call only with a session, as for every change of a disk.
+    pub fn save_if_due(&mut self, now: Time, jobs: &mut Jobs) {
+        if let Some(position) = self.position.filter(|&it| Some(it) != self.saved)
+            && now >= self.save_at
+        {
+            (self.saved, self.save_at) = (Some(position), Time::NEVER);
+            jobs.submit(Job::SavePosition(position), Purpose::Position);
+        }
+    }
+
+    pub fn on_saved(&mut self, now: Time, ok: bool) {
+        self.save_at = now + SAVE_EVERY;
+        self.saved = self.saved.filter(|_| ok);
+    }
+}
+
+impl ServerCore {
+    /// Call before anything else is sent on the route.
+    pub(super) fn show_progress(&mut self, route: StreamId, net: &mut NetOut) {
+        let (session, high_water_mark) =
+            (self.session_manager.session(), &mut self.high_water_mark);
+        let position = high_water_mark.position;
+        let news = (self.attachment.route_changes(), session, position.map(|it| it.epoch));
+        if high_water_mark.shown.replace(news) != Some(news) {
+            high_water_mark.last_number += 1;
+            let (last_claim, marks) =
+                (self.copies.claims.last_sent(), self.session_manager.marks());
+            let number = high_water_mark.last_number;
+            let progress = ServerProgress { number, session, position, last_claim, marks };
+            net.send(route, Message::Progress(progress));
+        }
+    }
+
+    /// A voter that answers an earlier message may have counted claims that were sent after it.
+    pub(super) fn on_went_back(&mut self, number: u64) {
+        if number == self.high_water_mark.last_number {
+            tracing::error!("this server has gone back in time; all copies will be claimed anew");
+            self.session_manager.disown_disks();
+        }
+    }
+}

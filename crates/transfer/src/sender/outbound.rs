@@ -1,0 +1,710 @@
+//! One transfer: a write's bytes on their way to one address, be that a group, a half or a single server.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, MEMBER_DEAF, TRANSFER_KEEPALIVE};
+use chunkcast_wire::{
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, ServerId,
+    Stamp, Time, TransferId,
+};
+
+use super::Shared;
+use super::member::{LEAST_TRIES, Member, Step};
+use super::payload::Payload;
+use super::peers::Peers;
+use super::repairs::Repairs;
+use super::write::STRAGGLING_PORT;
+use crate::LEAST_BURST_BYTES;
+
+/// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
+const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
+const PREFIX_SECONDS: f64 = 0.001;
+/// A burst is this long at its pace, and fits one segmented send.
+const BURST_SECONDS: f64 = 0.0005;
+const MOST_BURST_WIRE_BYTES: u32 = 65_535;
+const MOST_BURST_PIECES: u32 = 64;
+/// A few pieces may be lost again and again by chance.
+const FEWEST_PIECES_JUDGED: u32 = 16;
+/// The time for which a member has held a transfer up is forgiven this many times as fast as it grows.
+const FORGIVENESS: u32 = 2;
+
+/// Why an offer is sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Occasion {
+    /// We have waited long enough for news, and have none to give.
+    Repeat,
+    /// We have run out of things to send, so a lost tail would not show otherwise.
+    Marker,
+    /// Duties have changed, or an offer that has news is also overdue.
+    Poll,
+}
+
+pub struct Outbound {
+    pub id: TransferId,
+    pub to: Addr,
+    pub members: Vec<Member>,
+    /// Every piece below this has been sent once.
+    pub sent: u32,
+    pub pieces: u32,
+    /// When the last new piece left.
+    pub sent_all_at: Option<Time>,
+    repairs: Repairs,
+    /// How many pieces have been sent as repairs.
+    resent: u32,
+    /// How many of those went to all members.
+    resent_to_all: u32,
+    first_repair_at: Option<Time>,
+    /// All of it goes unasked, and members stay quiet unless something goes wrong.
+    small: bool,
+    serial: u32,
+    opened_at: Time,
+    judged_at: Time,
+    offered_at: Time,
+    data_stamp: Stamp,
+    first_stamp: Stamp,
+    last_burst_at: Time,
+    /// Polls since data last left.
+    polls: u32,
+    /// Whether it has ever been overdue.
+    was_overdue: bool,
+    /// Spares have been dropped from it, and will learn so from the next offer.
+    spares_dismissed: bool,
+    owed: Option<Occasion>,
+    blocked_since: Option<Time>,
+}
+
+impl Outbound {
+    /// Sends the first offer.
+    pub fn open(
+        now: Time,
+        (id, to): (TransferId, Addr),
+        (servers, keepers): (&[ServerId], &[ServerId]),
+        payload: &Payload,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> Outbound {
+        let peers = servers.iter().map(|&server| &shared.peers[server]);
+        let pace = peers.map(|peer| if peer.is_fresh(now) { peer.share } else { 0.0 });
+        let prefix = pace.fold(f64::INFINITY, f64::min) * PREFIX_SECONDS;
+        let prefix = prefix.clamp(PREFIX_BYTES.0, PREFIX_BYTES.1) as u32;
+        let piece_bytes = u32::from(shared.piece_bytes);
+        let pieces = payload.size().div_ceil(piece_bytes);
+        // Servers that were busy a moment ago are likely to refuse again, so they are asked first.
+        let doubtful = servers.iter().any(|&server| shared.peers[server].refused_lately(now));
+        // The chunks of a batch would have gone unasked one by one. Asking for credit would cost the
+        // batch a status from each member at each step, and so more than it saves, just when the
+        // cluster is short of time. The members' shares still pace it.
+        let is_batch = payload.chunks.len() > 1;
+        let small = payload.size() <= prefix.max(piece_bytes) || (is_batch && !doubtful);
+        let prefix = match (small, doubtful) {
+            (true, _) => pieces,
+            (false, true) => 0,
+            (false, false) => (prefix / piece_bytes).max(1),
+        };
+        let member =
+            |server: &ServerId| Member::new(now, *server, keepers.contains(server), prefix);
+        let mut outbound = Outbound {
+            id,
+            to,
+            members: servers.iter().map(member).collect(),
+            sent: 0,
+            pieces,
+            sent_all_at: (pieces == 0).then_some(now),
+            repairs: Repairs::default(),
+            resent: 0,
+            resent_to_all: 0,
+            first_repair_at: None,
+            small,
+            serial: 0,
+            opened_at: now,
+            judged_at: now,
+            offered_at: now,
+            data_stamp: Stamp::of(now),
+            first_stamp: Stamp::of(now),
+            last_burst_at: now,
+            polls: 0,
+            was_overdue: false,
+            spares_dismissed: false,
+            owed: None,
+            blocked_since: None,
+        };
+        shared.peers.on_chosen(keepers);
+        outbound.leave_out_slow(now, shared);
+        let asked =
+            outbound.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
+        let offer = outbound.next_offer(now, asked.collect(), payload, shared);
+        shared.token_bucket.control(now, to, Control::Offer(offer), net);
+        outbound
+    }
+
+    pub fn is_multicast(&self) -> bool {
+        self.to.ip().is_multicast()
+    }
+
+    /// Whether one offer and at most one piece were all that it took.
+    pub fn was_one_shot(&self) -> bool {
+        self.pieces <= 1 && self.serial == 1 && !self.was_overdue
+    }
+
+    pub fn was_quiet_and_polled(&self) -> bool {
+        self.small && (self.serial > 1 || self.was_overdue)
+    }
+
+    /// Makes a spare a keeper.
+    pub fn promote(&mut self, now: Time, at: usize) {
+        let member = &mut self.members[at];
+        (member.keep, member.lagging, member.late, member.step_since) = (true, false, false, now);
+        member.needed = true;
+        (self.owed, self.polls) = (Some(Occasion::Poll), 0);
+    }
+
+    /// Treats a member as starved from the start. It stays in the offers, so that it goes on
+    /// measuring its port and we go on hearing of it.
+    pub fn do_without(&mut self, now: Time, server: ServerId) {
+        for member in self.members.iter_mut().filter(|member| member.server == server) {
+            (member.lagging, member.starved_at) = (true, Some(now));
+        }
+    }
+
+    /// Does not wait for these members, until they answer.
+    pub fn take_for_silent(&mut self, servers: &[ServerId]) {
+        self.members.iter_mut().for_each(|it| it.silent |= servers.contains(&it.server));
+    }
+
+    /// A write that is settled sends no more data. Repairs that stayed in the queue would make it
+    /// seem busy, and put off the polls for verdicts that were lost.
+    pub fn drop_repairs(&mut self) {
+        self.repairs = Repairs::default();
+    }
+
+    pub fn dismiss_spares(&mut self) {
+        // The few bytes of a small transfer are not worth an offer. They go when it expires.
+        self.spares_dismissed |= !self.small && self.members.iter().any(|member| !member.keep);
+        self.members.retain(|member| member.keep);
+    }
+
+    /// Drops the members that fell silent before they had the chunk. One that has been replaced would
+    /// otherwise take up its old place when it woke, and use its port for a copy that nobody needs.
+    pub fn dismiss_silent(&mut self) {
+        self.members.retain(|member| !(member.silent && member.step == Step::Receiving));
+    }
+
+    /// Polls, once in each `gap`, members that we had given up on but cannot replace.
+    pub fn ask_the_silent(&mut self, now: Time, gap: Duration, shared: &Shared) {
+        let gap = gap.max(self.least_gap(shared));
+        if now - self.offered_at >= gap && self.members.iter().any(|member| member.silent) {
+            self.owed = Some(self.overdue_occasion());
+        }
+    }
+
+    fn overdue_occasion(&self) -> Occasion {
+        let has_news = self.owed.is_some_and(|it| it > Occasion::Repeat) || self.spares_dismissed;
+        if has_news { Occasion::Poll } else { Occasion::Repeat }
+    }
+
+    /// The members that lack data although none is waiting to be repaired.
+    fn maybe_deaf(&self) -> Vec<ServerId> {
+        let lacks_data = |it: &&Member| it.step == Step::Receiving && it.have < self.sent;
+        let lacking = self.members.iter().filter(lacks_data).map(|member| member.server);
+        lacking.filter(|_| self.repairs.is_empty()).collect()
+    }
+
+    fn paced(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.is_paced())
+    }
+
+    fn limit(&self) -> u32 {
+        let granted = self.paced().map(|member| member.limit).min().unwrap_or(0);
+        if planted(Flaw::NoRateControl) { self.pieces } else { granted.min(self.pieces) }
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.sent < self.limit()
+    }
+
+    /// Whether data is still to be sent, with credit for it or not.
+    pub fn has_unsent(&self) -> bool {
+        (self.sent < self.pieces || !self.repairs.is_empty()) && self.paced().next().is_some()
+    }
+
+    /// When the pace set next lets a burst go.
+    pub fn next_burst_at(&self, peers: &Peers) -> Time {
+        if self.repairs.is_empty() && !self.has_credit() {
+            return Time::NEVER;
+        }
+        let at = self.paced().map(|member| peers[member.server].next_burst_at()).max();
+        at.map_or(Time::NEVER, |at| if planted(Flaw::NoRateControl) { Time::ZERO } else { at })
+    }
+
+    /// The most pieces in the next burst.
+    pub fn burst_pieces(&self, shared: &Shared) -> u32 {
+        let shares = self.paced().map(|member| shared.peers[member.server].share);
+        let bytes = shares.fold(shared.token_bucket.rate(), f64::min) * BURST_SECONDS;
+        let piece_bytes = u32::from(shared.piece_bytes);
+        let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
+        let pieces = (bytes.max(LEAST_BURST_BYTES) as u32 / piece_bytes).min(fitting);
+        pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
+    }
+
+    /// Sends repairs if any wait, else new pieces. Returns whether it has run out of both.
+    pub fn send_burst(
+        &mut self,
+        now: Time,
+        bytes: &Bytes,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> bool {
+        let (most, stamp) = (self.burst_pieces(shared), shared.token_bucket.stamp(now));
+        (self.data_stamp, self.last_burst_at) = (stamp, now);
+        self.first_stamp = if self.sent == 0 { stamp } else { self.first_stamp };
+        let repair = !self.repairs.is_empty();
+        let only_to = self.repairs.next_only_to();
+        let run = self.repairs.next_run(most, stamp);
+        let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
+        let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
+        let offset = |piece| bytes.len().min(piece as usize * usize::from(piece_bytes));
+        let payload = bytes.slice(offset(run.start)..offset(run.end));
+        if repair {
+            shared.counters.repair_bytes += payload.len() as u64;
+            self.resent = self.resent.saturating_add(run.end - run.start);
+            if only_to.is_none() {
+                self.resent_to_all = self.resent_to_all.saturating_add(run.end - run.start);
+            }
+            self.first_repair_at.get_or_insert(now);
+        } else {
+            (self.sent, self.blocked_since) = (run.end, None);
+            self.sent_all_at = (self.sent == self.pieces).then_some(now);
+            shared.chunks_sent += usize::from(self.sent == self.pieces);
+        }
+        let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
+        let wire_bytes = shared.token_bucket.burst(now, self.address(only_to, shared), burst, net);
+        shared.egress.on_burst(now, wire_bytes);
+        shared.repair_rate.on_burst(wire_bytes, repair);
+        shared.last_sent_to.clear();
+        for member in self.paced().filter(|it| only_to.is_none_or(|only| only == it.server)) {
+            shared.last_sent_to.push(member.server);
+            shared.peers[member.server].on_burst(shared.due, wire_bytes);
+        }
+        if shared.last_sent_to.is_empty() {
+            // It went to one member outside the pace set, and nobody else can confirm that it left.
+            shared.last_sent_to.extend(only_to);
+        }
+        self.polls = 0;
+        if !self.has_unsent() && (repair || !self.small) {
+            self.owed = self.owed.max(Some(Occasion::Marker));
+        }
+        self.repairs.is_empty() && !self.has_credit()
+    }
+
+    pub fn on_nack(
+        &mut self,
+        now: Time,
+        from: Addr,
+        nack: &Nack,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) {
+        if shared.egress.is_queued(now, nack.settled) {
+            return;
+        }
+        // Repairs by unicast would hide that a member gets little or nothing from the group, as under
+        // storm control. So they go only to one that has most of what was sent.
+        let asker = self.members.iter().find(|member| shared.peers[member.server].addr == from);
+        let only_to = asker
+            .filter(|_| self.is_multicast() && shared.repair_rate.is_high())
+            .filter(|asker| asker.have > self.sent / 2)
+            .map(|asker| asker.server);
+        let pieces = self.repairs.on_nack(nack, self.sent, only_to);
+        if !pieces.bits.is_empty() {
+            let echo = Control::Repairing { transfer: self.id, pieces };
+            shared.token_bucket.control(now, self.address(only_to, shared), echo, net);
+        }
+    }
+
+    fn address(&self, only_to: Option<ServerId>, shared: &Shared) -> Addr {
+        only_to.map_or(self.to, |server| shared.peers[server].addr)
+    }
+
+    /// Drops the members that go on answering, but get no data however often it is sent. Their NACKs
+    /// would otherwise be served for ever. Returns whether there were any.
+    pub fn dismiss_deaf(&mut self, now: Time, shared: &mut Shared) -> bool {
+        // The last piece may be short enough to pass where the others do not.
+        let short_tail = u32::from(self.pieces > 1 && self.sent == self.pieces);
+        let before = self.members.len();
+        self.members.retain_mut(|member| {
+            let is_empty = member.step == Step::Receiving && member.have <= short_tail;
+            if !is_empty || member.heard_at.is_none() || member.silent || self.sent == 0 {
+                (member.empty_since, member.tested_by) = (None, None);
+                return true;
+            }
+            let since = *member.empty_since.get_or_insert(now);
+            let peer = &mut shared.peers[member.server];
+            if self.last_burst_at < since + peer.longest_wait_for_data()
+                || peer.is_catching_up(self.first_stamp, since)
+                || shared.egress.is_queued(now, self.first_stamp)
+            {
+                return true;
+            }
+            // What it last said may be older than the last burst.
+            let test = *member.tested_by.get_or_insert_with(|| {
+                self.owed = Some(Occasion::Poll);
+                self.serial + 1
+            });
+            if member.serial >= test {
+                peer.on_deaf(now);
+            }
+            member.serial < test
+        });
+        let found = self.members.len() < before;
+        if found {
+            shared.egress.on_lost();
+            self.owed = Some(Occasion::Poll);
+        }
+        found
+    }
+
+    /// Whether its repairs to all members come to more than so many further copies.
+    pub fn repairs_exceed(&self, copies: u32) -> bool {
+        self.resent_to_all > copies * self.sent.max(FEWEST_PIECES_JUDGED)
+    }
+
+    /// Whether a group's repairs have gone on for longer than one burst of loss explains.
+    fn has_long_repaired_group(&self) -> bool {
+        self.is_multicast()
+            && self.first_repair_at.is_some_and(|at| self.last_burst_at >= at + MEMBER_DEAF)
+    }
+
+    /// Whether it has sent a group more than three unicasts would have been.
+    pub fn was_dearer_than_unicast(&self) -> bool {
+        self.has_long_repaired_group() && self.repairs_exceed(REPLICAS as u32 - 1)
+    }
+
+    /// Whether the member has cost more in repairs than three unicasts of what it has. A switch that
+    /// throttles multicast does that.
+    fn is_throttled_at(&self, member: &Member) -> bool {
+        self.has_long_repaired_group()
+            && self.resent > self.sent
+            && member.step == Step::Receiving
+            && member.have.max(FEWEST_PIECES_JUDGED) < self.resent / REPLICAS as u32
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        !self.members.is_empty() && self.members.iter().all(|it| self.is_throttled_at(it))
+    }
+
+    /// Drops the keepers whose own ports throttle multicast, as one that is whole shows.
+    pub fn dismiss_throttled(&mut self, now: Time, shared: &mut Shared) {
+        while self.members.iter().any(|it| it.step > Step::Receiving)
+            && let Some(at) = self.members.iter().position(|it| it.keep && self.is_throttled_at(it))
+        {
+            shared.peers[self.members.remove(at).server].on_deaf(now);
+            self.owed = Some(Occasion::Poll);
+        }
+    }
+
+    /// Whether it went to a group before `at`, has needed repairs, and is whole at no member.
+    pub fn is_ailing_since(&self, at: Time) -> bool {
+        self.is_multicast()
+            && self.opened_at < at
+            && self.resent > 0
+            && self.members.iter().all(|member| member.step == Step::Receiving)
+    }
+
+    /// Finds the members to do without. Returns whether one has fallen silent.
+    pub fn judge_members(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+        let mut fell_silent = false;
+        for member in self.members.iter_mut().filter(|member| !member.silent) {
+            let Some(question) = member.question.filter(|q| q.tries >= LEAST_TRIES) else {
+                continue;
+            };
+            let patience = shared.patience_with(member.server);
+            let peer = &shared.peers[member.server];
+            // A slow server is asked one question at a time, so this one may never have left.
+            if peer.questions.is_slow() && peer.report_age(now) < patience {
+                continue;
+            }
+            // Unless others answer meanwhile, it is as likely that we are the ones cut off.
+            if shared.peers.heard_at > question.since + patience {
+                (member.silent, fell_silent) = (true, true);
+                shared.peers[member.server].on_silent(now);
+            } else if now - shared.peers.heard_at > patience {
+                shared.sweep(now, net);
+            }
+        }
+        if self.sent < self.pieces {
+            self.leave_out_slow(now, shared);
+            self.relieve_slow_disks(now, shared);
+            self.leave_out_blockers(now, shared);
+            self.time_hold_ups(now, shared);
+        }
+        if self.paced().count() < REPLICAS {
+            // Other transfers may make up for one that starves, and then it must not hold this one back.
+            let goes_on = self.paced().next().is_some();
+            self.members.iter_mut().for_each(|it| it.lagging &= goes_on && it.starved_at.is_some());
+        }
+        for member in &mut self.members {
+            if member.keep && !member.is_paced() && member.step == Step::Receiving && !self.small {
+                (member.keep, self.owed) = (false, Some(Occasion::Poll));
+            }
+        }
+        fell_silent
+    }
+
+    /// A member that leaves the pace set stays out: otherwise all six could end up with holes.
+    fn leave_out(&mut self, unfit: impl Fn(&Member) -> bool) {
+        let unfit = |member: &Member| !member.needed && unfit(member);
+        if self.paced().filter(|member| !unfit(member)).count() >= REPLICAS {
+            self.members.iter_mut().for_each(|member| member.lagging |= unfit(member));
+        }
+    }
+
+    fn leave_out_slow(&mut self, now: Time, shared: &Shared) {
+        let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
+        let bytes = self.pieces as usize * usize::from(shared.piece_bytes);
+        let slow = shared.peers.slow_among(now, &paced, shared.token_bucket.rate(), bytes);
+        self.leave_out(|member| slow.contains(&member.server));
+    }
+
+    /// Keepers are chosen on old reports. Their answers to the offer bring new ones, and until the
+    /// last piece a spare can take a keeper's place at no cost.
+    fn relieve_slow_disks(&mut self, now: Time, shared: &Shared) {
+        let paced: Vec<ServerId> = self.paced().map(|member| member.server).collect();
+        let slow = shared.peers.slow_disks_among(now, &paced);
+        for member in self.members.iter_mut().filter(|member| slow.contains(&member.server)) {
+            if member.keep && !member.needed && member.step == Step::Receiving {
+                (member.keep, self.owed) = (false, Some(Occasion::Poll));
+            }
+        }
+    }
+
+    /// Credit from a port that other writers have filled is late because our data queues there.
+    /// Sending past that credit would lengthen the queue, until every writer had left the port out.
+    /// So such a member is given the time of a queue as well.
+    fn leave_out_blockers(&mut self, now: Time, shared: &Shared) {
+        let (sent, patience) = (self.sent, shared.timing.patience());
+        if !self.has_credit() {
+            let blocked_for = now - *self.blocked_since.get_or_insert(now);
+            let allowed = |member: &Member| {
+                let is_crowded = shared.peers[member.server].is_crowded();
+                if is_crowded { patience + LONGEST_PORT_QUEUE } else { patience }
+            };
+            self.leave_out(|member| member.limit <= sent && blocked_for >= allowed(member));
+        }
+        if self.has_credit() {
+            self.blocked_since = None;
+        }
+    }
+
+    /// A member holds the others up if its port is far slower than another's, or if its credit is used up
+    /// while another has most of the data that it still awaits. A queue on our own side does neither.
+    fn time_hold_ups(&mut self, now: Time, shared: &Shared) {
+        let passed = now - std::mem::replace(&mut self.judged_at, now);
+        let most = self.paced().map(|it| shared.peers[it.server].capacity).fold(0.0, f64::max);
+        let furthest = self.paced().map(|member| member.have).max().unwrap_or(0);
+        for member in &mut self.members {
+            member.held_up = match member.holds_up {
+                true => member.held_up + passed,
+                false => member.held_up.saturating_sub(FORGIVENESS * passed),
+            };
+            let peer = &shared.peers[member.server];
+            let blocks = member.limit <= self.sent
+                && furthest.saturating_sub(member.have) > self.sent.saturating_sub(furthest)
+                && !peer.is_crowded();
+            let crawls = peer.capacity < STRAGGLING_PORT * most.min(shared.token_bucket.rate());
+            member.holds_up = member.is_paced() && (blocks || crawls);
+        }
+    }
+
+    /// How long the pieces that were never sent would take at its pace so far.
+    pub fn seconds_left(&self, now: Time) -> f64 {
+        let left = f64::from(self.pieces - self.sent);
+        (now - self.opened_at).as_secs_f64() * left / f64::from(self.sent.max(1))
+    }
+
+    /// Sends an offer, or has members polled, if either is due. Returns when the transfer next needs a
+    /// review.
+    pub fn keep_in_touch(
+        &mut self,
+        now: Time,
+        payload: &Payload,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) -> Time {
+        if self.owed.is_none() && self.only_awaits_news() {
+            return self.poll_overdue_members(now, payload, shared);
+        }
+        let due = (self.offer_due_at(payload, shared) <= now).then(|| self.overdue_occasion());
+        if due.is_some() {
+            self.was_overdue = true;
+            if self.members.iter().any(|member| !member.silent && member.question.is_some()) {
+                shared.budget.on_retry();
+            }
+        }
+        if let Some(occasion) = self.owed.take().max(due) {
+            let poll = occasion != Occasion::Marker;
+            self.polls += u32::from(poll);
+            let blocks = |member: &Member| member.is_paced() && member.limit <= self.sent;
+            let asked = self.members.iter().map(|member| {
+                let unfinished = self.sent < self.pieces;
+                member.question.is_some()
+                    || member.tested_by.is_some_and(|test| member.serial < test)
+                    || (poll && (member.is_awaited() || (unfinished && blocks(member))))
+            });
+            let offer = self.next_offer(now, asked.collect(), payload, shared);
+            match occasion {
+                Occasion::Repeat => {
+                    shared.repeat_offer(now, self.to, offer, &self.maybe_deaf(), net)
+                }
+                _ => shared.token_bucket.control(now, self.to, Control::Offer(offer), net),
+            }
+        }
+        let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
+        let gives_up = gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER);
+        // A member that gets no data has no reason to speak, so nothing else would bring a review.
+        let empty_since = self.members.iter().filter_map(|member| member.empty_since).min();
+        let doubts = empty_since.map(|since| (since + MEMBER_DEAF).max(now + MEMBER_DEAF / 8));
+        self.offer_due_at(payload, shared).min(gives_up).min(doubts.unwrap_or(Time::NEVER))
+    }
+
+    /// Whether no member is known to need anything more of us. The transfer then sends no packets of
+    /// its own, and is covered by the polls that the writer sends to each server.
+    pub fn only_awaits_news(&self) -> bool {
+        let unprompted = self.small && self.serial == 1;
+        let has_all = |member: &Member| {
+            !member.needs_offer
+                && (member.step > Step::Receiving || (unprompted && member.heard_at.is_none()))
+        };
+        self.sent == self.pieces
+            && self.repairs.is_empty()
+            && !self.spares_dismissed
+            && self.members.iter().filter(|member| member.is_polled()).all(has_all)
+            && !planted(Flaw::NoWriteWindow)
+    }
+
+    /// Returns when the next member will be overdue.
+    fn poll_overdue_members(&mut self, now: Time, payload: &Payload, shared: &mut Shared) -> Time {
+        let mut wake = now + TRANSFER_KEEPALIVE;
+        let mut repeats = false;
+        let polled = || self.members.iter().filter(|member| member.is_polled());
+        for member in polled() {
+            let due_at = self.poll_due_at(member, payload, shared);
+            if due_at > now {
+                wake = wake.min(due_at);
+                continue;
+            }
+            wake = wake.min(now + shared.timing.retry());
+            self.was_overdue = true;
+            if shared.servers_to_poll.insert(member.server) && member.question.is_some() {
+                shared.budget.on_retry();
+                repeats = true;
+            }
+        }
+        if repeats {
+            // A member counts as silent only if others answer meanwhile, so they are asked too.
+            shared.servers_to_poll.extend(polled().map(|member| member.server));
+        }
+        wake
+    }
+
+    /// A member that owes an answer is asked again after a round trip. One that has answered is asked
+    /// again after half the time that the transfer has waited so far.
+    fn poll_due_at(&self, member: &Member, payload: &Payload, shared: &Shared) -> Time {
+        let sent_all_at = self.sent_all_at.expect("all is sent before news is awaited");
+        let heard_at = member.heard_at.unwrap_or(Time::ZERO).max(self.offered_at).max(sent_all_at);
+        let waited = heard_at - sent_all_at;
+        let (from, wait) = match member.question {
+            Some(question) => (question.asked_at, shared.retry_after(question.tries)),
+            None if self.small && self.serial == 1 => {
+                let expected = shared.class(payload).settling() * 3 / 2 + shared.timing.retry();
+                // That another member was overdue must not put off the first question to this one.
+                let has_answered = self.was_overdue && member.heard_at.is_some();
+                let further = if has_answered { shared.timing.patience() } else { Duration::ZERO };
+                (heard_at, expected.saturating_sub(waited).max(waited / 2).max(further))
+            }
+            None => (heard_at, (waited / 2).max(shared.timing.patience())),
+        };
+        from + wait.min(TRANSFER_KEEPALIVE)
+    }
+
+    fn offer_due_at(&self, payload: &Payload, shared: &Shared) -> Time {
+        let retry = |backoff: u32| shared.timing.retry() * (1 << backoff.min(9));
+        let live = || self.members.iter().filter(|member| !member.silent);
+        let tries =
+            live().filter_map(|member| member.question).map(|question| question.tries).min();
+        let settling = shared.class(payload).settling();
+        let (from, wait) = match (tries, self.blocked_since, self.sent_all_at) {
+            (Some(tries), ..) => (self.offered_at, shared.retry_after(tries)),
+            (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls / 2)),
+            (_, _, Some(at)) if self.repairs.is_empty() && live().any(Member::is_awaited) => {
+                let wait = if self.small && self.serial == 1 {
+                    settling * 3 / 2 + retry(0)
+                } else if live().any(|member| member.keep && member.step == Step::Receiving) {
+                    retry(self.polls / 3 + 1)
+                } else {
+                    ((self.offered_at - at) / 2).max(shared.timing.patience())
+                };
+                (self.offered_at.max(at), wait)
+            }
+            _ => (self.offered_at, TRANSFER_KEEPALIVE),
+        };
+        (from + wait.max(self.least_gap(shared))).min(self.offered_at + TRANSFER_KEEPALIVE)
+    }
+
+    /// The writer's timers follow its usual server. If every member that we wait for is far slower,
+    /// asking at that pace would only add to what makes them slow.
+    fn least_gap(&self, shared: &Shared) -> Duration {
+        if planted(Flaw::NoWriteWindow) {
+            return Duration::ZERO;
+        }
+        let awaited = self.members.iter().filter(|it| it.is_awaited() || it.question.is_some());
+        2 * awaited.map(|member| shared.peers[member.server].round_trip).min().unwrap_or_default()
+    }
+
+    /// Notes that this transfer is part of a poll, and returns the servers of the poll that it is
+    /// waiting for. One that still makes offers is only kept alive by the poll, and expects no answer.
+    pub fn join_poll(&mut self, now: Time, polled: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+        if !self.only_awaits_news() {
+            return self.members.iter().map(|it| it.server).filter(|&it| polled(it)).collect();
+        }
+        let members = self.members.iter_mut().filter(|it| it.is_polled() && polled(it.server));
+        let ask = |member: &mut Member| {
+            member.on_asked(now, self.serial);
+            member.server
+        };
+        members.map(ask).collect()
+    }
+
+    fn next_offer(
+        &mut self,
+        now: Time,
+        asked: Vec<bool>,
+        payload: &Payload,
+        shared: &Shared,
+    ) -> Offer {
+        self.serial += 1;
+        self.offered_at = now;
+        self.spares_dismissed = false;
+        let duties = self.members.iter_mut().zip(asked).map(|(member, answer)| {
+            if answer {
+                member.on_asked(now, self.serial);
+            }
+            Duty { server: member.server, keep: member.keep, answer }
+        });
+        Offer {
+            transfer: self.id,
+            serial: self.serial,
+            chunks: payload.chunks.clone(),
+            piece_bytes: shared.piece_bytes,
+            duties: duties.collect(),
+            sent: self.sent,
+            repaired: self.repairs.is_empty(),
+            stamp: Stamp::of(now),
+            data_stamp: self.data_stamp,
+            round_trip_us: shared.timing.round_trip().as_micros() as u32,
+            oldest_open: shared.ids_back_to_oldest(self.id),
+            suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
+        }
+    }
+}

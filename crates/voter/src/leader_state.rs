@@ -1,0 +1,162 @@
+//! What a voter does only while it leads. Each leader starts afresh, from what the log says.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use chunkcast_consensus::{Replica, SeatChange};
+use chunkcast_placement::{Command, StateMachine};
+use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
+use chunkcast_wire::{ServerId, Time};
+
+use crate::VoterConfig;
+use crate::healer::Healer;
+use crate::liveness::Liveness;
+use crate::machine::{batch_entry, reconfiguration_entry};
+use crate::progress::LagCauses;
+use crate::reconfiguration::{Move, Reconfiguration, Servers};
+use crate::voter_certificates::VoterCertificates;
+
+/// A silence is recorded in the log each time that it has grown by this much. An election forgets
+/// at most that, and a dead server costs the log one small command in that time.
+const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) struct LeaderState {
+    pub term: u64,
+    pub liveness: Liveness,
+    pub healer: Healer,
+    pub reconfiguration: Reconfiguration,
+    pub lag_causes: LagCauses,
+    repair_after: Duration,
+    listed_racks: BTreeMap<ServerId, u16>,
+    last_tick: Time,
+    /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
+    milestones: VecDeque<(Time, u64)>,
+}
+
+impl LeaderState {
+    pub fn new(now: Time, replica: &Replica, config: &VoterConfig) -> LeaderState {
+        let (repair_after, listed) = (config.repair_after, config.configured.members.iter());
+        LeaderState {
+            term: replica.term(),
+            liveness: Liveness::new(now),
+            healer: Healer::new(replica.term()),
+            reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
+            repair_after,
+            listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
+            lag_causes: LagCauses::new(now),
+            last_tick: now,
+            milestones: VecDeque::new(),
+        }
+    }
+
+    /// Whether the state machine holds all that earlier leaders committed.
+    pub fn is_current(&self, state_machine: &StateMachine) -> bool {
+        state_machine.term() == self.term
+    }
+
+    /// A proposal that is refused or lost is made again on a later tick.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        state_machine: &StateMachine,
+        replica: &mut Replica,
+        voter_certificates: &mut VoterCertificates,
+        has_room: &dyn Fn(ServerId) -> bool,
+        short_of_space: &[ServerId],
+    ) {
+        if now - std::mem::replace(&mut self.last_tick, now) > LEADER_PAUSED {
+            self.liveness = Liveness::new(now);
+            self.reconfiguration = Reconfiguration::new(replica.seat(), self.repair_after);
+            self.milestones.clear();
+        }
+        self.milestones.push_back((now, state_machine.index()));
+        let expiry = self.expiry(now, state_machine);
+        if !self.is_current(state_machine) || replica.leader_in_touch().is_none() {
+            return;
+        }
+        self.liveness.inherit(state_machine);
+        // These bypass the intake, which would hand them to the next leader when they are stale.
+        let mut batch = Vec::new();
+        let commands = self.fences_and_silences(now, state_machine).chain(expiry);
+        commands.for_each(|command| command.append_to(&mut batch));
+        if !batch.is_empty() {
+            let _ = replica.propose(batch_entry(&batch));
+        }
+        // A change is committed before it is applied. In between, a removed seat would have no peer
+        // to be judged by, and would pass for fit.
+        let applied =
+            state_machine.map().seats.iter().map(|seat| (seat.id, seat.joining.is_none()));
+        let committed = replica.seats().all().map(|(seat, _)| (seat, replica.seats().votes(seat)));
+        if BTreeSet::from_iter(applied) != BTreeSet::from_iter(committed) {
+            return;
+        }
+        let is_up = |server| self.liveness.route(now, server).is_some();
+        let servers =
+            Servers { is_up: &is_up, has_room, short_of_space, listed_racks: &self.listed_racks };
+        match self.reconfiguration.next_move(now, state_machine, &replica.peers(), &servers) {
+            Some(Move::Change(change, joining)) => {
+                // The voter certificate comes first in the log, so whoever has the seat can show it.
+                if let SeatChange::AddLearner(_, server) = change
+                    && let Some(voter_certificate) =
+                        voter_certificates.owed(state_machine.map(), server)
+                {
+                    let mut batch = Vec::new();
+                    Command::VoterCertificate(voter_certificate).append_to(&mut batch);
+                    if replica.propose(batch_entry(&batch)).is_err() {
+                        return;
+                    }
+                }
+                match replica.change_seats(change, reconfiguration_entry(joining)) {
+                    Ok(index) => tracing::info!(?change, index, "changing the seats"),
+                    Err(reason) => tracing::debug!(?change, %reason, "the seats cannot change yet"),
+                }
+            }
+            Some(Move::PromoteAbsent(seat)) => {
+                if let Ok(index) = replica.promote_absent(seat, reconfiguration_entry(None)) {
+                    tracing::warn!(
+                        index,
+                        "only three servers can vote, so the log needs all three"
+                    );
+                }
+            }
+            Some(Move::HandOver) => {
+                replica.hand_over_except(now, &self.reconfiguration.damaged());
+            }
+            None => {}
+        }
+    }
+
+    fn fences_and_silences(
+        &self,
+        now: Time,
+        state_machine: &StateMachine,
+    ) -> impl Iterator<Item = Command> {
+        let may_fence = self.liveness.has_listened(now, self.repair_after);
+        let unfenced = state_machine.map().members.iter().filter(|(_, member)| !member.fenced);
+        unfenced.filter_map(move |(&server, _)| {
+            let session = state_machine.session(server).0;
+            let (silence, recorded) =
+                (self.liveness.silence(now, server), state_machine.silence(server));
+            if may_fence && silence >= self.repair_after {
+                tracing::warn!(%server, "fencing a silent server");
+                Some(Command::Fence { server, session })
+            } else if silence >= recorded + RECORD_SILENCE_EVERY {
+                Some(Command::Silent { server, session, millis: silence.as_millis() as u64 })
+            } else {
+                (silence < recorded).then_some(Command::Silent { server, session, millis: 0 })
+            }
+        })
+    }
+
+    fn expiry(&mut self, now: Time, state_machine: &StateMachine) -> Option<Command> {
+        let mut through = None;
+        while let Some((_, index)) =
+            self.milestones.pop_front_if(|(at, _)| now - *at >= CLAIM_EXPIRY)
+        {
+            through = Some(index);
+        }
+        through
+            .filter(|&index| state_machine.has_pending_through(index))
+            .map(|through| Command::Expire { through })
+    }
+}
