@@ -11,7 +11,7 @@ use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{RecordStore, StateMachine};
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
 
-use crate::machine::{Applier, no_position_row};
+use crate::applier::{Applier, no_position_row};
 
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 

@@ -4,8 +4,8 @@ use chunkcast_placement::MAX_PENDING_CHUNKS;
 use chunkcast_wire::Time;
 use chunkcast_wire::timeouts::VOTER_LAG_MAX;
 
+use crate::applier::{Applier, MAX_UNSAVED_RECORDS};
 use crate::intake::unbatched;
-use crate::machine::{Applier, MAX_UNSAVED_RECORDS};
 
 /// Queued, uncommitted and unapplied together. About 35,000 claims: a tenth of a second at ten times the planned load.
 const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
@@ -22,11 +22,11 @@ pub(crate) struct Gauge {
 impl Gauge {
     /// Returns whether the verdict changed. It clears at half the level that sets it, so that it
     /// does not flap with every batch.
-    pub fn measure(&mut self, backlog_bytes: u64, machine: &Applier) -> bool {
+    pub fn measure(&mut self, backlog_bytes: u64, applier: &Applier) -> bool {
         let levels = [
             (backlog_bytes, BUSY_BACKLOG_BYTES),
-            (machine.records.unsaved() as u64, MAX_UNSAVED_RECORDS as u64 / 2),
-            (machine.state_machine.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
+            (applier.records.unsaved() as u64, MAX_UNSAVED_RECORDS as u64 / 2),
+            (applier.state_machine.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
         ];
         let scale = if self.overloaded { 2 } else { 1 };
         let overloaded =

@@ -8,6 +8,7 @@
 //! The core writes nothing to disk itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
 //! single records, which the table mostly answers from memory, and keeps counts in its [`BootNote`].
 
+mod applier;
 mod comparison;
 mod connections;
 mod counts;
@@ -15,17 +16,12 @@ mod deferral;
 mod folder;
 mod gauge;
 mod headroom;
-mod healer;
 mod intake;
-mod leader_state;
-mod liveness;
-mod machine;
+mod leader;
 mod node;
 mod peers;
-mod progress;
 mod queries;
 mod receipts;
-mod reconfiguration;
 mod retirements;
 mod scrubber;
 mod snapshot;

@@ -5,7 +5,7 @@ use std::io;
 
 use chunkcast_wire::{MAX_PAGE_RETIREMENTS, NetOut, Reply, StreamId};
 
-use crate::machine::Applier;
+use crate::applier::Applier;
 use crate::queries::Asker;
 
 /// Bounds the time that one turn gives to servers that are catching up.
@@ -32,15 +32,15 @@ impl RetirementWatchers {
     }
 
     /// Returns whether work is left for another turn at once.
-    pub fn answer(&mut self, machine: &Applier, net: &mut NetOut) -> io::Result<bool> {
-        let (count, mut sent) = (machine.state_machine.retirements(), 0);
+    pub fn answer(&mut self, applier: &Applier, net: &mut NetOut) -> io::Result<bool> {
+        let (count, mut sent) = (applier.state_machine.retirements(), 0);
         if count <= self.idle_through {
             return Ok(false);
         }
         for (_, (asker, first)) in self.waiting.extract_if(.., |_, (_, from)| *from < count) {
             let numbers = (first..count).take(MAX_PAGE_RETIREMENTS);
             let page: Vec<_> = numbers
-                .map(|number| machine.records.retirement(number))
+                .map(|number| applier.records.retirement(number))
                 .collect::<Result<_, _>>()?;
             sent += page.len();
             asker.reply(Reply::Retirements { first, page }, net);

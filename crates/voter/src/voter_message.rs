@@ -11,7 +11,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::counts::{Boot, Count};
-use crate::progress::LagCause;
+use crate::leader::progress::LagCause;
 
 const VERSION: u8 = 6;
 

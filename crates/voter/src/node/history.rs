@@ -13,7 +13,7 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
-use crate::machine::batch_entry;
+use crate::applier::batch_entry;
 use crate::voter_message::VoterMessage;
 
 /// More than all the seats have at once. One is enough to keep the log in doubt.
@@ -70,7 +70,7 @@ impl Doubts {
 impl VoterCore {
     /// Call before the replica is polled, and again before its outputs are carried out.
     pub(super) fn review_doubts(&mut self) {
-        let (doubts, state_machine) = (&mut self.doubts, &self.machine.state_machine);
+        let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         if self.replica.rests_on_trust() && !std::mem::replace(&mut doubts.own_is_raised, true) {
             doubts.open.insert(random_name(self.config.seed, 0, 0));
         }
@@ -118,7 +118,7 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         let ServerProgress { number, session, position, .. } = progress;
-        let state_machine = &self.machine.state_machine;
+        let state_machine = &self.applier.state_machine;
         // This is ahead of the server's claims in the intake, so the log judges it before them.
         if state_machine.needs_showing(server, position) {
             self.intake.push(&Command::Shown { server, position });

@@ -1,13 +1,10 @@
 //! What arrives on streams, and who may say what.
 
-use std::collections::BTreeSet;
-
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::{LIVENESS_REPORT_COVERS, VOTER_ABSENT};
 use chunkcast_wire::{
-    ClusterStatus, Healing, Message, NetOut, RecoveryRequest, Refusal, Reply, Request, Requester,
-    Role, ServerId, ServerStatus, StreamEvent, StreamId, Time,
+    Message, NetOut, RecoveryRequest, Refusal, Reply, Request, Requester, Role, ServerId,
+    StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -36,7 +33,7 @@ impl VoterCore {
             StreamEvent::Up { .. } => {
                 self.peers.on_up(now, server, channel);
                 if channel == Channel::Bulk
-                    && let Some(boots) = self.counts.history()
+                    && let Some(boots) = self.boots.counts.history()
                 {
                     net.send(stream, VoterMessage::Gossip(boots).message());
                 }
@@ -45,13 +42,13 @@ impl VoterCore {
                 Some(VoterMessage::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
                     let trial = self.peers.on_echo(now, server, channel, can_vote);
-                    self.counts_are_saved = false;
+                    self.boots.counts_are_saved = false;
                     if let Some(took) = trial {
                         self.on_trial_ended(now, server, took, net);
                     }
                 }
                 Some(VoterMessage::WentBack) if self.is_voter(server) => {
-                    self.went_back_says = Some(server.to_string());
+                    self.boots.went_back_says = Some(server.to_string());
                 }
                 _ => {}
             },
@@ -123,21 +120,21 @@ impl VoterCore {
                 self.connections.ping(stream);
                 // The server may have been attached elsewhere, or nowhere, when it was fenced.
                 if let Role::Server(server) = role
-                    && let (session @ 1.., false) = self.machine.state_machine.session(server)
+                    && let (session @ 1.., false) = self.applier.state_machine.session(server)
                 {
                     self.connections.tell(server, Message::SessionEnded { session }, net);
                 }
                 // Another process may have registered under its name.
                 if let Role::Server(server) = role
                     && let Some(session) = self.connections.session_on(stream)
-                    && session < self.machine.state_machine.session(server).0
+                    && session < self.applier.state_machine.session(server).0
                 {
                     net.send(stream, Message::SessionEnded { session });
                 }
                 // It may also have missed the word that some of its copies were replaced.
                 if let Role::Server(server) = role {
-                    self.connections.update_position(server, &self.machine.state_machine);
-                    let replaced = self.machine.state_machine.replaced_copies(server);
+                    self.connections.update_position(server, &self.applier.state_machine);
+                    let replaced = self.applier.state_machine.replaced_copies(server);
                     let chunks: Vec<_> = replaced.take(REMINDERS_PER_PING).cloned().collect();
                     if !chunks.is_empty() {
                         self.connections.tell(server, Message::Replaced(chunks), net);
@@ -165,7 +162,7 @@ impl VoterCore {
                 self.intake.push_claims(claims);
             }
             (Message::Unexplained { copies }, Role::Server(server)) => {
-                if self.machine.state_machine.unexplained_copies(server) != copies {
+                if self.applier.state_machine.unexplained_copies(server) != copies {
                     self.intake.push(&Command::Unexplained { server, copies });
                 }
             }
@@ -188,7 +185,7 @@ impl VoterCore {
                 Some(VoterMessage::VoterCertificates(founding, voter_certificates)) => {
                     if !self.is_voter(server) {
                         self.voter_certificates.on_shown(
-                            self.machine.state_machine.map(),
+                            self.applier.state_machine.map(),
                             founding,
                             &voter_certificates,
                         );
@@ -205,10 +202,10 @@ impl VoterCore {
         true
     }
 
-    /// Whether the server is known to have a seat, or to have had one. No other is heard in council.
+    /// Whether the server is known to have a seat, or to have had one. No other is heard as a voter.
     fn is_voter(&self, server: ServerId) -> bool {
         self.replica.seats().all().any(|(_, seated)| seated == server)
-            || self.voter_certificates.is_voter(self.machine.state_machine.map(), server)
+            || self.voter_certificates.is_voter(self.applier.state_machine.map(), server)
     }
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
@@ -274,20 +271,10 @@ impl VoterCore {
         asker.reply(Reply::Refused(refusal), net);
     }
 
-    /// Passes a request for the status on to the leader, or answers it if there is no other.
-    pub(super) fn answer_status(&mut self, now: Time, asker: Asker, net: &mut NetOut) {
-        let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
-        let Some(leader) = leader else { return asker.reply(Reply::Status(self.status(now)), net) };
-        match self.queries.await_status(now, asker) {
-            Some(token) => self.say(now, leader, &VoterMessage::AskStatus(token), net),
-            None => asker.reply(Reply::Refused(Refusal::Busy), net),
-        }
-    }
-
     /// A voter that does not know its log's identity yet may follow this one. But if it leads, or
     /// wants to, with less than this one has applied, then it is of a new log.
     fn is_of_another_log(&self, stream: StreamId, voter_message: &VoterMessage) -> bool {
-        let state_machine = &self.machine.state_machine;
+        let state_machine = &self.applier.state_machine;
         match (state_machine.founding(), self.connections.log_identity(stream), voter_message) {
             (Some(ours), Some(LogIdentity::To(theirs)), _) => ours != theirs,
             (Some(_), Some(LogIdentity::Unknown { last_index }), VoterMessage::Raft(message)) => {
@@ -314,7 +301,7 @@ impl VoterCore {
             _ if self.is_of_another_log(stream, &voter_message)
                 || self.connections.is_behind(stream) => {}
             VoterMessage::Belongs(_, count) | VoterMessage::Probe(count)
-                if self.counts.is_behind(now, from, count) =>
+                if self.boots.counts.is_behind(now, from, count) =>
             {
                 self.connections.set_behind(stream);
                 net.send(stream, VoterMessage::WentBack.message());
@@ -327,7 +314,7 @@ impl VoterCore {
                 }
             }
             VoterMessage::Probe(_) => {
-                self.counts_are_saved = false;
+                self.boots.counts_are_saved = false;
                 let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));
                 net.send(stream, VoterMessage::Echo { floor }.message());
             }
@@ -338,7 +325,7 @@ impl VoterCore {
             }
             // Old disks can elect a second leader for a term, and Raft cannot tell the two apart.
             VoterMessage::RaftInDoubt(_, Some((at, closed)), _)
-                if self.machine.state_machine.has_diverged_from(at, closed) =>
+                if self.applier.state_machine.has_diverged_from(at, closed) =>
             {
                 self.unheard.insert(from);
             }
@@ -383,14 +370,14 @@ impl VoterCore {
             VoterMessage::FullServers(full) if leads => self.on_full_servers(full, net),
             VoterMessage::TableDamaged(seat) if self.replica.seats().server(seat) == Some(from) => {
                 if let Some(leader_state) = &mut self.leader_state {
-                    leader_state.reconfiguration.on_damaged(seat);
+                    leader_state.on_damaged(seat);
                 }
             }
             // A learner that has no snapshot yet knows no seats, and clients ask it too.
             VoterMessage::Awaiting(servers) => self.awaited = (now, servers),
             VoterMessage::Hindered(lag_cause) if seated => {
                 if let Some(leader_state) = &mut self.leader_state {
-                    leader_state.lag_causes.on_report(now, from, lag_cause);
+                    leader_state.on_lag(now, from, lag_cause);
                     self.watch_progress(now, net);
                 }
             }
@@ -422,63 +409,5 @@ impl VoterCore {
             }
             _ => {}
         }
-    }
-
-    pub(super) fn status(&self, now: Time) -> Box<ClusterStatus> {
-        let (state_machine, counters) =
-            (&self.machine.state_machine, self.machine.state_machine.counters());
-        let in_touch = self.replica.leader_in_touch().is_some();
-        let attached = self.connections.servers_heard_within(now, LIVENESS_REPORT_COVERS);
-        let heard = |server| {
-            attached.binary_search(&server).is_ok()
-                || self
-                    .leader_state
-                    .as_ref()
-                    .is_some_and(|o| o.liveness.route(now, server).is_some())
-        };
-        // A process that has not registered may have other disks than those that the log counts.
-        let is_up = |server| {
-            let (newest, is_open) = state_machine.session(server);
-            let here =
-                attached.binary_search(&server).ok().and(self.connections.session_of(server));
-            let reported =
-                self.leader_state.as_ref().and_then(|it| it.liveness.session(now, server));
-            is_open && [here, reported].contains(&Some(newest))
-        };
-        let servers = state_machine.map().members.iter().map(|(&server, &member)| ServerStatus {
-            member,
-            up: is_up(server),
-            session: state_machine.session(server).0,
-            space: self.spaces.get(server).filter(|_| heard(server)),
-        });
-        let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
-        let leader_state = self.leader_state.as_ref().filter(|_| in_touch);
-        let peers = self.replica.peers().into_iter();
-        let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= VOTER_ABSENT);
-        let damaged = leader_state
-            .map(|leader_state| leader_state.reconfiguration.damaged())
-            .unwrap_or_default();
-        let damaged = damaged.into_iter().filter_map(|seat| self.replica.seats().server(seat));
-        let absent: BTreeSet<ServerId> = absent.map(|peer| peer.server).chain(damaged).collect();
-        Box::new(ClusterStatus {
-            leader: self.replica.leader().filter(|_| in_touch),
-            term: self.replica.term(),
-            seats: state_machine.map().seats.clone(),
-            absent_voters: absent.into_iter().collect(),
-            awaited_voters: self.awaited_voters(now).to_vec(),
-            voters_short_of_space: self.headroom.short_voters(now, self.config.me),
-            log_is_full: self.headroom.log_is_full,
-            servers: servers.collect(),
-            groups: state_machine.map().groups.len() as u32,
-            chunks: counters.chunks,
-            bytes: counters.bytes,
-            commits: counters.commits,
-            pending_claims: state_machine.pending_claims() as u64,
-            batches: counters.batches,
-            leaders: counters.leaders,
-            healing: leader_state
-                .map_or(unknown, |leader_state| leader_state.healer.report(&self.machine)),
-            custody: state_machine.custody_status(),
-        })
     }
 }

@@ -47,7 +47,7 @@ impl VoterCore {
         request: RecoveryRequest,
         net: &mut NetOut,
     ) {
-        let state_machine = &self.machine.state_machine;
+        let state_machine = &self.applier.state_machine;
         let request = match request {
             RecoveryRequest::Describe if self.has_state => {
                 let reply = RecoveryReply::Voter {
@@ -58,7 +58,7 @@ impl VoterCore {
             }
             RecoveryRequest::Inherit(mut page) => {
                 // If the table cannot be read, applying the retirement reports that.
-                let records = &self.machine.records;
+                let records = &self.applier.records;
                 page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
                 let unverified = page.iter().filter(|it| !self.config.verifier.verify(it));
                 let unverified: Vec<_> = unverified.map(|it| it.target.clone()).collect();
@@ -83,7 +83,7 @@ impl VoterCore {
         mut page: Vec<Retirement>,
         net: &mut NetOut,
     ) {
-        let (state_machine, records) = (&self.machine.state_machine, &self.machine.records);
+        let (state_machine, records) = (&self.applier.state_machine, &self.applier.records);
         if state_machine.session(server).0 == 0 || page.len() > MAX_PAGE_RETIREMENTS {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
@@ -104,7 +104,7 @@ impl VoterCore {
         sites: &[ServerSites],
         net: &mut NetOut,
     ) {
-        let state_machine = &self.machine.state_machine;
+        let state_machine = &self.applier.state_machine;
         if state_machine.session(server).0 != session {
             return;
         }
@@ -133,7 +133,7 @@ impl VoterCore {
     /// A reader must not wait until the healer has come to its chunk. Only the leader knows which voter
     /// a server uses, so all are told.
     pub(super) fn demand_wanted_receipts(&mut self, now: Time, net: &mut NetOut) {
-        let map = self.machine.state_machine.map();
+        let map = self.applier.state_machine.map();
         for (server, ids) in std::mem::take(&mut self.queries.wanted_receipts) {
             let demand = VoterMessage::ShowReceipts(server, ids.clone());
             for seat in map.seats.iter().filter(|seat| seat.server != self.config.me) {
@@ -151,14 +151,14 @@ impl VoterCore {
         chunk: Chunk,
         receipt: &Receipt,
     ) {
-        let (state_machine, proposed) = (&self.machine.state_machine, &mut self.proposed_proofs);
+        let (state_machine, proposed) = (&self.applier.state_machine, &mut self.proposed_proofs);
         if now >= proposed.forget_at {
             proposed.ids.clear();
             proposed.forget_at = now + FORGET_PROOFS_EVERY;
         }
         if !proposed.ids.contains(&chunk.id)
-            && awaited_witness(&self.machine, &chunk.id).is_ok_and(|it| it == Some(server))
-            && let Ok(Some(entry)) = self.machine.records.find(&chunk.id)
+            && awaited_witness(&self.applier, &chunk.id).is_ok_and(|it| it == Some(server))
+            && let Ok(Some(entry)) = self.applier.records.find(&chunk.id)
             && (entry.digest, entry.size) == (chunk.digest, chunk.size)
             && self.voter_certificates.trust().is_committed(state_machine.map(), &chunk, receipt)
         {
@@ -170,7 +170,7 @@ impl VoterCore {
     }
 
     pub(super) fn announce_succession(&mut self, now: Time, net: &mut NetOut) {
-        let (state_machine, announcer) = (&self.machine.state_machine, &mut self.announcer);
+        let (state_machine, announcer) = (&self.applier.state_machine, &mut self.announcer);
         if now < announcer.due_at {
             return;
         }

@@ -12,8 +12,8 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::Item;
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
+use crate::applier::Applier;
 use crate::folder::Slot;
-use crate::machine::Applier;
 use crate::voter_message::VoterMessage;
 use crate::work::Job;
 
@@ -140,12 +140,12 @@ impl Step {
                     return Ok(Stepped::Stored(table, gathered));
                 }
                 Ok(match Applier::load(table)? {
-                    (machine, Some(position)) => Stepped::Whole(Box::new(machine), position),
+                    (applier, Some(position)) => Stepped::Whole(Box::new(applier), position),
                     (_, None) => Stepped::Discarded,
                 })
             }
-            Step::Install(slot, machine, position) => {
-                slot.put_in_use(disk).map(|()| Stepped::Installed(machine, position))
+            Step::Install(slot, applier, position) => {
+                slot.put_in_use(disk).map(|()| Stepped::Installed(applier, position))
             }
             Step::Discard(slot, table) => {
                 drop(table);
@@ -248,7 +248,7 @@ impl Inbound {
     pub fn on_stepped(
         &mut self,
         stepped: Stepped,
-        machine: &mut Applier,
+        applier: &mut Applier,
         out: &mut Out,
     ) -> Progress {
         self.step_out = false;
@@ -262,7 +262,7 @@ impl Inbound {
                     transfer.gathered = gathered;
                 }
             }
-            Stepped::Whole(new, position) if position.index > machine.state_machine.index() => {
+            Stepped::Whole(new, position) if position.index > applier.state_machine.index() => {
                 self.installing = true;
                 self.submit(Step::Install(self.spare, new, position), out);
                 return progress;
@@ -270,7 +270,7 @@ impl Inbound {
             // The log got here first.
             Stepped::Whole(new, _) => self.table = Some(new.records.table().clone()),
             Stepped::Installed(new, position) => {
-                self.table = Some(std::mem::replace(machine, *new).records.table().clone());
+                self.table = Some(std::mem::replace(applier, *new).records.table().clone());
                 (self.spare, self.installing) = (self.spare.other(), false);
                 progress.installed = Some(position);
             }

@@ -12,7 +12,7 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::{Item, PAGE_BYTES, in_parts};
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
-use crate::machine::Applier;
+use crate::applier::Applier;
 use crate::voter_message::VoterMessage;
 use crate::work::Job;
 
@@ -118,11 +118,11 @@ impl Outbound {
         Outbound { transfers: BTreeMap::new(), last_id: seed }
     }
 
-    pub fn start(&mut self, now: Time, to: ServerId, machine: &mut Applier) {
+    pub fn start(&mut self, now: Time, to: ServerId, applier: &mut Applier) {
         self.last_id = self.last_id.wrapping_add(1);
         let transfer = Transfer {
             id: self.last_id,
-            needs_saved: machine.save_soon().max(1),
+            needs_saved: applier.save_soon().max(1),
             scan: Scan::At(Vec::new()),
             queue: VecDeque::new(),
             sent: 0,
@@ -178,15 +178,15 @@ impl Outbound {
     }
 
     /// Starts the reads that are due. Returns the receivers whose transfers ended, well or not.
-    pub fn poll(&mut self, now: Time, machine: &Applier, out: &mut Out) -> Vec<ServerId> {
+    pub fn poll(&mut self, now: Time, applier: &Applier, out: &mut Out) -> Vec<ServerId> {
         let ended = self.transfers.extract_if(.., |_, transfer| transfer.has_ended(now));
         let ended = ended.map(|(to, _)| to).collect();
         for transfer in self.transfers.values_mut() {
             if let Scan::At(from) = &mut transfer.scan
-                && machine.saved >= transfer.needs_saved
+                && applier.saved >= transfer.needs_saved
                 && transfer.queue.is_empty()
             {
-                let (table, from) = (machine.records.table().clone(), std::mem::take(from));
+                let (table, from) = (applier.records.table().clone(), std::mem::take(from));
                 Job::ReadPage(PageRead { transfer: transfer.id, table, from }).submit(out);
                 transfer.scan = Scan::Reading;
             }

@@ -19,7 +19,7 @@ use table_scan::TableScan;
 pub(crate) use table_scan::{Findings, Slice};
 
 use crate::Out;
-use crate::machine::Applier;
+use crate::applier::Applier;
 
 const ROUND_EVERY: Duration = Duration::from_millis(10);
 /// Each costs a record lookup on the thread that commits.
@@ -59,14 +59,14 @@ impl Healer {
         }
     }
 
-    pub fn report(&self, machine: &Applier) -> Healing {
+    pub fn report(&self, applier: &Applier) -> Healing {
         let [none, one, two, to_move] = self.backlog.counts();
         Healing {
-            surveyed: self.upheavals == Some(machine.state_machine.upheavals())
+            surveyed: self.upheavals == Some(applier.state_machine.upheavals())
                 && self.table_scan.is_done(),
             short: [none, one, two],
-            to_move: to_move + machine.state_machine.draining_claims() as u64,
-            rebuilt: machine.state_machine.counters().rebuilt,
+            to_move: to_move + applier.state_machine.draining_claims() as u64,
+            rebuilt: applier.state_machine.counters().rebuilt,
         }
     }
 
@@ -82,14 +82,14 @@ impl Healer {
         self.backlog.forget(target);
     }
 
-    pub fn on_findings(&mut self, findings: Findings, machine: &Applier) {
+    pub fn on_findings(&mut self, findings: Findings, applier: &Applier) {
         for (id, condition) in self.table_scan.on_findings(findings) {
             // What the log changed since the table was read has been reported, and is newer.
             if !self.backlog.has(&id) {
-                let recent = machine.records.recent(&id);
+                let recent = applier.records.recent(&id);
                 self.backlog.set(
                     id,
-                    recent.map_or(condition, |e| e.condition(machine.state_machine.map())),
+                    recent.map_or(condition, |e| e.condition(applier.state_machine.map())),
                 );
             }
         }
@@ -102,12 +102,12 @@ impl Healer {
     }
 
     /// Keeps the table scan going. Call it only when the state machine is current.
-    pub fn table_scan(&mut self, now: Time, machine: &mut Applier, out: &mut Out) {
-        let upheavals = machine.state_machine.upheavals();
+    pub fn table_scan(&mut self, now: Time, applier: &mut Applier, out: &mut Out) {
+        let upheavals = applier.state_machine.upheavals();
         if self.upheavals.replace(upheavals) != Some(upheavals) {
             self.backlog = Backlog::default();
-            if !machine.state_machine.never_troubled() {
-                self.table_scan.restart(machine, None);
+            if !applier.state_machine.never_troubled() {
+                self.table_scan.restart(applier, None);
             }
         } else if !self.table_scan.is_done() {
             self.next_refill = now + MIN_GAP_BETWEEN_REFILLS;
@@ -115,9 +115,9 @@ impl Healer {
             && let Some(from) = self.backlog.wants_refill()
         {
             self.backlog = Backlog::default();
-            self.table_scan.restart(machine, Some(from));
+            self.table_scan.restart(applier, Some(from));
         }
-        self.table_scan.poll(machine, out);
+        self.table_scan.poll(applier, out);
     }
 
     pub fn next_round(&self) -> Time {
@@ -128,7 +128,7 @@ impl Healer {
     pub fn advise(
         &mut self,
         now: Time,
-        machine: &Applier,
+        applier: &Applier,
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
         let mut advice = Advice::default();
@@ -136,7 +136,7 @@ impl Healer {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;
-        let (state_machine, map) = (&machine.state_machine, machine.state_machine.map());
+        let (state_machine, map) = (&applier.state_machine, applier.state_machine.map());
         let usable = map.members.iter().filter(|(server, member)| {
             member.takes_writes() && state_machine.session(**server).1 && can_rebuild(**server)
         });
@@ -148,8 +148,8 @@ impl Healer {
             if self.repair_tasks.has(&id) {
                 continue;
             }
-            let retired = machine.records.is_retired(id.as_str())?;
-            let entry = machine.records.find(&id)?.filter(|_| !retired);
+            let retired = applier.records.is_retired(id.as_str())?;
+            let entry = applier.records.find(&id)?.filter(|_| !retired);
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {
                 self.backlog.set(id, Condition::Settled);

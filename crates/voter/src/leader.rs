@@ -1,31 +1,37 @@
 //! What a voter does only while it leads. Each leader starts afresh, from what the log says.
 
+pub mod healer;
+mod liveness;
+pub mod progress;
+mod reconfiguration;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::time::Duration;
 
 use chunkcast_consensus::{Replica, SeatChange};
-use chunkcast_placement::{Command, StateMachine};
+use chunkcast_placement::{Command, Notice, StateMachine};
 use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
-use chunkcast_wire::{ServerId, Time};
+use chunkcast_wire::{SeatId, ServerId, Time};
 
-use crate::VoterConfig;
-use crate::healer::Healer;
-use crate::liveness::Liveness;
-use crate::machine::{batch_entry, reconfiguration_entry};
-use crate::progress::LagCauses;
-use crate::reconfiguration::{Move, Reconfiguration, Servers};
+use self::healer::{Advice, Healer};
+use self::liveness::Liveness;
+use self::progress::{LagCause, LagCauses};
+use self::reconfiguration::{Move, Reconfiguration, Servers};
+use crate::applier::{Applier, batch_entry, reconfiguration_entry};
 use crate::voter_certificates::VoterCertificates;
+use crate::{Out, VoterConfig};
 
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
 const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) struct LeaderState {
+pub(crate) struct Leader {
     pub term: u64,
     pub liveness: Liveness,
     pub healer: Healer,
-    pub reconfiguration: Reconfiguration,
-    pub lag_causes: LagCauses,
+    reconfiguration: Reconfiguration,
+    lag_causes: LagCauses,
     repair_after: Duration,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
@@ -33,10 +39,10 @@ pub(crate) struct LeaderState {
     milestones: VecDeque<(Time, u64)>,
 }
 
-impl LeaderState {
-    pub fn new(now: Time, replica: &Replica, config: &VoterConfig) -> LeaderState {
+impl Leader {
+    pub fn new(now: Time, replica: &Replica, config: &VoterConfig) -> Leader {
         let (repair_after, listed) = (config.repair_after, config.configured.members.iter());
-        LeaderState {
+        Leader {
             term: replica.term(),
             liveness: Liveness::new(now),
             healer: Healer::new(replica.term()),
@@ -50,7 +56,7 @@ impl LeaderState {
     }
 
     /// Whether the state machine holds all that earlier leaders committed.
-    pub fn is_current(&self, state_machine: &StateMachine) -> bool {
+    fn is_current(&self, state_machine: &StateMachine) -> bool {
         state_machine.term() == self.term
     }
 
@@ -124,6 +130,73 @@ impl LeaderState {
             }
             None => {}
         }
+    }
+
+    /// Call for each notice of each entry that is applied.
+    pub fn on_notice(&mut self, now: Time, notice: &Notice) {
+        match notice {
+            Notice::Changed { id, condition } => {
+                self.healer.on_changed(now, id.clone(), *condition)
+            }
+            Notice::Retired(target) => self.healer.on_retired(target),
+            Notice::Admitted { server, .. } => self.liveness.on_admitted(now, *server),
+            _ => {}
+        }
+    }
+
+    pub fn on_lag(&mut self, now: Time, follower: ServerId, cause: LagCause) {
+        self.lag_causes.on_report(now, follower, cause);
+    }
+
+    /// That seat's table is damaged, so it must be replaced, and must not lead.
+    pub fn on_damaged(&mut self, seat: SeatId) {
+        self.reconfiguration.on_damaged(seat);
+    }
+
+    pub fn damaged_seats(&self) -> Vec<SeatId> {
+        self.reconfiguration.damaged()
+    }
+
+    /// Hands over the lead if another voter would do better. `waited` is how long the present
+    /// checkpoint has taken, and `crawls` says whether a stream to that server does.
+    pub fn give_way_if_held_up(
+        &self,
+        now: Time,
+        replica: &mut Replica,
+        waited: Duration,
+        crawls: &dyn Fn(ServerId) -> bool,
+    ) {
+        let seats = replica.seats();
+        if self.lag_causes.is_choked(now, seats) {
+            tracing::error!("messages to or from most voters crawl or are lost; see `doctor`");
+            let mut unfit = self.lag_causes.unproven(now, seats);
+            unfit.extend(self.damaged_seats());
+            // Where entries crawl, no successor could catch up.
+            if seats.all().any(|(_, server)| crawls(server))
+                || !replica.hand_over_except(now, &unfit)
+            {
+                replica.step_aside(now);
+            }
+        } else if let Some(mut unfit) = self.lag_causes.as_slow(now, seats, waited) {
+            unfit.extend(self.damaged_seats());
+            replica.hand_over_except(now, &unfit);
+        }
+    }
+
+    /// What servers should rebuild next, or `None` while the log allows no healing.
+    pub fn advise(
+        &mut self,
+        now: Time,
+        applier: &mut Applier,
+        is_full: &dyn Fn(ServerId) -> bool,
+        out: &mut Out,
+    ) -> io::Result<Option<Advice>> {
+        if !self.is_current(&applier.state_machine) || !applier.state_machine.allows_healing() {
+            return Ok(None);
+        }
+        self.healer.table_scan(now, applier, out);
+        let can_rebuild = |server| self.liveness.route(now, server).is_some() && !is_full(server);
+        self.healer.advise(now, applier, can_rebuild).map(Some)
     }
 
     fn fences_and_silences(

@@ -92,7 +92,7 @@ impl Applier {
             position.map(|bytes| Position::decode(&bytes).ok_or_else(incomplete)).transpose()?;
         let saved = position.as_ref().map_or(0, |position| position.index);
         let (next_checkpoint, postponed) = (Time::ZERO, None);
-        let machine = Applier {
+        let applier = Applier {
             state_machine,
             records,
             saved,
@@ -102,7 +102,7 @@ impl Applier {
             last_checkpoint_took: Duration::ZERO,
             postponed,
         };
-        Ok((machine, position))
+        Ok((applier, position))
     }
 
     pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {

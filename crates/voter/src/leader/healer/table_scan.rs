@@ -12,7 +12,7 @@ use chunkcast_placement::{Condition, scan_table};
 use chunkcast_wire::{ChunkId, ClusterMap};
 
 use crate::Out;
-use crate::machine::Applier;
+use crate::applier::Applier;
 use crate::work::Job;
 
 const SLICE_RECORDS: usize = 16_384;
@@ -83,21 +83,21 @@ impl TableScan {
         self.pass.is_none()
     }
 
-    pub fn restart(&mut self, machine: &mut Applier, from: Option<ChunkId>) {
+    pub fn restart(&mut self, applier: &mut Applier, from: Option<ChunkId>) {
         self.id.1 += 1;
         self.cursor = from.or(self.cursor.take());
         let (needs_saved, map) =
-            (machine.save_soon(), Arc::new(machine.state_machine.map().clone()));
+            (applier.save_soon(), Arc::new(applier.state_machine.map().clone()));
         self.pass = Some(Pass { needs_saved, map, origin: self.cursor.clone(), wrapped: false });
     }
 
-    pub fn poll(&mut self, machine: &Applier, out: &mut Out) {
+    pub fn poll(&mut self, applier: &Applier, out: &mut Out) {
         if let Some(pass) = &self.pass
             && !self.slice_out
-            && machine.saved >= pass.needs_saved
+            && applier.saved >= pass.needs_saved
         {
             self.slice_out = true;
-            let (table, map) = (machine.records.table().clone(), pass.map.clone());
+            let (table, map) = (applier.records.table().clone(), pass.map.clone());
             let (from, until) = (self.cursor.clone(), pass.origin.clone().filter(|_| pass.wrapped));
             Job::TableScan(Slice { pass: self.id, table, map, from, until }).submit(out);
         }

@@ -1,0 +1,105 @@
+//! Getting commands into the log: the leader proposes them, and the others forward them to it.
+
+use std::time::Duration;
+
+use chunkcast_placement::Command;
+use chunkcast_wire::{CommitTime, Founding, NetOut, ServerId, Time, timeouts};
+
+use super::VoterCore;
+use crate::applier::{batch_entry, dated_entry, verified_entry};
+use crate::voter_message::{Channel, VoterMessage};
+
+#[derive(Default)]
+pub(super) struct Proposer {
+    /// The term in which this voter proposed an identity for the log.
+    pub founding_proposed_in: Option<u64>,
+    /// When the calendar was last read, and what it said.
+    pub calendar: Option<(Time, Duration)>,
+    pub last_reached_leader: Time,
+    /// The leader to which commands were last forwarded.
+    pub forwarded_to: Option<ServerId>,
+}
+
+impl VoterCore {
+    /// Returns whether it proposed anything.
+    pub(super) fn pass_on_commands(&mut self, now: Time, net: &mut NetOut) -> bool {
+        let mut proposed = self.begin_epoch();
+        if self.replica.is_leader() && !self.has_begun_epoch() {
+            // The log refused it, and would refuse the commands too.
+        } else if self.replica.is_leader() && !self.can_serve() {
+            proposed |= self.propose_founding();
+        } else if self.replica.is_leader() {
+            let since_1970 =
+                self.proposer.calendar.map(|(read_at, reading)| reading + (now - read_at));
+            let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
+            while let Some(batch) =
+                self.intake.due(now, self.replica.last_proposed() - self.replica.commit_index())
+                && self.replica.propose(dated_entry(batch, time)).is_ok()
+            {
+                self.intake.pop();
+                proposed = true;
+            }
+        } else if let Some(leader) =
+            self.other_leader().filter(|&leader| self.peers.is_up(leader, Channel::Bulk))
+        {
+            while let Some(batch) = self.intake.pop() {
+                self.say(now, leader, &VoterMessage::Forward(batch), net);
+                self.proposer.forwarded_to = Some(leader);
+            }
+        } else if now - self.proposer.last_reached_leader < timeouts::HOLD_COMMANDS {
+            return false;
+        } else {
+            self.intake.drop_all();
+        }
+        self.proposer.last_reached_leader = now;
+        proposed
+    }
+
+    /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
+    pub(super) fn propose_founding(&mut self) -> bool {
+        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        Command::FoundAnew(Founding::first(self.config.seed)).append_to(&mut batch);
+        let proposed = self.proposer.founding_proposed_in != term
+            && self.replica.propose(batch_entry(&batch)).is_ok();
+        if proposed {
+            self.proposer.founding_proposed_in = term;
+        }
+        proposed
+    }
+
+    /// The signature has been verified here. If the retirement is lost, the admin repeats it.
+    pub(super) fn pass_on_retirement(&mut self, now: Time, order: VoterMessage, net: &mut NetOut) {
+        if let Some(leader) = self.other_leader() {
+            return self.say(now, leader, &order, net);
+        }
+        let command = match order {
+            // The voter that accepted it may have done so before the log went back.
+            VoterMessage::Retire(_)
+                if self.doubts.any() || self.applier.state_machine.is_in_doubt() =>
+            {
+                return;
+            }
+            VoterMessage::Retire(retirement) => Command::Retire(retirement),
+            VoterMessage::Inherit(retirement) => Command::Inherit(retirement),
+            _ => return,
+        };
+        if self.can_serve()
+            && self.has_begun_epoch()
+            && let Err(reason) = self.replica.propose(verified_entry(&command))
+        {
+            tracing::debug!(%reason, "a retirement cannot be proposed now");
+        }
+    }
+
+    /// A seat lacks one if an earlier release made it, or the cluster has new keys.
+    pub(super) fn sign_missing_voter_certificates(&mut self) {
+        let map = self.applier.state_machine.map();
+        if self.has_state && self.replica.leader_in_touch().is_some() {
+            for voter_certificate in
+                map.seats.iter().filter_map(|seat| self.voter_certificates.owed(map, seat.server))
+            {
+                self.intake.push(&Command::VoterCertificate(voter_certificate));
+            }
+        }
+    }
+}

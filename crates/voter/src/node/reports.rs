@@ -1,0 +1,49 @@
+//! What each voter tells the leader of the servers that are attached to it.
+
+use chunkcast_wire::{Message, NetOut, ServerId, Time, timeouts};
+
+use super::VoterCore;
+use crate::voter_message::VoterMessage;
+
+impl VoterCore {
+    pub(super) fn report_alive(&mut self, now: Time, net: &mut NetOut) {
+        let alive = self.connections.servers_heard_within(now, timeouts::LIVENESS_REPORT_COVERS);
+        let sessions = alive.iter().map(|&server| (server, self.connections.session_of(server)));
+        self.report_sessions(now, sessions.collect(), net);
+        let damaged = self.scrubber.is_damaged().then(|| self.seat());
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.liveness.on_report(now, self.config.me, &alive);
+            if let Some(seat) = damaged {
+                leader_state.on_damaged(seat);
+            }
+        } else if let Some(leader) = self.other_leader() {
+            self.say(now, leader, &VoterMessage::Alive(alive), net);
+            if let Some(seat) = damaged {
+                self.say(now, leader, &VoterMessage::TableDamaged(seat), net);
+            }
+        }
+        self.share_spaces(now, net);
+    }
+
+    pub(super) fn share_spaces(&mut self, now: Time, net: &mut NetOut) {
+        if let Some(leader) = self.other_leader() {
+            let reports = self.spaces.take_reports(now, &self.connections.attached_servers());
+            if !reports.is_empty() {
+                self.say(now, leader, &VoterMessage::Spaces(reports), net);
+            }
+        } else if self.leader_state.is_some()
+            && let Some(full) = self.spaces.take_full(now)
+        {
+            for server in self.other_seats() {
+                self.say(now, server, &VoterMessage::FullServers(full.clone()), net);
+            }
+            self.on_full_servers(full, net);
+        }
+    }
+
+    pub(super) fn on_full_servers(&mut self, full: Vec<ServerId>, net: &mut NetOut) {
+        if self.spaces.set_full(full) {
+            self.connections.tell_writers(&Message::FullServers(self.spaces.full().to_vec()), net);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What the voter says of the cluster: to `status`, and with each pulse to those who are attached.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use chunkcast_wire::timeouts::{self, LIVENESS_REPORT_COVERS, VOTER_ABSENT};
+use chunkcast_wire::{
+    ClusterStatus, Healing, LeaderStatus, NetOut, Refusal, Reply, ServerId, ServerStatus, Time,
+};
+
+use super::{TICK, VoterCore};
+use crate::queries::Asker;
+use crate::voter_message::{Channel, VoterMessage};
+
+/// For how long a voter's word stands that it waits for others.
+const AWAITING_HOLDS: Duration = TICK.saturating_mul(4);
+
+impl VoterCore {
+    /// Passes a request for the status on to the leader, or answers it if there is no other.
+    pub(super) fn answer_status(&mut self, now: Time, asker: Asker, net: &mut NetOut) {
+        let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
+        let Some(leader) = leader else { return asker.reply(Reply::Status(self.status(now)), net) };
+        match self.queries.await_status(now, asker) {
+            Some(token) => self.say(now, leader, &VoterMessage::AskStatus(token), net),
+            None => asker.reply(Reply::Refused(Refusal::Busy), net),
+        }
+    }
+
+    pub(super) fn status(&self, now: Time) -> Box<ClusterStatus> {
+        let (state_machine, counters) =
+            (&self.applier.state_machine, self.applier.state_machine.counters());
+        let in_touch = self.replica.leader_in_touch().is_some();
+        let attached = self.connections.servers_heard_within(now, LIVENESS_REPORT_COVERS);
+        let heard = |server| {
+            attached.binary_search(&server).is_ok()
+                || self
+                    .leader_state
+                    .as_ref()
+                    .is_some_and(|o| o.liveness.route(now, server).is_some())
+        };
+        // A process that has not registered may have other disks than those that the log counts.
+        let is_up = |server| {
+            let (newest, is_open) = state_machine.session(server);
+            let here =
+                attached.binary_search(&server).ok().and(self.connections.session_of(server));
+            let reported =
+                self.leader_state.as_ref().and_then(|it| it.liveness.session(now, server));
+            is_open && [here, reported].contains(&Some(newest))
+        };
+        let servers = state_machine.map().members.iter().map(|(&server, &member)| ServerStatus {
+            member,
+            up: is_up(server),
+            session: state_machine.session(server).0,
+            space: self.spaces.get(server).filter(|_| heard(server)),
+        });
+        let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
+        let leader_state = self.leader_state.as_ref().filter(|_| in_touch);
+        let peers = self.replica.peers().into_iter();
+        let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= VOTER_ABSENT);
+        let damaged =
+            leader_state.map(|leader_state| leader_state.damaged_seats()).unwrap_or_default();
+        let damaged = damaged.into_iter().filter_map(|seat| self.replica.seats().server(seat));
+        let absent: BTreeSet<ServerId> = absent.map(|peer| peer.server).chain(damaged).collect();
+        Box::new(ClusterStatus {
+            leader: self.replica.leader().filter(|_| in_touch),
+            term: self.replica.term(),
+            seats: state_machine.map().seats.clone(),
+            absent_voters: absent.into_iter().collect(),
+            awaited_voters: self.awaited_voters(now).to_vec(),
+            voters_short_of_space: self.headroom.short_voters(now, self.config.me),
+            log_is_full: self.headroom.log_is_full,
+            servers: servers.collect(),
+            groups: state_machine.map().groups.len() as u32,
+            chunks: counters.chunks,
+            bytes: counters.bytes,
+            commits: counters.commits,
+            pending_claims: state_machine.pending_claims() as u64,
+            batches: counters.batches,
+            leaders: counters.leaders,
+            healing: leader_state
+                .map_or(unknown, |leader_state| leader_state.healer.report(&self.applier)),
+            custody: state_machine.custody_status(),
+        })
+    }
+
+    pub(super) fn leader_status(&mut self, now: Time, net: &mut NetOut) -> LeaderStatus {
+        let (leading, applied) = (self.leader_state.is_some(), self.applier.state_machine.index());
+        let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
+        let backlog = self.intake.bytes() as u64 + uncommitted + self.replica.untaken_bytes();
+        if self.gauge.measure(backlog, &self.applier) && leading {
+            self.send_beacons(now, net);
+        }
+        let can_forward = self.other_leader().is_none_or(|it| self.peers.is_up(it, Channel::Bulk));
+        let useful = self.can_serve() && !self.gauge.lags(now, applied) && can_forward;
+        let mut foreign = self.applier.state_machine.foreign_since_founding();
+        LeaderStatus {
+            wait: self.applier.state_machine.wait(),
+            foreign: std::array::from_fn(|_| foreign.next()),
+            losses: self.intake.losses(),
+            awaits_voters: !self.awaited_voters(now).is_empty(),
+            leader_term: self.replica.leader_in_touch().filter(|_| useful),
+            overloaded: self.gauge.is_overloaded(leading),
+            full: self.headroom.log_is_full,
+            shut: !self.applier.state_machine.takes_new_ids(),
+            in_minority: self.applier.state_machine.is_in_minority(),
+            in_doubt: self.applier.state_machine.is_in_doubt(),
+        }
+    }
+
+    /// A client may ask any voter why there is no leader, and only those that wait know.
+    pub(super) fn tell_of_awaited_voters(&mut self, now: Time, net: &mut NetOut) {
+        let awaited = self.replica.awaited();
+        if awaited.is_empty() {
+            return;
+        }
+        if self.awaited_voters(now).is_empty() {
+            tracing::warn!(?awaited, "this disk may be old, so the voter waits; see `status`");
+        }
+        for server in self.other_seats() {
+            self.say(now, server, &VoterMessage::Awaiting(awaited.clone()), net);
+        }
+        self.awaited = (now, awaited);
+    }
+
+    pub(super) fn awaited_voters(&self, now: Time) -> &[ServerId] {
+        let (said_at, servers) = &self.awaited;
+        let holds = now - *said_at < AWAITING_HOLDS && self.replica.leader_in_touch().is_none();
+        if holds { servers } else { &[] }
+    }
+
+    /// The latest time at which this voter is known to have been connected, both ways, to a majority
+    /// that can vote. It needs no leader, so a slow election does not look like a partition.
+    pub(crate) fn majority_proven_at(&self, now: Time) -> Option<Time> {
+        let seats = self.replica.seats();
+        let mut contacts: Vec<Option<Time>> = Vec::new();
+        for (seat, server) in seats.all().filter(|&(seat, _)| seats.votes(seat)) {
+            contacts.push(match server == self.config.me {
+                true => (!self.replica.is_recovering()).then_some(now),
+                false if self.replica.has_diverged(seat) || self.unheard.contains(&server) => None,
+                false => self.peers.able_to_vote_at(server),
+            });
+        }
+        contacts.sort_by(|a, b| b.cmp(a));
+        let direct = contacts.get(seats.majority() - 1).copied().flatten();
+        direct.max(self.replica.leader_proven_at())
+    }
+
+    /// What to answer when the log has not confirmed a request in time.
+    pub(super) fn refusal_for_delay(&self, now: Time) -> Refusal {
+        match self.majority_proven_at(now) {
+            Some(at) if now - at < timeouts::LEADERLESS_VOTER => Refusal::Busy,
+            _ => Refusal::NoMajority,
+        }
+    }
+}
