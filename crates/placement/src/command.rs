@@ -88,8 +88,8 @@ pub enum Command {
     Suspect(ChunkId, ServerId),
     /// The only server that has reported this chunk to a successor log has shown a voter its receipt.
     Proven(Chunk),
-    /// `RegisterAt`, but a disk that is mounted late makes no report due. Old logs have it.
-    OldRegisterAt(Registration, Vec<Option<Site>>),
+    /// No release wrote this tag. It keeps the later ones in their places.
+    Reserved,
     /// `Register`, with the site of each disk's store. It is refused if a mount is missing.
     RegisterAt(Registration, Vec<Option<Site>>),
 }

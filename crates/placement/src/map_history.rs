@@ -8,7 +8,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{format3, format4, groups};
+use crate::groups;
 
 /// A peer that has missed more changes than this gets the whole map.
 const MAX_REMEMBERED_CHANGES: usize = 2048;
@@ -42,55 +42,10 @@ impl MapHistory {
         map_history
     }
 
-    /// The history of changes is dropped, so peers get the whole map once.
-    pub(crate) fn upgrade(old: format3::MapHistory) -> MapHistory {
-        let format3::MapHistory {
-            version,
-            multicast,
-            members,
-            groups,
-            seats,
-            next_group,
-            last_seat,
-            ..
-        } = old;
-        let (founding, voter_certificates, outlived) = Default::default();
-        let map = ClusterMap {
-            version,
-            multicast,
-            members,
-            groups,
-            seats,
-            founding,
-            voter_certificates,
-            outlived,
-            count_is_in_doubt: false,
-        };
-        MapHistory {
-            map,
-            changes: VecDeque::new(),
-            remembered_since: version,
-            next_group,
-            last_seat,
-        }
-    }
-
-    pub(crate) fn from_format4(old: format4::MapHistory) -> MapHistory {
-        let format4::MapHistory { version, multicast, members, groups, seats, founding, .. } = old;
-        let format4::MapHistory { changes, remembered_since, next_group, last_seat, .. } = old;
-        let (voter_certificates, outlived) = Default::default();
-        let map = ClusterMap {
-            version,
-            multicast,
-            members,
-            groups,
-            seats,
-            founding,
-            voter_certificates,
-            outlived,
-            count_is_in_doubt: false,
-        };
-        MapHistory { map, changes, remembered_since, next_group, last_seat }
+    /// As an earlier format saved it. The changes are dropped, so peers get the whole map once.
+    pub(crate) fn restore(map: ClusterMap, next_group: u16, last_seat: SeatId) -> MapHistory {
+        let remembered_since = map.version;
+        MapHistory { map, changes: VecDeque::new(), remembered_since, next_group, last_seat }
     }
 
     pub fn map(&self) -> &ClusterMap {

@@ -1,6 +1,8 @@
 //! The rule itself.
 
 mod custody;
+pub(crate) mod format3;
+pub(crate) mod format4;
 mod history;
 mod opening;
 mod recovery;
@@ -19,7 +21,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::custody::Custody;
+use self::custody::Custody;
 use self::history::History;
 use self::opening::Opening;
 pub use self::recovery::VOTERS_TO_OPEN;
@@ -28,8 +30,7 @@ use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{
-    Command, Condition, Confirmed, CopyHealth, Entry, MapHistory, Notice, Records, Totals, format3,
-    format4,
+    Command, Condition, Confirmed, CopyHealth, Entry, MapHistory, Notice, Records, Totals,
 };
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
@@ -84,10 +85,14 @@ pub struct StateMachine {
 impl StateMachine {
     /// The state before the first entry. Every founding voter must be given the same `seed`.
     pub fn found(seed: ClusterMap) -> StateMachine {
+        StateMachine::with(MapHistory::found(seed))
+    }
+
+    fn with(map_history: MapHistory) -> StateMachine {
         StateMachine {
             index: 0,
             term: 0,
-            map_history: MapHistory::found(seed),
+            map_history,
             accounts: Default::default(),
             pending: Pending::default(),
             counters: Counters::default(),
@@ -98,53 +103,6 @@ impl StateMachine {
             silences: BTreeMap::new(),
             replaced: BTreeMap::new(),
             cleared: BTreeMap::new(),
-            opening: None,
-            history: History::default(),
-            suspected: Suspected::default(),
-            counts_witnesses: false,
-            sites: BTreeMap::new(),
-        }
-    }
-
-    pub(crate) fn upgrade(mut old: format3::StateMachine) -> StateMachine {
-        let unnumbered = std::mem::take(&mut old.map_history.retired);
-        StateMachine {
-            index: old.index,
-            term: old.term,
-            map_history: MapHistory::upgrade(old.map_history),
-            accounts: old.accounts,
-            pending: old.pending,
-            counters: old.counters,
-            last_placing_index: old.last_placing_index,
-            upheavals: old.upheavals,
-            ever_flagged: old.ever_flagged,
-            custody: Custody { unnumbered, ..Custody::default() },
-            silences: BTreeMap::new(),
-            replaced: BTreeMap::new(),
-            cleared: BTreeMap::new(),
-            opening: None,
-            history: History::default(),
-            suspected: Suspected::default(),
-            counts_witnesses: false,
-            sites: BTreeMap::new(),
-        }
-    }
-
-    pub(crate) fn from_format4(old: format4::StateMachine) -> StateMachine {
-        StateMachine {
-            index: old.index,
-            term: old.term,
-            map_history: MapHistory::from_format4(old.map_history),
-            accounts: old.accounts,
-            pending: old.pending,
-            counters: old.counters,
-            last_placing_index: old.last_placing_index,
-            upheavals: old.upheavals,
-            ever_flagged: old.ever_flagged,
-            custody: old.custody,
-            silences: old.silences,
-            replaced: old.replaced,
-            cleared: old.cleared,
             opening: None,
             history: History::default(),
             suspected: Suspected::default(),
@@ -262,21 +220,16 @@ impl StateMachine {
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
-            Command::Register(_) | Command::OldRegisterAt(..) | Command::RegisterAt(..)
+            Command::Register(_) | Command::RegisterAt(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
             Command::Register(registration) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
                 let admission = self.register(registration);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
-            Command::OldRegisterAt(registration, sites) => {
-                let (server, nonce) = (registration.location.server, registration.nonce);
-                let admission = self.register_at(registration, &sites, false);
-                notices.push(Notice::Admitted { server, nonce, admission });
-            }
             Command::RegisterAt(registration, sites) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
-                let admission = self.register_at(registration, &sites, true);
+                let admission = self.register_at(registration, &sites);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
             Command::Fence { server, session } => {
@@ -323,7 +276,7 @@ impl StateMachine {
             Command::VoterCertificate(voter_certificate) => {
                 self.map_history.add_voter_certificate(voter_certificate)
             }
-            Command::Purge => {}
+            Command::Purge | Command::Reserved => {}
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {
                     self.set_member(Member { draining, ..member });

@@ -14,7 +14,7 @@ use std::io;
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use chunkcast_disk::{Changes, KeyRange, Table, View, prefix_range};
+use chunkcast_disk::{Changes, Table, prefix_range};
 use chunkcast_wire::{
     Chunk, ChunkId, CommitTime, Record, Retirable, Retirement, Run, RunPage, RunSummary, codec,
 };
@@ -22,21 +22,15 @@ use chunkcast_wire::{
 use self::layer::Layer;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
+use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, decode_entry, record_row, scan_records};
+use crate::state_machine::{format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine, feed, format3, format4};
+use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine, feed};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
-/// No ID sorts before this.
-const FIRST_RECORD_KEY: &str = "\u{1}";
 /// Of the state machine and of every entry in its table.
 const FORMAT_VERSION: u8 = 8;
-/// The same, but the log's position beside it has no digest.
-const FORMAT_7: u8 = 7;
-/// Its state machine lacks the last field, which is empty.
-const FORMAT_6: u8 = 6;
-/// Its state machine also lacks the field before that, which is false.
-const FORMAT_5: u8 = 5;
 
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
@@ -70,13 +64,6 @@ pub struct Checkpoint {
     _previous_layer: Option<Arc<Layer>>,
 }
 
-/// What a checkpoint does to its table: it clears these ranges, and then makes these changes.
-#[derive(Default)]
-pub struct TableEdit {
-    pub cleared: Vec<KeyRange>,
-    pub changes: Changes,
-}
-
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
         RecordStore {
@@ -97,13 +84,8 @@ impl RecordStore {
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&(FORMAT_VERSION | FORMAT_7), state_machine)) => {
+            Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)
-            }
-            Some((&version @ (FORMAT_5 | FORMAT_6), old)) => {
-                // Both false and an empty map are one zero.
-                let lacking = vec![0; usize::from(FORMAT_7 - version)];
-                codec::decode(&[old, &lacking].concat()).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {
                 codec::decode(old).map(StateMachine::from_format4).map(Some).map_err(damaged)
@@ -123,7 +105,7 @@ impl RecordStore {
     fn upgrade(&self, old: format3::StateMachine) -> io::Result<StateMachine> {
         let retired = old.to_purge.iter().map(|(run, _)| prefix_range(run.prefix().as_bytes()));
         self.table.clear_and_commit(&Vec::from_iter(retired), Changes::new())?;
-        self.recount_and_save(StateMachine::upgrade(old))
+        self.recount_and_save(StateMachine::from_format3(old))
     }
 
     fn recount_and_save(&self, mut state_machine: StateMachine) -> io::Result<StateMachine> {
@@ -438,65 +420,10 @@ impl Checkpoint {
     }
 }
 
-/// Shows `visit` the records of a checkpoint in order of ID, until it breaks.
-pub fn scan_table(
-    table: &dyn View,
-    start: Bound<&ChunkId>,
-    mut visit: impl FnMut(&str, Entry) -> ControlFlow<()>,
-) -> io::Result<()> {
-    let from = match start {
-        Bound::Unbounded => FIRST_RECORD_KEY.into(),
-        Bound::Included(id) => id.to_string(),
-        Bound::Excluded(id) => format!("{id}\0"),
-    };
-    scan_records(table, from.as_bytes(), None, |id, entry| Ok(visit(id, entry)))
-}
-
-fn scan_records(
-    table: &dyn View,
-    from: &[u8],
-    until: Option<&[u8]>,
-    mut visit: impl FnMut(&str, Entry) -> io::Result<ControlFlow<()>>,
-) -> io::Result<()> {
-    let mut outcome = Ok(());
-    table.scan_range(from, until, &mut |key, value| {
-        let id = std::str::from_utf8(key).map_err(damaged);
-        id.and_then(|id| visit(id, decode_entry(value)?)).unwrap_or_else(|error| {
-            outcome = Err(error);
-            ControlFlow::Break(())
-        })
-    })?;
-    outcome
-}
-
 fn state_machine_row(state_machine: &StateMachine) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = vec![FORMAT_VERSION];
     codec::encode_into(state_machine, &mut value);
     (STATE_MACHINE_KEY.to_vec(), Some(value))
-}
-
-fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
-    let mut value = Vec::with_capacity(64);
-    codec::encode_into(entry, &mut value);
-    if let Some(time) = &entry.committed_at {
-        codec::encode_into(time, &mut value);
-    }
-    (id.as_str().as_bytes().to_vec(), Some(value))
-}
-
-fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
-    let (entry, rest): (Entry, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
-    let committed_at =
-        (!rest.is_empty()).then(|| codec::decode(rest)).transpose().map_err(damaged)?;
-    Ok(Entry { committed_at, ..entry })
-}
-
-pub(crate) fn damaged(error: impl std::fmt::Display) -> io::Error {
-    let text = format!(
-        "the placement table is damaged ({error}); remove this server's voter folder, and the \
-         cluster will replace the seat"
-    );
-    io::Error::new(io::ErrorKind::InvalidData, text)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use chunkcast_wire::{CommitTime, Retirable, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Entry;
-use crate::store::{damaged, scan_table};
+use crate::rows::{damaged, scan_table};
 
 /// A recount writes its rows this many at a time.
 const ROWS_PER_COMMIT: usize = 1 << 18;

@@ -1,6 +1,6 @@
 //! Which log this disk belongs to, and the retirements that it has heard of.
 //!
-//! `log_binding` is a small file that is replaced whole. `retirements` is appended to. Only
+//! `standing` is a small file that is replaced whole. `retirements` is appended to. Only
 //! a recovery reads it back: it is there so that retired runs stay retired if the voters' disks
 //! are lost. A record in it is a CRC-32C, a length (u16), and the target, signature and certificate.
 //! The certificate is left out if it is that of the record before.
@@ -16,9 +16,7 @@ use crate::{Identity, label};
 const LOG_BINDING_FILE: &str = "standing";
 const ARCHIVE_FILE: &str = "retirements";
 const VERSION: u8 = 3;
-/// It lacks the identity, which comes last.
-const SECOND_VERSION: u8 = 2;
-/// It lacks the length of the journal too.
+/// It lacks the last two fields: the length of the journal, and the identity.
 const FIRST_VERSION: u8 = 1;
 /// The longest record fits in this.
 const PAGE_BYTES: u64 = 128 << 10;
@@ -33,7 +31,7 @@ pub struct LogBinding {
     pub swept: u64,
 }
 
-/// The content of the `log_binding` file.
+/// The content of the `standing` file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SavedLogBinding {
     pub log_binding: LogBinding,
@@ -57,9 +55,6 @@ impl SavedLogBinding {
         };
         let saved = match label::unseal(&file) {
             Some([VERSION, content @ ..]) => codec::decode(content).ok(),
-            Some([SECOND_VERSION, content @ ..]) => {
-                codec::decode(&[content, &codec::encode(&None::<Identity>)].concat()).ok()
-            }
             Some([FIRST_VERSION, content @ ..]) => {
                 codec::decode(&[content, &codec::encode(&(0_u64, None::<Identity>))].concat()).ok()
             }
@@ -200,19 +195,6 @@ mod tests {
         let mut at_once = SavedLogBinding::default();
         at_once.save(&*SimDisk::new(2).shared(), log_binding(0), 0, &retirements(0..5)).unwrap();
         assert_eq!(at_once.archive_checksum, saved.archive_checksum);
-    }
-
-    #[test]
-    fn a_file_of_the_second_version_is_read() {
-        let (disk, log_binding) =
-            (SimDisk::new(0), LogBinding { swept: 5, ..LogBinding::default() });
-        let content = (SECOND_VERSION, log_binding, 3_u64, 900_u64, 7_u32, None::<Digest>, 8_u64);
-        label::replace(&disk, LOG_BINDING_FILE, &codec::encode(&content)).unwrap();
-        let saved = SavedLogBinding::load(&disk).unwrap();
-        assert_eq!(
-            (saved.log_binding, saved.journal_pages, saved.identity),
-            (log_binding, 8, None)
-        );
     }
 
     #[test]

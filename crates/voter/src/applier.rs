@@ -11,7 +11,7 @@ use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine
 use chunkcast_wire::{CommitTime, Incarnation, Seat, Time, codec};
 
 use crate::Out;
-use crate::work::Job;
+use crate::Submit;
 
 /// The first byte of each log entry. It covers the rule too: voters that would apply an entry
 /// differently must stop rather than disagree.
@@ -42,6 +42,14 @@ pub(crate) struct Applier {
     /// A checkpoint that found the disk full. The log still has all that is in it, so the voter
     /// carries on.
     postponed: Option<(Box<Checkpoint>, Position)>,
+}
+
+/// A checkpoint to be written.
+pub(crate) struct Save {
+    pub checkpoint: Box<Checkpoint>,
+    pub position: Position,
+    /// Whether a snapshot is being sent, which needs the changes too.
+    pub forward: bool,
 }
 
 /// An entry that carries a batch of commands.
@@ -165,7 +173,7 @@ impl Applier {
         if let Some((checkpoint, position)) =
             self.postponed.take_if(|_| now >= self.next_checkpoint)
         {
-            Job::Checkpoint { checkpoint, position, forward }.submit(out);
+            Save { checkpoint, position, forward }.submit(out);
         }
         let due = self.wanted > self.saved
             || self.records.unsaved() >= CHECKPOINT_RECORDS
@@ -177,7 +185,7 @@ impl Applier {
             self.next_checkpoint = now + CHECKPOINT_EVERY;
             self.saving_since = Some(now);
             let checkpoint = Box::new(checkpoint);
-            Job::Checkpoint { checkpoint, position: position(), forward }.submit(out);
+            Save { checkpoint, position: position(), forward }.submit(out);
         }
     }
 

@@ -18,7 +18,7 @@ use chunkcast_wire::{Digest, ServerId, Time, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::voter_message::Channel;
+use crate::channel::Channel;
 
 /// Shared out evenly among the seats.
 const MAX_BOOTS: usize = 1024;

@@ -16,7 +16,7 @@ use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_wire::timeouts::VOTER_SPACE_REPORT_LIFE;
 use chunkcast_wire::{Seat, ServerId, Time};
 
-use crate::work::Job;
+use crate::Submit;
 use crate::{Out, VoterEffect};
 
 /// A voter writes about 40 MB a second at the log's top speed.
@@ -37,6 +37,9 @@ pub(crate) struct DiskUsage {
     log_bytes: u64,
     table_bytes: u64,
 }
+
+/// Asks for the [`DiskUsage`] of the folder that has this table.
+pub(crate) struct Measure(pub Arc<dyn Table>);
 
 impl DiskUsage {
     /// Whether the log may grow for the sake of absent voters. It shrinks again well before the voter
@@ -78,7 +81,7 @@ impl Headroom {
     pub fn poll(&mut self, now: Time, table: &Arc<dyn Table>, out: &mut Out) {
         if now >= self.measure_at {
             self.measure_at = Time::NEVER;
-            Job::Measure(table.clone()).submit(out);
+            Measure(table.clone()).submit(out);
         }
     }
 

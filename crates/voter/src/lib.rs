@@ -9,6 +9,7 @@
 //! single records, which the table mostly answers from memory, and keeps counts in its [`BootNote`].
 
 mod applier;
+mod channel;
 mod comparison;
 mod connections;
 mod counts;
@@ -91,6 +92,11 @@ pub enum VoterEffect {
 }
 
 type Out = chunkcast_wire::Outbox<VoterEffect>;
+
+/// Disk work that a part of the voter hands out.
+trait Submit {
+    fn submit(self, out: &mut Out);
+}
 
 #[cfg(test)]
 mod tests;

@@ -11,8 +11,9 @@ use chunkcast_wire::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use crate::channel::Channel;
 use crate::counts::{Boot, Count, OwnCounts};
-use crate::voter_message::{Channel, LogIdentity, VoterMessage};
+use crate::voter_message::{LogIdentity, VoterMessage};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.

@@ -10,18 +10,11 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::channel::Channel;
 use crate::counts::{Boot, Count};
 use crate::leader::progress::LagCause;
 
 const VERSION: u8 = 6;
-
-/// A voter has two streams to each other voter, so that heartbeats and votes never wait behind
-/// entries or snapshots, however slow the link is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Channel {
-    Control,
-    Bulk,
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum VoterMessage {

@@ -56,7 +56,6 @@ impl StateMachine {
         &mut self,
         request: Registration,
         sites: &[Option<Site>],
-        may_demand_report: bool,
     ) -> Admission {
         let server = request.location.server;
         // A disk that has failed takes no chunks, wherever it lies.
@@ -85,7 +84,7 @@ impl StateMachine {
                 |(disk, site): (usize, &Option<Site>)| site.or(*known.get(disk).unwrap_or(&None));
             self.sites.insert(server, sites.iter().enumerate().map(latest).collect());
             // What was reported from the folder beneath it does not count for this disk.
-            if may_demand_report && was_hidden && self.opening_that_awaits(server).is_some() {
+            if was_hidden && self.opening_that_awaits(server).is_some() {
                 self.demand_report(server);
             }
         }

@@ -154,25 +154,3 @@ fn runs_are_listed_with_their_times_from_the_table_and_the_layers() {
         assert_eq!(list(Some("a"), limit), ["a/x 2 2-3", "a/z 1 7-7"]);
     }
 }
-
-#[test]
-fn a_state_machine_of_format_5_or_6_opens() {
-    let (store, mut row) =
-        (open(&SimDisk::new(1)), state_machine_row(&state_machine(5)).1.unwrap());
-    for format in [FORMAT_6, FORMAT_5] {
-        row[0] = format;
-        row.pop();
-        store.table.commit(vec![(STATE_MACHINE_KEY.into(), Some(row.clone()))]).unwrap();
-        assert_eq!(store.saved_state_machine().unwrap(), Some(state_machine(5)));
-    }
-}
-
-/// A release that knows only format 7 would call the table incomplete, and have its folder removed.
-#[test]
-fn a_state_machine_of_format_7_opens_and_is_not_written() {
-    let (store, mut row) =
-        (open(&SimDisk::new(1)), state_machine_row(&state_machine(5)).1.unwrap());
-    assert!(std::mem::replace(&mut row[0], 7) > 7);
-    store.table.commit(vec![(STATE_MACHINE_KEY.into(), Some(row))]).unwrap();
-    assert_eq!(store.saved_state_machine().unwrap(), Some(state_machine(5)));
-}

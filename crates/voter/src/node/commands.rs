@@ -7,7 +7,8 @@ use chunkcast_wire::{CommitTime, Founding, NetOut, ServerId, Time, timeouts};
 
 use super::VoterCore;
 use crate::applier::{batch_entry, dated_entry, verified_entry};
-use crate::voter_message::{Channel, VoterMessage};
+use crate::channel::Channel;
+use crate::voter_message::VoterMessage;
 
 #[derive(Default)]
 pub(super) struct Proposer {

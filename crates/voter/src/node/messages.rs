@@ -8,8 +8,9 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
+use crate::channel::Channel;
 use crate::queries::Asker;
-use crate::voter_message::{Channel, LogIdentity, VoterMessage};
+use crate::voter_message::{LogIdentity, VoterMessage};
 
 /// How many replaced copies a server is reminded of in answer to one ping.
 const REMINDERS_PER_PING: usize = 64;

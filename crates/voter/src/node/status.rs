@@ -9,8 +9,9 @@ use chunkcast_wire::{
 };
 
 use super::{TICK, VoterCore};
+use crate::channel::Channel;
 use crate::queries::Asker;
-use crate::voter_message::{Channel, VoterMessage};
+use crate::voter_message::VoterMessage;
 
 /// For how long a voter's word stands that it waits for others.
 const AWAITING_HOLDS: Duration = TICK.saturating_mul(4);

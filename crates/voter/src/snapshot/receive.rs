@@ -12,10 +12,10 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::Item;
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
+use crate::Submit;
 use crate::applier::Applier;
 use crate::folder::Slot;
 use crate::voter_message::VoterMessage;
-use crate::work::Job;
 
 /// Pages go to the disk this much at a time, so that they make files of a good size. Both ends
 /// give up on a write that takes too long.
@@ -287,7 +287,7 @@ impl Inbound {
 
     fn submit(&mut self, step: Step, out: &mut Out) {
         self.step_out = true;
-        Job::Receive(step).submit(out);
+        step.submit(out);
     }
 }
 

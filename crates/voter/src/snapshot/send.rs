@@ -12,9 +12,9 @@ use chunkcast_wire::{ServerId, Time};
 use super::page::{Item, PAGE_BYTES, in_parts};
 use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
 use crate::Out;
+use crate::Submit;
 use crate::applier::Applier;
 use crate::voter_message::VoterMessage;
-use crate::work::Job;
 
 /// A receiver that is this far behind the checkpoints alone, about 256 MiB, would never catch up.
 const MAX_QUEUED_PAGES: usize = 512;
@@ -187,7 +187,7 @@ impl Outbound {
                 && transfer.queue.is_empty()
             {
                 let (table, from) = (applier.records.table().clone(), std::mem::take(from));
-                Job::ReadPage(PageRead { transfer: transfer.id, table, from }).submit(out);
+                PageRead { transfer: transfer.id, table, from }.submit(out);
                 transfer.scan = Scan::Reading;
             }
         }

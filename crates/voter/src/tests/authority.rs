@@ -6,8 +6,9 @@ use chunkcast_wire::*;
 use super::SECOND;
 use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
 use super::upkeep::has_five_seats_without;
+use crate::channel::Channel;
 use crate::counts::Count;
-use crate::voter_message::{Channel, VoterMessage};
+use crate::voter_message::VoterMessage;
 
 const PROBE: VoterMessage =
     VoterMessage::Probe(Count { boot: 0, channel: Channel::Bulk, round_trips: 0 });

@@ -530,25 +530,3 @@ fn a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_los
         assert!(!log.is_shut());
     }
 }
-
-/// Voters that applied it under that release have opened, and one that replays it must do the same.
-#[test]
-fn a_late_mount_in_a_log_of_the_release_before_demands_no_report() {
-    const ITS_CODE_FOR_REGISTER_AT: u8 = 23;
-    let log = &mut Log::successor(0..7);
-    for (mount_depth, session) in [(1, 0), (2, 1)] {
-        log.report(1..8, true);
-        let replaces =
-            log.state_machine.session(ServerId(7)).0.max(log.state_machine.counter_base());
-        let disks = vec![Some(DiskState { incarnation: 0, mark: Mark { session, writes: 0 } })];
-        let request = Registration { location: location(7), nonce: 1, replaces, disks };
-        let mut batch = Vec::new();
-        Command::RegisterAt(request, vec![Some(Site { mount_depth, ..Site::default() })])
-            .append_to(&mut batch);
-        batch[0] = ITS_CODE_FOR_REGISTER_AT;
-        log.apply(Command::read_batch(&batch).next().unwrap().unwrap());
-        assert_eq!(log.state_machine.session(ServerId(7)).0, replaces + 1);
-    }
-    log.report(0..1, true);
-    assert!(!log.is_shut());
-}

@@ -12,8 +12,8 @@ use chunkcast_placement::{Condition, scan_table};
 use chunkcast_wire::{ChunkId, ClusterMap};
 
 use crate::Out;
+use crate::Submit;
 use crate::applier::Applier;
-use crate::work::Job;
 
 const SLICE_RECORDS: usize = 16_384;
 
@@ -99,7 +99,7 @@ impl TableScan {
             self.slice_out = true;
             let (table, map) = (applier.records.table().clone(), pass.map.clone());
             let (from, until) = (self.cursor.clone(), pass.origin.clone().filter(|_| pass.wrapped));
-            Job::TableScan(Slice { pass: self.id, table, map, from, until }).submit(out);
+            Slice { pass: self.id, table, map, from, until }.submit(out);
         }
     }
 

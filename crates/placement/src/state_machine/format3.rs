@@ -4,10 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chunkcast_wire::{Addr, ChunkId, Group, GroupId, Member, Run, Seat, SeatId, ServerId};
+use chunkcast_wire::{
+    Addr, ChunkId, ClusterMap, Group, GroupId, Member, Run, Seat, SeatId, ServerId,
+};
 use serde::Deserialize;
 
-use crate::Counters;
+use super::Counters;
+use super::custody::Custody;
 use crate::account::Account;
 use crate::pending::Pending;
 
@@ -47,4 +50,31 @@ enum Change {
     Member(ServerId),
     Group(GroupId),
     Retired(Run),
+}
+
+impl super::StateMachine {
+    pub(crate) fn from_format3(old: StateMachine) -> Self {
+        let saved = old.map_history;
+        let map = ClusterMap {
+            version: saved.version,
+            members: saved.members,
+            groups: saved.groups,
+            seats: saved.seats,
+            founding: None,
+            ..ClusterMap::seed(saved.multicast, &[], &[])
+        };
+        let map_history = crate::MapHistory::restore(map, saved.next_group, saved.last_seat);
+        Self {
+            index: old.index,
+            term: old.term,
+            accounts: old.accounts,
+            pending: old.pending,
+            counters: old.counters,
+            last_placing_index: old.last_placing_index,
+            upheavals: old.upheavals,
+            ever_flagged: old.ever_flagged,
+            custody: Custody { unnumbered: saved.retired, ..Custody::default() },
+            ..Self::with(map_history)
+        }
+    }
 }

@@ -1,0 +1,141 @@
+//! Where the rule keeps the entries of committed chunks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::{Deref, DerefMut};
+
+use chunkcast_wire::{Chunk, ChunkId, Outcome, Record, Retirable, Retirement, ServerId, Session};
+
+use crate::{Entry, Notice, SignatureHash, Totals, signature_hash};
+
+/// A claim that is owed a [receipt](chunkcast_wire::Receipt).
+pub struct Confirmed {
+    pub server: ServerId,
+    pub session: Session,
+    pub number: u64,
+    pub chunk: Chunk,
+}
+
+impl Confirmed {
+    pub fn is_told_by(&self, notice: &Notice) -> bool {
+        matches!(*notice, Notice::Outcome { server, session, number, outcome: Outcome::Holder { .. } }
+            if (server, session, number) == (self.server, self.session, self.number))
+    }
+}
+
+/// Where the rule keeps its entries.
+pub trait Records {
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
+    /// Adds the entry of an ID that has none.
+    fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()>;
+    /// Replaces an entry by one of the same size.
+    fn update(&mut self, id: ChunkId, entry: Entry);
+    /// Replaces an entry of `old_size` by one of any size.
+    fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()>;
+    /// How much retiring this would remove. It takes no longer for a large run.
+    fn totals(&self, target: &Retirable) -> io::Result<Totals>;
+    /// Removes the entries of what is about to be retired, and returns their totals. Listings lose
+    /// them at once. Lookups may still find them for a while, so ask [`Self::is_retired`] first.
+    fn remove(&mut self, target: &Retirable) -> io::Result<Totals>;
+    /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
+    fn list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)>;
+    /// The ID is the log's commit of this number. Numbers come in order, from 0.
+    fn announce(&mut self, _number: u64, _id: ChunkId) {}
+    /// The claim has made its server a holder of bytes that will not change, so a voter may sign for
+    /// them. These come in the order of the claims' outcomes.
+    fn confirm(&mut self, _claim: Confirmed) {}
+    /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
+    fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
+    /// The newest signature under which exactly this [name](Retirable::name) was retired, if any.
+    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>>;
+
+    /// Whether the ID is retired, by itself or with any run that it belongs to.
+    fn is_retired(&self, id: &str) -> io::Result<bool> {
+        for name in Retirable::names_covering(id) {
+            if self.signature_of(name)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Records in memory alone, for tests and models of the rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemoryRecords {
+    entries: BTreeMap<ChunkId, Entry>,
+    retired: BTreeMap<String, SignatureHash>,
+}
+
+impl Deref for MemoryRecords {
+    type Target = BTreeMap<ChunkId, Entry>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.entries
+    }
+}
+
+impl DerefMut for MemoryRecords {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.entries
+    }
+}
+
+impl Records for MemoryRecords {
+    fn add_retirement(&mut self, _number: Option<u64>, retirement: &Retirement) {
+        self.retired.insert(retirement.target.name().into(), signature_hash(retirement));
+    }
+
+    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
+        Ok(self.retired.get(name).copied())
+    }
+
+    fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
+        Ok(BTreeMap::get(self, id).copied())
+    }
+
+    fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        assert!(self.entries.insert(id, entry).is_none(), "an ID is committed once");
+        Ok(())
+    }
+
+    fn update(&mut self, id: ChunkId, entry: Entry) {
+        assert!(self.entries.insert(id, entry).is_some(), "only a committed ID is updated");
+    }
+
+    fn replace(&mut self, id: ChunkId, _old_size: u32, entry: Entry) -> io::Result<()> {
+        self.update(id, entry);
+        Ok(())
+    }
+
+    fn totals(&self, target: &Retirable) -> io::Result<Totals> {
+        let mut totals = Totals::default();
+        for (_, entry) in self.iter().filter(|(id, _)| target.covers(id.as_str())) {
+            totals += Totals::of_chunk(entry.size);
+        }
+        Ok(totals)
+    }
+
+    fn remove(&mut self, target: &Retirable) -> io::Result<Totals> {
+        let removed = self.totals(target)?;
+        self.retain(|id, _| !target.covers(id.as_str()));
+        Ok(removed)
+    }
+
+    fn list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)> {
+        let mut found =
+            self.iter().filter(|(id, _)| Some(*id) > after && id.as_str().starts_with(prefix));
+        let page = found.by_ref().take(limit).map(|(id, entry)| entry.record(id.clone())).collect();
+        Ok((page, found.next().is_some()))
+    }
+}
