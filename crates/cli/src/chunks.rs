@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use chunkcast_client::{ChunkId, Error, Options, Placement, Run};
+use chunkcast_console::{TransportKind, block_on};
 use chunkcast_files::{FileInfo, Files, Written};
-use chunkcast_testbed::{TransportKind, block_on};
 use chunkcast_wire::Digest;
 use serde::Serialize;
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
+use chunkcast_console::block_on;
 use chunkcast_files::{Files, Pin, is_internal};
-use chunkcast_testbed::block_on;
 use chunkcast_wire::Retirable;
 use serde_json::json;
 

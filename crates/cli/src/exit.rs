@@ -4,10 +4,11 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use chunkcast_client::{ConnectError, Error};
+use chunkcast_console::BadInput;
+pub use chunkcast_console::bad_input;
 use chunkcast_net::{ClusterFileError, NetError, keys::KeyError};
 use chunkcast_server::ServerError;
 use chunkcast_store::OpenError;
-use chunkcast_testbed::BadInput;
 
 use crate::output::{ReaderGone, note};
 
@@ -20,10 +21,6 @@ const BUSY: u8 = 6;
 const CONFLICT: u8 = 7;
 const RETIRED: u8 = 8;
 const DENIED: u8 = 9;
-
-pub fn bad_input(problem: impl std::fmt::Display) -> anyhow::Error {
-    BadInput(problem.to_string()).into()
-}
 
 pub fn report(outcome: Result<()>) -> ExitCode {
     let Some(error) = outcome.err().filter(|error| !error.is::<ReaderGone>()) else {
@@ -56,9 +53,9 @@ fn code(error: &anyhow::Error) -> u8 {
     let is_bad_input = error.is::<BadInput>()
         || error.is::<ClusterFileError>()
         || error.is::<KeyError>()
-        || error.is::<chunkcast_wire::BadChunk>()
-        || error.is::<chunkcast_workload::BadWorkload>()
-        || error.is::<chunkcast_check::ReadError>();
+        || error.is::<chunkcast_wire::BadChunk>();
+    #[cfg(feature = "lab")]
+    let is_bad_input = is_bad_input || chunkcast_lab::is_bad_input(error);
     if is_bad_input { BAD_INPUT } else { OTHER }
 }
 

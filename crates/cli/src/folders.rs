@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Error, Options, Run};
+use chunkcast_console::block_on;
 use chunkcast_files::{FileInfo, Files};
-use chunkcast_testbed::block_on;
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chunkcast_client::{Commit, Cursor};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use serde_json::json;
 
 use crate::connection::{Connection, Patience};

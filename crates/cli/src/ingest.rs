@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, Error, Options, Run};
+use chunkcast_console::node::stop_on_signal;
+use chunkcast_console::{TransportKind, block_on};
 use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
 use chunkcast_net::{ClusterFile, Credential};
-use chunkcast_testbed::{TransportKind, block_on};
 use indicatif::DecimalBytes;
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
-use crate::nodes::stop_on_signal;
 use crate::{log, output};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);

@@ -1,42 +1,37 @@
 //! The `chunkcast` command.
 
-mod bench;
-mod bench_log;
 mod chunks;
-mod connection;
 mod deleting;
-mod dev;
 mod doctor;
 mod examiner;
 mod exit;
 mod folders;
 mod follow;
 mod gaps;
+#[cfg(feature = "ingest")]
 mod ingest;
 mod local_files;
-mod log;
 mod lost_files;
 mod nodes;
-mod output;
 mod recover;
 mod run_list;
-mod runs;
+#[cfg(feature = "s3")]
 mod s3;
 mod setup;
-mod sim;
 mod status;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use chunkcast_console::{connection, log, output};
 use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::connection::Connection;
 
-const EXAMPLES: &str = "\
+const TRYING_IT: &str = "\
 To try it on this machine:
   chunkcast demo
 
@@ -47,15 +42,22 @@ To try it on this machine:
   chunkcast get run1/0 -o copy.raw
   chunkcast dev down /tmp/lab
 
+";
+
+const FOR_SCRIPTS: &str = "\
 Exit codes: 0 ok, 1 other, 2 usage or bad input, 3 not-found, 4 unavailable, 5 no-majority, 6 busy,
 7 conflict, 8 retired, 9 denied. After 4, 5 or 6 a write may still take effect; repeating it
 settles that.
 
 CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
 
+fn after_help() -> String {
+    [if cfg!(feature = "lab") { TRYING_IT } else { "" }, FOR_SCRIPTS].concat()
+}
+
 /// Stores immutable chunks on three servers with one multicast.
 #[derive(Parser)]
-#[command(name = "chunkcast", version, after_help = EXAMPLES)]
+#[command(name = "chunkcast", version, after_help = after_help())]
 struct Arguments {
     #[command(flatten)]
     connection: Connection,
@@ -82,6 +84,7 @@ enum Command {
     Follow(follow::Follow),
     /// Store a detector's stream as it comes
     #[command(subcommand)]
+    #[cfg(feature = "ingest")]
     Ingest(ingest::Ingest),
     /// Delete a run and free its space, for ever
     Retire(deleting::Retire),
@@ -107,32 +110,13 @@ enum Command {
     Init(nodes::Init),
     /// Run one storage server, until SIGTERM or Ctrl-C
     Server(nodes::Server),
-    /// Run one relay, which stands in for a network of switches
-    Relay(nodes::Relay),
     /// Serve the cluster's chunks over S3
+    #[cfg(feature = "s3")]
     S3(s3::S3),
 
-    /// Watch a local cluster take writes while packets are lost and servers die
-    Demo(bench::Demo),
-    /// Run a cluster on this machine, and break it
-    #[command(subcommand)]
-    Dev(dev::Dev),
-    /// Start a cluster, run a workload, check every answer, report, and clean up
-    Bench(bench::Bench),
-    /// Measure the placement log alone: five real voters, fed claims
-    BenchLog(bench_log::BenchLog),
-    /// Simulate many small clusters under faults drawn from seeds, and check every promise
-    Sim(sim::Sim),
-    /// Check recorded histories against the promises
-    Check(runs::Check),
-    /// Run some hosts of a workload against any cluster, and record their history
-    Load(runs::Load),
-    /// After `load`: wait for healing, read everything back, and record that
-    ReadBack(runs::ReadBack),
-    /// After `read-back`: verify a stopped server's copies, and record them
-    Audit(runs::Audit),
-    #[command(hide = true)]
-    Lab(chunkcast_testbed::Invocation),
+    #[cfg(feature = "lab")]
+    #[command(flatten)]
+    Lab(chunkcast_lab::Command),
 }
 
 #[global_allocator]
@@ -141,13 +125,12 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     chunkcast_sys::allow_advised_huge_pages();
     let arguments = Arguments::parse();
-    let is_node =
-        matches!(arguments.command, Command::Server(_) | Command::Relay(_) | Command::Lab(_));
-    // Simulated servers would report every fault that is dealt to them.
-    let simulates = match &arguments.command {
-        Command::Bench(bench) => bench.simulates(),
-        command => matches!(command, Command::Sim(_)),
+    let (is_node, simulates) = match &arguments.command {
+        #[cfg(feature = "lab")]
+        Command::Lab(command) => (command.is_node(), command.simulates()),
+        command => (matches!(command, Command::Server(_)), false),
     };
+    // Simulated servers would report every fault that is dealt to them.
     // `s3s` logs every refused request as an error, so anyone could fill the gateway's log.
     let quiet = if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
@@ -161,6 +144,8 @@ fn main() -> ExitCode {
 }
 
 fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
+    #[cfg(feature = "lab")]
+    let connection = connection.with_local_clusters(chunkcast_lab::enter);
     match command {
         Command::Put(it) => it.run(&connection, json),
         Command::Get(it) => it.run(&connection, json),
@@ -168,6 +153,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Ls(it) => it.run(&connection, json),
         Command::Runs(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),
+        #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
@@ -180,18 +166,10 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Keys(it) => it.run(&connection),
         Command::Init(it) => it.run(),
         Command::Server(it) => it.run(),
-        Command::Relay(it) => it.run(),
+        #[cfg(feature = "s3")]
         Command::S3(it) => it.run(&connection),
-        Command::Demo(it) => it.run(json),
-        Command::Dev(it) => it.run(json),
-        Command::Bench(it) => it.run(json),
-        Command::BenchLog(it) => it.run(json),
-        Command::Sim(it) => it.run(json),
-        Command::Check(it) => it.run(json),
-        Command::Load(it) => it.run(&connection),
-        Command::ReadBack(it) => it.run(&connection),
-        Command::Audit(it) => it.run(),
-        Command::Lab(it) => it.run(nodes::stop_on_signal),
+        #[cfg(feature = "lab")]
+        Command::Lab(it) => it.run(&connection, json),
     }
 }
 

@@ -1,39 +1,22 @@
-//! `init`, `server` and `relay`: one node each, from a configuration file.
+//! `init` and `server`: one node each, from a configuration file.
 
 mod earlier_life;
 
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
+use chunkcast_console::node::{Config, stop_on_signal};
 use chunkcast_disk::{Disk, RealDisk};
-use chunkcast_fabric::RelayFile;
 use chunkcast_server::{ServerError, ServerFile};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 
 use crate::exit::bad_input;
 use crate::output;
-
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-pub struct Config {
-    /// The node's configuration file
-    file: Option<PathBuf>,
-    /// The same, as an option
-    #[arg(short, long, value_name = "FILE")]
-    config: Option<PathBuf>,
-}
-
-impl Config {
-    pub fn path(&self) -> &Path {
-        self.file.as_ref().or(self.config.as_ref()).expect("the group requires one")
-    }
-}
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -122,34 +105,5 @@ impl Server {
             output::note(format_args!("Cannot start again to wait for it: {error}"));
         }
         Ok(ended?)
-    }
-}
-
-/// A channel that speaks at the first SIGTERM or Ctrl-C. A second one ends the process at once.
-pub fn stop_on_signal() -> Result<mpsc::Receiver<()>> {
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
-    let (stop, stopped) = mpsc::channel();
-    std::thread::spawn(move || {
-        let mut signals = signals.forever();
-        let _ = signals.next().map(|_| stop.send(()));
-        let _ = signals.next().map(signal_hook::low_level::emulate_default_handler);
-    });
-    Ok(stopped)
-}
-
-#[derive(clap::Args)]
-#[command(after_help = "\
-The least file has:
-  listen = \"10.0.0.9:7400\"
-and a [fabric] table like a workload's sets link rates, loss and delay.")]
-pub struct Relay {
-    #[command(flatten)]
-    config: Config,
-}
-
-impl Relay {
-    pub fn run(self) -> Result<()> {
-        let file = RelayFile::load(self.config.path()).map_err(bad_input)?;
-        Ok(chunkcast_fabric::Relay::run(&file)?)
     }
 }

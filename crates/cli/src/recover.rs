@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use chunkcast_wire::{
     Addr, ClusterMap, DiskNumber, Founding, Holder, MAX_PAGE_SITES, MAX_STEP_SERVERS, REPLICAS,
     RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,

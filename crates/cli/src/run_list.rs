@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chunkcast_client::{CommitTime, Run, RunSummary};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 

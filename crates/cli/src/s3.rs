@@ -6,8 +6,8 @@ use std::{env, fs};
 
 use anyhow::Result;
 use chunkcast_client::Options;
+use chunkcast_console::TransportKind;
 use chunkcast_s3::AccessKey;
-use chunkcast_testbed::TransportKind;
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;

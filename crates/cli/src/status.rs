@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use chunkcast_wire::{Healing, ServerStatus, VOTERS};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, SimulatedKey, VoterCertificate};
+use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, VoterCertificate};
 
 /// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
 pub const MAX_PAGE_RETIREMENTS: usize = 48;
@@ -161,29 +161,6 @@ impl RetirementVerifier {
     ) -> bool {
         certificate.len() + signature.len() <= MAX_SIGNATURE_BYTES
             && self.check.is_by(role, statement, certificate, signature)
-    }
-}
-
-/// The admin of a simulated cluster. Simulations have no certificates, since those are random and
-/// a run must follow from its seed, so this signs with a plain hash that anyone could compute.
-#[derive(Clone, Copy, Debug)]
-pub struct SimulatedAdmin;
-
-impl SimulatedAdmin {
-    pub fn retire(self, cluster: ClusterId, target: Retirable) -> Retirement {
-        let signature = blake3::hash(&target.statement(cluster)).as_bytes().to_vec().into();
-        Retirement { target, certificate: SimulatedKey::certificate(Role::Admin), signature }
-    }
-
-    pub fn verifier(self, cluster: ClusterId) -> RetirementVerifier {
-        RetirementVerifier::new(cluster, self)
-    }
-}
-
-impl SignatureCheck for SimulatedAdmin {
-    fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
-        certificate == SimulatedKey::certificate(role)
-            && signature == blake3::hash(statement).as_bytes()
     }
 }
 

@@ -171,41 +171,10 @@ impl Trust {
     }
 }
 
-/// A key of a simulated cluster. Like [`SimulatedAdmin`](crate::SimulatedAdmin), it only hashes.
-#[derive(Clone, Copy, Debug)]
-pub struct SimulatedKey(pub ClusterId, pub Role);
-
-impl SimulatedKey {
-    pub(crate) fn certificate(role: Role) -> Bytes {
-        match role {
-            Role::Admin => Bytes::from_static(b"admin"),
-            role => codec::encode(&role).into(),
-        }
-    }
-}
-
-impl VoterCertificateSigner for SimulatedKey {
-    fn cluster(&self) -> ClusterId {
-        self.0
-    }
-
-    fn role(&self) -> Role {
-        self.1
-    }
-
-    fn certificate(&self) -> Bytes {
-        SimulatedKey::certificate(self.1)
-    }
-
-    fn sign(&self, statement: &[u8]) -> Bytes {
-        blake3::hash(statement).as_bytes().to_vec().into()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SimulatedAdmin;
+    use crate::{SimulatedAdmin, SimulatedKey};
 
     const CLUSTER: ClusterId = ClusterId(1);
 

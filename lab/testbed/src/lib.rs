@@ -25,20 +25,10 @@ mod process;
 mod scratch;
 
 pub use child::Invocation;
+pub use chunkcast_console::{BadInput, TransportKind, block_on};
 pub use clock::Clock;
 pub use cluster::{Cluster, membership, status, takes_writes};
 pub use faults::Fault;
 pub use namespace::check_allowed as check_namespaces_allowed;
-pub use plan::{FabricKind, Plan, TransportKind};
+pub use plan::{FabricKind, Plan};
 pub use process::{Process, Slot};
-
-/// The request itself is wrong, so trying it again cannot help.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct BadInput(pub String);
-
-/// Waits for one call of a client.
-pub fn block_on<T>(call: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().build();
-    runtime.expect("a runtime with no drivers asks nothing of the system").block_on(call)
-}

@@ -1,6 +1,5 @@
 //! The shape of a local cluster, and what each fabric can and cannot do for it.
 
-use chunkcast_client::Transport;
 use chunkcast_fabric::FabricConfig;
 use chunkcast_wire::ServerId;
 use chunkcast_wire::relay::Place;
@@ -21,27 +20,6 @@ pub enum FabricKind {
     Relay,
     /// Real IP multicast between network namespaces; needs root
     Multicast,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum TransportKind {
-    /// One multicast to six servers, narrowed to three under congestion
-    Multicast,
-    /// The same, but never narrowed
-    Wide,
-    /// Three unicast copies
-    Fanout,
-}
-
-impl From<TransportKind> for Transport {
-    fn from(kind: TransportKind) -> Transport {
-        match kind {
-            TransportKind::Multicast => Transport::Multicast,
-            TransportKind::Wide => Transport::Wide,
-            TransportKind::Fanout => Transport::Fanout,
-        }
-    }
 }
 
 impl FabricKind {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use chunkcast_client::{Bytes, Client, ServerId};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use chunkcast_wire::{
     Addr, ArchivePage, ArchivedRetirement, DiskNumber, MAX_PAGE_RETIREMENTS, RecoveryReply,
     RecoveryRequest, Reply, Retirable, Retirement,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use chunkcast_client::{ClusterStatus, Error, ServerId};
-use chunkcast_testbed::block_on;
+use chunkcast_console::block_on;
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{Healing, Ingest, Vitals};
 use serde::Serialize;

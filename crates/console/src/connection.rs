@@ -5,17 +5,20 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use chunkcast_client::{Client, ClusterFile, Error, Options, Transport};
+use anyhow::Result;
+use chunkcast_client::{Client, ClusterFile, Options, Transport};
 use chunkcast_net::Fabric;
-use chunkcast_testbed::{Cluster, TransportKind};
 use chunkcast_wire::relay::Place;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::exit::bad_input;
+use crate::bad_input;
 
 /// They hash the parts of files. The client has a thread of its own for the network.
 const WORKER_THREADS: usize = 4;
+
+/// Puts the calling thread at a place in the network of a cluster, if `dev up` made that cluster.
+pub type EnterLocal = fn(&ClusterFile, Place) -> Result<()>;
 
 pub const HEADING: &str = "Common options";
 
@@ -31,6 +34,29 @@ pub struct Connection {
     /// Where a client sits in a local cluster's network: writer:N or reader:N
     #[arg(long, global = true, env = "CHUNKCAST_HOST", value_name = "PLACE")]
     host: Option<String>,
+    #[arg(skip)]
+    enter_local: Option<EnterLocal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum TransportKind {
+    /// One multicast to six servers, narrowed to three under congestion
+    Multicast,
+    /// The same, but never narrowed
+    Wide,
+    /// Three unicast copies
+    Fanout,
+}
+
+impl From<TransportKind> for Transport {
+    fn from(kind: TransportKind) -> Transport {
+        match kind {
+            TransportKind::Multicast => Transport::Multicast,
+            TransportKind::Wide => Transport::Wide,
+            TransportKind::Fanout => Transport::Fanout,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -46,12 +72,18 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
 }
 
 impl Connection {
+    pub fn with_local_clusters(self, enter: EnterLocal) -> Connection {
+        Connection { enter_local: Some(enter), ..self }
+    }
+
     pub fn file(&self) -> Result<ClusterFile> {
         let path = self.cluster.as_ref().ok_or_else(|| {
-            bad_input(
-                "which cluster? Pass --cluster FILE or set CHUNKCAST_CLUSTER. \
-                 `chunkcast dev up DIR` makes one on this machine",
-            )
+            let local =
+                self.enter_local.map(|_| ". `chunkcast dev up DIR` makes one on this machine");
+            bad_input(format_args!(
+                "which cluster? Pass --cluster FILE or set CHUNKCAST_CLUSTER{}",
+                local.unwrap_or_default()
+            ))
         })?;
         Ok(ClusterFile::load(path)?)
     }
@@ -84,20 +116,10 @@ impl Connection {
     pub fn enter(&self, file: &ClusterFile) -> Result<Option<String>> {
         let host = self.host.clone().filter(|host| !host.is_empty());
         let place = host.as_ref().map_or(Ok(Place::Anonymous), |host| host.parse());
-        enter(file, place.map_err(bad_input)?)?;
+        let place = place.map_err(bad_input)?;
+        self.enter_local.map_or(Ok(()), |enter| enter(file, place))?;
         Ok(host)
     }
-}
-
-/// If the cluster is a local one, puts this thread at `place` in its network.
-pub fn enter(file: &ClusterFile, place: Place) -> Result<()> {
-    let Some(local) = Cluster::behind(file) else { return Ok(()) };
-    if !local.is_up() {
-        let dir = local.dir.display();
-        return Err(Error::Unavailable)
-            .with_context(|| format!("the cluster is down; run `chunkcast dev up {dir}`"));
-    }
-    local.enter(place)
 }
 
 /// Waits for a call that runs tasks beside it, as reading or writing a file with parts does.

@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_check::ROLLBACK_NS;
+use chunkcast_console::bad_input;
+use chunkcast_console::connection::seconds;
+use chunkcast_console::output;
 use chunkcast_testbed::{Cluster, FabricKind, Fault, Plan, membership, status};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, ServerId};
 use chunkcast_workload::{FaultKind, Host, Membership, Target, Targets};
 use clap::value_parser;
 use serde::Serialize;
-
-use crate::connection::seconds;
-use crate::exit::bad_input;
-use crate::output;
 
 const USUAL_SERVERS: u16 = 12;
 const USUAL_RACKS: u16 = 6;

@@ -9,13 +9,12 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use chunkcast_console::bad_input;
+use chunkcast_console::output;
 use chunkcast_testbed::interrupt;
 use chunkcast_workload::{RateSearch, Workload, backlog_grew};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-
-use crate::exit::bad_input;
-use crate::output;
 
 /// Three copies, with room for hedges and for healing.
 const DISK_BYTES_PER_BYTE: f64 = 3.5;

@@ -11,13 +11,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use chunkcast_console::output;
 use chunkcast_testbed::bench::{Outcome, Progress, Settings};
 use chunkcast_testbed::{BadInput, FabricKind, TransportKind};
 use chunkcast_workload::{Chart, Page, Step, Workload};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 use self::search::SearchArguments;
-use crate::{output, sim};
+use crate::sim;
 
 /// Where there is no terminal to draw a bar on, progress takes a line this often.
 const PLAIN_PROGRESS_EVERY: Duration = Duration::from_secs(2);

@@ -7,13 +7,14 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use chunkcast_console::output;
 use chunkcast_sim::{Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
 use chunkcast_testbed::bench::Outcome;
 use chunkcast_workload::Workload;
 use indicatif::ProgressBar;
 use serde::Serialize;
 
-use crate::{bench, output};
+use crate::bench;
 
 const DEBUGGING: &str = "\
 To see what happened in one seed:

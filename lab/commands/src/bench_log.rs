@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use chunkcast_console::output;
 use chunkcast_testbed::bench_log::{self, LogReport, Offering, Settings};
 use clap::value_parser;
-
-use crate::output;
 
 #[derive(clap::Args)]
 #[command(after_help = "It exits 1, after its report, if the log gave a wrong outcome or none.")]

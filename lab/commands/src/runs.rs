@@ -9,6 +9,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use chunkcast_check::{History, Judgement};
 use chunkcast_client::Options;
+use chunkcast_console::bad_input;
+use chunkcast_console::connection::Connection;
+use chunkcast_console::node::Config;
+use chunkcast_console::output;
 use chunkcast_server::ServerFile;
 use chunkcast_testbed::load::Runner;
 use chunkcast_testbed::{Clock, TransportKind, aftermath, block_on};
@@ -17,10 +21,6 @@ use chunkcast_workload::{Host, MILLISECOND, Measured, Report, Workload};
 use serde_json::json;
 
 use crate::bench::WorkloadArguments;
-use crate::connection::{self, Connection};
-use crate::exit::bad_input;
-use crate::nodes::Config;
-use crate::output;
 
 #[derive(clap::Args)]
 pub struct Recording {
@@ -90,7 +90,7 @@ impl Load {
                 Host::Conductor => Place::Anonymous,
                 _ => host.to_string().parse().map_err(bad_input)?,
             };
-            connection::enter(&file, place)?;
+            crate::enter(&file, place)?;
             let runner = Runner::attach(&file, &workload, host, options.clone())?;
             if clock.now() > 0 {
                 output::note(format_args!("{host} starts late; give --start-at more time"));

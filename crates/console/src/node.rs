@@ -1,0 +1,36 @@
+//! For the commands that run one node from its configuration file.
+
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Config {
+    /// The node's configuration file
+    file: Option<PathBuf>,
+    /// The same, as an option
+    #[arg(short, long, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Config {
+    pub fn path(&self) -> &Path {
+        self.file.as_ref().or(self.config.as_ref()).expect("the group requires one")
+    }
+}
+
+/// A channel that speaks at the first SIGTERM or Ctrl-C. A second one ends the process at once.
+pub fn stop_on_signal() -> Result<mpsc::Receiver<()>> {
+    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let (stop, stopped) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut signals = signals.forever();
+        let _ = signals.next().map(|_| stop.send(()));
+        let _ = signals.next().map(signal_hook::low_level::emulate_default_handler);
+    });
+    Ok(stopped)
+}
