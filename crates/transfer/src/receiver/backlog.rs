@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{Source, Time};
 
-use super::Ticket;
+use super::keep::Ticket;
 
 /// What a chunk costs the disk besides its bytes, chiefly in syncs, as a number of bytes.
 const CHUNK_OVERHEAD_BYTES: usize = 256 << 10;

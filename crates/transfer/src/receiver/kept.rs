@@ -2,7 +2,7 @@
 
 use chunkcast_wire::{ChunkSet, Progress, Stage, Verdict};
 
-use super::Ticket;
+use super::keep::Ticket;
 
 /// Sums up the stages of a transfer's chunks, so that the writer hears once of each step.
 pub struct KeptChunks {

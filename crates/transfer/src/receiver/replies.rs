@@ -8,7 +8,7 @@ use chunkcast_wire::{
     MAX_CONTROL_BYTES, Progress, Report, Source, Stamp, Status, TransferId, TransferStatus,
 };
 
-use super::Key;
+use super::inbound::Key;
 
 /// Upper bounds on the encoded sizes of the parts of a status.
 const REPORT_BYTES: usize = 96;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_wire::timeouts::EARLY_DATA_LIFE;
 use chunkcast_wire::{Data, Refusal, Source, Stamp, Time};
 
-use super::Key;
+use super::inbound::Key;
 
 const MAX_EARLY_PIECES: usize = 256;
 const MAX_EARLY_BYTES: usize = 512 << 10;

@@ -34,7 +34,7 @@ impl Fallback {
         }
     }
 
-    /// Links that crawl for a moment pass for lost data too, so the first trials of that come soon.
+    /// A link that is very slow for a moment also looks like lost data, so the first trials come soon.
     fn put_off_trial(&mut self, now: Time) {
         let most = if self.lost_from == Some(0) { MULTICAST_TRIAL } else { MULTICAST_DATA_TRIAL };
         self.next_trial = now + (MULTICAST_TRIAL * 2u32.saturating_pow(self.trials)).min(most);

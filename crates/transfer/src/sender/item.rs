@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::{Chunk, Refusal, ServerId, Time, Verdict};
 
-use super::{SenderEvent, Shared};
+use super::api::{Notices, SenderEvent};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
@@ -52,23 +52,23 @@ impl Item {
         self.deadline - now < likely_duration.min(now - self.started_at)
     }
 
-    pub fn on_refusal(&mut self, refusal: Refusal, shared: &mut Shared) {
+    pub fn on_refusal(&mut self, refusal: Refusal, notices: &mut Notices) {
         if self.fate == Fate::Undecided && self.refusal.replace(refusal) != Some(refusal) {
             if refusal == Refusal::Busy && !std::mem::replace(&mut self.told_busy, true) {
-                shared.counters.told_busy += 1;
+                notices.counters.told_busy += 1;
             }
-            shared.events.push_back(SenderEvent::Refused { token: self.token, refusal });
+            notices.events.push_back(SenderEvent::Refused { token: self.token, refusal });
         }
     }
 
     /// Passes the verdict on to the caller, unless that has heard it from this server already.
-    pub fn on_verdict(&mut self, by: ServerId, verdict: Verdict, shared: &mut Shared) {
+    pub fn on_verdict(&mut self, by: ServerId, verdict: Verdict, notices: &mut Notices) {
         if self.fate == Fate::Gone || self.verdicts.contains(&(by, verdict)) {
             return;
         }
         self.verdicts.retain(|&(server, _)| server != by);
         self.verdicts.push((by, verdict));
-        shared.events.push_back(SenderEvent::Decided { token: self.token, by, verdict });
+        notices.events.push_back(SenderEvent::Decided { token: self.token, by, verdict });
         if !matches!(verdict, Verdict::Short(_)) {
             self.fate = Fate::Decided;
         }

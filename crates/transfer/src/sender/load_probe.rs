@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use chunkcast_wire::{NetOut, Time};
 
-use super::Shared;
 use super::payload::Payload;
+use super::shared::Shared;
 
 /// Under this load of the servers' ports, any choice is about as good as another.
 const LEAST_LOAD: f64 = 0.6;
@@ -24,7 +24,7 @@ const REPORTS_PER_DURATION: u32 = 16;
 
 #[derive(Clone, Copy)]
 pub struct LoadProbe {
-    /// A server that has not been heard since then did not answer, or was not asked.
+    /// Servers that have not been heard since then are left out of the choice.
     pub heard_since: Time,
     pub ends_at: Time,
 }

@@ -10,12 +10,11 @@ use chunkcast_wire::{
     Stamp, Time, TransferId,
 };
 
-use super::Shared;
 use super::member::{LEAST_TRIES, Member, Step};
 use super::payload::Payload;
-use super::peers::Peers;
+use super::peers::{Peers, STRAGGLING_PORT};
 use super::repairs::Repairs;
-use super::write::STRAGGLING_PORT;
+use super::shared::Shared;
 use crate::LEAST_BURST_BYTES;
 
 /// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
@@ -27,7 +26,7 @@ const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
 /// A few pieces may be lost again and again by chance.
 const FEWEST_PIECES_JUDGED: u32 = 16;
-/// The time for which a member has held a transfer up is forgiven this many times as fast as it grows.
+/// [`Member::held_up`] falls this many times as fast as it rises.
 const FORGIVENESS: u32 = 2;
 
 /// Why an offer is sent.
@@ -160,8 +159,8 @@ impl Outbound {
         (self.owed, self.polls) = (Some(Occasion::Poll), 0);
     }
 
-    /// Treats a member as starved from the start. It stays in the offers, so that it goes on
-    /// measuring its port and we go on hearing of it.
+    /// Takes a member out of the pace set, and makes it the last choice for a keeper. It stays in the
+    /// offers, so that it goes on measuring its port and reporting to us.
     pub fn do_without(&mut self, now: Time, server: ServerId) {
         for member in self.members.iter_mut().filter(|member| member.server == server) {
             (member.lagging, member.starved_at) = (true, Some(now));
@@ -204,7 +203,7 @@ impl Outbound {
         if has_news { Occasion::Poll } else { Occasion::Repeat }
     }
 
-    /// The members that lack data although none is waiting to be repaired.
+    /// The members that lack data although no repair is queued. Multicast may not reach them.
     fn maybe_deaf(&self) -> Vec<ServerId> {
         let lacks_data = |it: &&Member| it.step == Step::Receiving && it.have < self.sent;
         let lacking = self.members.iter().filter(lacks_data).map(|member| member.server);
@@ -267,7 +266,7 @@ impl Outbound {
         let offset = |piece| bytes.len().min(piece as usize * usize::from(piece_bytes));
         let payload = bytes.slice(offset(run.start)..offset(run.end));
         if repair {
-            shared.counters.repair_bytes += payload.len() as u64;
+            shared.notices.counters.repair_bytes += payload.len() as u64;
             self.resent = self.resent.saturating_add(run.end - run.start);
             if only_to.is_none() {
                 self.resent_to_all = self.resent_to_all.saturating_add(run.end - run.start);
@@ -376,7 +375,7 @@ impl Outbound {
             && self.first_repair_at.is_some_and(|at| self.last_burst_at >= at + MEMBER_DEAF)
     }
 
-    /// Whether it has sent a group more than three unicasts would have been.
+    /// Whether its repairs have made it cost more bytes than three unicasts would have.
     pub fn was_dearer_than_unicast(&self) -> bool {
         self.has_long_repaired_group() && self.repairs_exceed(REPLICAS as u32 - 1)
     }
@@ -394,7 +393,8 @@ impl Outbound {
         !self.members.is_empty() && self.members.iter().all(|it| self.is_throttled_at(it))
     }
 
-    /// Drops the keepers whose own ports throttle multicast, as one that is whole shows.
+    /// Drops the keepers whose own ports throttle multicast. Another member must be whole, which shows
+    /// that the throttle is not on the shared part of the path.
     pub fn dismiss_throttled(&mut self, now: Time, shared: &mut Shared) {
         while self.members.iter().any(|it| it.step > Step::Receiving)
             && let Some(at) = self.members.iter().position(|it| it.keep && self.is_throttled_at(it))
@@ -412,7 +412,7 @@ impl Outbound {
             && self.members.iter().all(|member| member.step == Step::Receiving)
     }
 
-    /// Finds the members to do without. Returns whether one has fallen silent.
+    /// Finds the members that are silent or too slow to wait for. Returns whether one has fallen silent.
     pub fn judge_members(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
         let mut fell_silent = false;
         for member in self.members.iter_mut().filter(|member| !member.silent) {
@@ -512,8 +512,8 @@ impl Outbound {
             let blocks = member.limit <= self.sent
                 && furthest.saturating_sub(member.have) > self.sent.saturating_sub(furthest)
                 && !peer.is_crowded();
-            let crawls = peer.capacity < STRAGGLING_PORT * most.min(shared.token_bucket.rate());
-            member.holds_up = member.is_paced() && (blocks || crawls);
+            let straggles = peer.capacity < STRAGGLING_PORT * most.min(shared.token_bucket.rate());
+            member.holds_up = member.is_paced() && (blocks || straggles);
         }
     }
 

@@ -14,6 +14,7 @@ use rand::rngs::SmallRng;
 
 use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
+use super::window::MAX_SENDING;
 use crate::from_kb_s;
 
 /// One answer raises a server's own round trip as if it took at most twice the usual, plus this.
@@ -21,6 +22,9 @@ const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
 /// A question overtakes the data at a port, and on average waits only for half of the packet that is
 /// leaving. Data behind a queue of a hundred packets waits this many times as long.
 const DATA_WAIT_PER_QUESTION_WAIT: u32 = 200;
+/// A port straggles if its capacity is under this part of the best one's in its half. Behind a full
+/// uplink the estimates of sound ports differ fourfold.
+pub const STRAGGLING_PORT: f64 = 0.2;
 /// A server is slow if its whole port is under this part of the pace that the best three allow, or
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
@@ -37,7 +41,7 @@ pub const CROWDED_LOAD: f64 = 0.75;
 const LOAD_LIFE: Duration = Duration::from_millis(250);
 /// A writer's link has room for unicast if it carries this many shares: three for one write, and one
 /// for each of the others that may be sending.
-const SHARES_FOR_UNICAST: f64 = (REPLICAS + super::MAX_SENDING - 1) as f64;
+const SHARES_FOR_UNICAST: f64 = (REPLICAS + MAX_SENDING - 1) as f64;
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 /// The counts of copies are halved whenever their mean passes this, so that old choices fade.
@@ -183,7 +187,7 @@ impl Peer {
         now < self.deaf_until
     }
 
-    /// How long data may take to reach it. A link that crawls and a host that is overloaded both slow
+    /// How long data may take to reach it. A very slow link and a host that is overloaded both slow
     /// its answers too, and deafness to data does not.
     pub fn longest_wait_for_data(&self) -> Duration {
         let question_wait = self.round_trip.saturating_sub(self.least_round_trip);

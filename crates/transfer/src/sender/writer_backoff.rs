@@ -22,8 +22,8 @@ use chunkcast_wire::timeouts::{
 };
 use rand::Rng;
 
-use super::window::WEIGHT_UNITS;
-
+/// The weight of one small write in the window of writes. Weights are integers, so sums are exact.
+pub const WEIGHT_UNITS: usize = 32;
 /// The lowest ceiling, and the gap between writes at a ceiling of half a write.
 const LEAST_CEILING: usize = WEIGHT_UNITS / 8;
 const SPACING: Duration = Duration::from_millis(250);
@@ -170,34 +170,34 @@ mod tests {
     }
 
     /// Gives it a proof of this age every 100 ms. Returns for how many milliseconds it paused.
-    fn run(writer_backoff: &mut WriterBackoff, span: std::ops::Range<u64>, age: u64) -> usize {
+    fn run(backoff: &mut WriterBackoff, span: std::ops::Range<u64>, age: u64) -> usize {
         let rng = &mut SmallRng::seed_from_u64(1);
         let is_paused = |&now: &u64| {
             let dated = at(now / 100 * 100 - age);
-            writer_backoff.on_proof(at(now), dated, Duration::ZERO, Some(8 * WEIGHT_UNITS));
-            writer_backoff.review(at(now), dated + Duration::from_millis(300), rng);
-            writer_backoff.paused_until(at(now)).is_some()
+            backoff.on_proof(at(now), dated, Duration::ZERO, Some(8 * WEIGHT_UNITS));
+            backoff.review(at(now), dated + Duration::from_millis(300), rng);
+            backoff.paused_until(at(now)).is_some()
         };
         span.filter(is_paused).count()
     }
 
     #[test]
     fn late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it() {
-        let mut writer_backoff = WriterBackoff::new();
-        writer_backoff.on_opened(at(1000), WEIGHT_UNITS);
-        assert_eq!(run(&mut writer_backoff, 1000..2000, 10), 0);
-        assert!((9000..9500).contains(&run(&mut writer_backoff, 2000..12_000, 900)));
-        writer_backoff.on_opened(at(12_000), WEIGHT_UNITS);
-        assert_eq!(writer_backoff.next_opening(), at(13_750));
-        assert_eq!(run(&mut writer_backoff, 12_000..18_000, 10), 0);
-        assert!(writer_backoff.ceiling() > 8 * WEIGHT_UNITS);
+        let mut backoff = WriterBackoff::new();
+        backoff.on_opened(at(1000), WEIGHT_UNITS);
+        assert_eq!(run(&mut backoff, 1000..2000, 10), 0);
+        assert!((9000..9500).contains(&run(&mut backoff, 2000..12_000, 900)));
+        backoff.on_opened(at(12_000), WEIGHT_UNITS);
+        assert_eq!(backoff.next_opening(), at(13_750));
+        assert_eq!(run(&mut backoff, 12_000..18_000, 10), 0);
+        assert!(backoff.ceiling() > 8 * WEIGHT_UNITS);
     }
 
     #[test]
     fn a_path_that_was_always_long_holds_nothing_back() {
-        let mut writer_backoff = WriterBackoff::new();
-        writer_backoff.on_opened(at(1000), WEIGHT_UNITS);
-        assert_eq!(run(&mut writer_backoff, 1000..9000, 600), 0);
-        assert_eq!(writer_backoff.ceiling(), usize::MAX);
+        let mut backoff = WriterBackoff::new();
+        backoff.on_opened(at(1000), WEIGHT_UNITS);
+        assert_eq!(run(&mut backoff, 1000..9000, 600), 0);
+        assert_eq!(backoff.ceiling(), usize::MAX);
     }
 }

@@ -24,6 +24,8 @@ const DELAY_BLOCK_PACKETS: f64 = 128.0;
 /// It takes this long to follow a higher one, and does so only while we hold no writer back.
 const LEAST_DELAY_RISE_SECONDS: f64 = 10.0;
 
+/// No interval weighs more than this many packets in an estimate of loss.
+pub const MOST_WEIGHT_PACKETS: f64 = 50.0;
 const RECENT_PACKETS: f64 = 1024.0;
 /// The verdict may differ from the recent loss by this factor, plus a little if it is the lower.
 const VERDICT_MARGIN: (f64, f64) = (1.5, 0.004);
@@ -128,7 +130,7 @@ impl LossTrial {
     }
 
     fn review_verdict(&mut self, interval: &Sample) {
-        let weight = interval.packets.min(super::signal::MOST_WEIGHT_PACKETS) / RECENT_PACKETS;
+        let weight = interval.packets.min(MOST_WEIGHT_PACKETS) / RECENT_PACKETS;
         self.recent_loss += weight * (interval.loss() - self.recent_loss);
         self.verdict_seconds += interval.seconds;
         let (factor, slack) = VERDICT_MARGIN;

@@ -28,8 +28,9 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-use super::trial::{LossBounds, LossTrial, Sample};
+use super::trial::{LossBounds, LossTrial, MOST_WEIGHT_PACKETS, Sample};
 use crate::LEAST_BURST_BYTES;
+use crate::receiver::congestion::controller::Usage;
 
 /// An interval ends once it has this many packets and has lasted long enough.
 const INTERVAL_PACKETS: u32 = 12;
@@ -105,8 +106,6 @@ const RANDOM_LOSS_MARGIN: f64 = 1.5;
 const RANDOM_LOSS_MEMORY_PACKETS: f64 = 2048.0;
 /// The estimate starts as if this many packets had come without loss.
 const RANDOM_LOSS_PRIOR_PACKETS: f64 = 128.0;
-/// No interval weighs more than this many packets in the estimate.
-pub const MOST_WEIGHT_PACKETS: f64 = 50.0;
 /// Tolerance that goes unused is saved for this many packets, because losses come unevenly.
 const LOSS_BUDGET_PACKETS: f64 = 64.0;
 
@@ -128,13 +127,6 @@ pub struct CongestionSignal {
     pub excess_losses: f64,
     /// The fraction of packets that the path loses whatever the rate.
     pub random_loss: f64,
-}
-
-/// What one transfer has delivered in the present interval.
-#[derive(Default)]
-pub struct Usage {
-    interval: Time,
-    bytes: usize,
 }
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 use super::*;
 
 /// Feeds 9,000-byte packets at 12.5 MB/s, each of which `seen` gives a delay and a loss.
-fn feed(port: &mut CongestionController, packets: u64, seen: impl Fn(u64) -> (u32, u32)) {
+fn feed(port: &mut RateController, packets: u64, seen: impl Fn(u64) -> (u32, u32)) {
     for n in 1..=packets {
         let (delay_us, lost) = seen(n);
         port.on_packet(Time(n * 720_000), 9000, Some(delay_us), lost);
@@ -10,7 +10,7 @@ fn feed(port: &mut CongestionController, packets: u64, seen: impl Fn(u64) -> (u3
 
 #[test]
 fn a_standing_queue_reveals_the_capacity() {
-    let mut port = CongestionController::new(None);
+    let mut port = RateController::new(None);
     port.set_writers(4);
     feed(&mut port, 25, |_| (5000, 0));
     assert!((port.capacity() / 12.5e6 - 1.0).abs() < 0.01);
@@ -19,7 +19,7 @@ fn a_standing_queue_reveals_the_capacity() {
 
 #[test]
 fn light_loss_an_outage_and_a_stall_cut_nothing() {
-    let mut port = CongestionController::new(None);
+    let mut port = RateController::new(None);
     feed(&mut port, 1000, |n| match n {
         500 => (0, 280),
         600..615 => (8000, 0),
@@ -30,7 +30,7 @@ fn light_loss_an_outage_and_a_stall_cut_nothing() {
 
 #[test]
 fn packets_bunched_by_a_process_that_stalls_cut_nothing() {
-    let mut port = CongestionController::new(Some(1_000_000_000));
+    let mut port = RateController::new(Some(1_000_000_000));
     port.set_writers(1);
     // 50 MB/s, of which something on the way holds back 15 ms in every 20.
     for n in 1..20_000u64 {
@@ -38,14 +38,14 @@ fn packets_bunched_by_a_process_that_stalls_cut_nothing() {
         let at_us = sent_us.max(sent_us / 20_000 * 20_000 + 15_000 + sent_us % 20_000 / 10);
         let delay_us = (at_us - sent_us) as u32;
         port.on_packet(Time(at_us * 1000), 9000, Some(delay_us), 0);
-        port.note_lateness(delay_us);
+        port.path.note_lateness(delay_us);
         assert!(n < 2000 || port.share() > 100e6, "{} at {n}", port.share());
     }
 }
 
 #[test]
 fn chance_loss_in_bursts_that_queue_behind_themselves_is_no_overflow() {
-    let mut port = CongestionController::new(Some(100_000_000));
+    let mut port = RateController::new(Some(100_000_000));
     port.set_writers(1);
     // Six small packets every 20 ms. One in 17 is lost.
     for n in (0..3000u64).filter(|n| n % 17 != 0) {
@@ -58,7 +58,7 @@ fn chance_loss_in_bursts_that_queue_behind_themselves_is_no_overflow() {
 
 #[test]
 fn chance_loss_among_packets_of_mixed_sizes_is_no_overflow() {
-    let mut port = CongestionController::new(Some(100_000_000));
+    let mut port = RateController::new(Some(100_000_000));
     port.set_writers(1);
     for n in (0..3000u64).filter(|n| n % 17 != 0) {
         let (bytes, delay_us) = if n % 3 == 0 { (1000, 160) } else { (9000, 1440) };
@@ -69,20 +69,20 @@ fn chance_loss_among_packets_of_mixed_sizes_is_no_overflow() {
 
 #[test]
 fn a_share_that_fell_to_the_floor_is_back_in_five_seconds() {
-    let mut port = CongestionController::new(Some(100_000_000));
+    let mut port = RateController::new(Some(100_000_000));
     port.limit.value = LEAST_RATE;
     port.limit.in_startup = false;
     port.drain = Drain { proportional: LEAST_DRAIN_FACTOR, backoff: LEAST_BACKOFF_FACTOR };
-    (1..=24).for_each(|n| port.age(Time(n * 205_000_000)));
+    (1..=24).for_each(|n| port.on_time(Time(n * 205_000_000)));
     assert!(port.share() > 10e6, "{}", port.share());
 }
 
 #[test]
 fn lasting_heavy_loss_cuts_the_share_until_it_ends() {
-    let mut port = CongestionController::new(Some(1_000_000_000));
+    let mut port = RateController::new(Some(1_000_000_000));
     feed(&mut port, 60, |n| (0, u32::from(n % 2 == 0)));
     assert!(port.share() < 12.5e6);
-    (1..30).for_each(|second| port.age(Time(second * 1_000_000_000)));
+    (1..30).for_each(|second| port.on_time(Time(second * 1_000_000_000)));
     assert!(port.share() >= TARGET_LOAD * 125e6);
 }
 
@@ -130,7 +130,7 @@ fn one_loss_costs_little_and_many_cost_a_fifth_at_most() {
 
 #[test]
 fn loss_in_a_shallow_queue_that_never_stands_cuts_the_share() {
-    let mut port = CongestionController::new(None);
+    let mut port = RateController::new(None);
     port.set_writers(1);
     feed(&mut port, 1000, |n| ((n % 5 * 400) as u32, u32::from(n % 20 == 0)));
     assert!(port.share() < 11e6, "{}", port.share());
@@ -138,7 +138,7 @@ fn loss_in_a_shallow_queue_that_never_stands_cuts_the_share() {
 
 #[test]
 fn a_queue_that_lasts_brings_the_share_far_under_the_capacity() {
-    let mut port = CongestionController::new(None);
+    let mut port = RateController::new(None);
     feed(&mut port, 600, |_| (5000, 0));
     assert!(port.share() < port.capacity() / 4.0, "{}", port.share());
 }

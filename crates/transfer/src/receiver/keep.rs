@@ -1,0 +1,22 @@
+//! What a [`Receiver`](crate::Receiver) hands to the disk.
+
+use bytes::Bytes;
+use chunkcast_wire::{Chunk, Suspects};
+
+use super::arrival::ArrivalId;
+
+/// Names one [`Keep`] in calls to [`Receiver::report`](crate::Receiver::report).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// A chunk to store and claim. Its bytes are **not yet verified** against its digest.
+#[derive(Clone, Debug)]
+pub struct Keep {
+    pub ticket: Ticket,
+    pub chunk: Chunk,
+    pub bytes: Bytes,
+    /// The holders that this copy may replace.
+    pub suspects: Option<Suspects>,
+    /// Set if prefixes of these bytes may have been handed out.
+    pub arrival: Option<ArrivalId>,
+}

@@ -1,0 +1,74 @@
+//! What a caller gives a [`Sender`](crate::Sender), and what it gets back.
+
+use std::collections::VecDeque;
+
+use chunkcast_wire::{Refusal, ServerId, Suspects, Time, Verdict};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Transport {
+    /// To a group, or to half of one while the servers' ports are the bottleneck.
+    #[default]
+    Multicast,
+    /// Always to a whole group.
+    Wide,
+    /// Three unicasts, with the same repair and rate control.
+    Fanout,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SenderConfig {
+    pub transport: Transport,
+    pub mtu: usize,
+    /// Bounds all that is emitted: in any 100 ms, this rate's worth of wire bytes plus 256 KiB.
+    pub rate_limit_bits: Option<u64>,
+    /// Whether small chunks that are waiting may share a transfer. Turn it off only to let small
+    /// chunks stand in for large ones in a test.
+    pub share_transfers: bool,
+    /// Must differ between runs, as transfer IDs are drawn from it.
+    pub seed: u64,
+}
+
+/// What a caller may say about a chunk besides its bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteOptions {
+    /// When the caller will give the chunk up.
+    pub deadline: Time,
+    /// For a chunk that is committed. The write adds keepers until each of these holders has been
+    /// replaced, or has stored the chunk itself.
+    pub suspects: Suspects,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SenderEvent {
+    /// Once for each member, and again if its verdict changes.
+    Decided { token: u64, by: ServerId, verdict: Verdict },
+    /// Some server refused. The write goes on until it is finished.
+    Refused { token: u64, refusal: Refusal },
+    /// The chunk waited in the queue until it could not meet its deadline, and has been dropped.
+    Shed { token: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SenderCounters {
+    /// Times that a write was routed: once, unless it had to start afresh.
+    pub transfers: u64,
+    /// The chunks in those writes. Small chunks share a write when the writer is busy.
+    pub chunks: u64,
+    /// Of those writes, the ones that went to half a group.
+    pub narrowed: u64,
+    /// Of those writes, the ones that went by three unicasts.
+    pub unicast: u64,
+    /// Keepers named beyond the first three.
+    pub hedges: u64,
+    /// Writes that were told `busy`, and waited or went elsewhere.
+    pub told_busy: u64,
+    pub repair_bytes: u64,
+    pub nacks_heard: u64,
+}
+
+/// What the sender has gathered for its caller.
+#[derive(Default)]
+pub struct Notices {
+    pub events: VecDeque<SenderEvent>,
+    pub counters: SenderCounters,
+}
