@@ -91,7 +91,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 ## One file for each bug
 
-These were found in commit fcecef5, or while mending it. The [README](../README.md#known-issues) says which are open.
+These were found in commit fcecef5, or while mending it. [known-issues.md](../docs/reference/known-issues.md) says which are open.
 
 - Bug 1: [A put was acknowledged with one living copy](bugs/placement/bug-01-dead-holders.md)
 - Bug 2: [Two old voter disks made the log forget chunks](bugs/consensus/bug-02-two-old-voter-disks.md)

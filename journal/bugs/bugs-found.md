@@ -1,6 +1,6 @@
 # Bugs found
 
-Each with how it showed, its cause and its fix, up to commit fcecef5. Later bugs have [a file each](../README.md#one-file-for-each-bug), and the [README](../../README.md#known-issues) lists those that are open.
+Each with how it showed, its cause and its fix, up to commit fcecef5. Later bugs have [a file each](../README.md#one-file-for-each-bug), and [known-issues.md](../../docs/reference/known-issues.md) lists those that are open.
 
 ## A dead disk under a live server was never healed
 

@@ -1,4 +1,4 @@
-//! What a newcomer does: the README's examples, and the usual slips.
+//! What a newcomer does: the quick start, and the usual slips.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{PermissionsExt, chown};
@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 
 use crate::lab::{Ran, Room, command, eventually, finish, has_namespaces, run};
 
-const README: &str = include_str!("../../../../README.md");
+const QUICK_START: &str = include_str!("../../../../docs/guide/quick-start.md");
 const NOBODY: u32 = 65_534;
 
 /// Three servers, set up by hand. Under root they run as nobody, whom permissions bind.
@@ -123,9 +123,8 @@ fn bash(dir: &Path, wrapper: &[&str], script: &str) -> Command {
 }
 
 #[test]
-fn the_readmes_examples_run_word_for_word() {
-    let section = README.split_once("## Try it by hand").unwrap().1;
-    let block = section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0;
+fn the_quick_start_runs_word_for_word() {
+    let block = QUICK_START.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0;
     // Cargo has just built the command.
     let script = block.strip_prefix("cargo install --path crates/cli --locked\n").unwrap();
     let room = Room::take();
