@@ -27,6 +27,9 @@ pub struct Configure {
     /// Each server keeps its data in server-N inside this folder, on its own machine
     #[arg(long, value_name = "DIR", default_value = "data")]
     data: PathBuf,
+    /// That folder is meant to be on the root file system, so servers wait for no disk there
+    #[arg(long)]
+    system_disk: bool,
     /// The network has no multicast, so writers send three copies
     #[arg(long, conflicts_with = "relay")]
     unicast: bool,
@@ -73,6 +76,7 @@ impl Configure {
             *earlier += 1;
             ServerFile {
                 metrics,
+                system_disk: self.system_disk,
                 ..ServerFile::new("cluster.toml".into(), server, self.data.join(&name))
             }
             .save(self.dir.join(name + ".toml"))?;

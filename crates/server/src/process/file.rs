@@ -32,6 +32,10 @@ pub struct ServerFile {
     /// A folder on each further disk. Losing a disk loses only the copies on it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<PathBuf>,
+    /// Whether a new store may lie on the root file system. Otherwise the server takes a data folder
+    /// there for the mount point of a disk that is not mounted yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub system_disk: bool,
     /// The space that chunks may take, in units of 10^9 bytes, shared equally by the data folders.
     /// By default, or with 0, only their file systems limit it.
     pub disk_gb: Option<f64>,
@@ -72,6 +76,7 @@ impl ServerFile {
             data,
             voter_data: None,
             more_data: Vec::new(),
+            system_disk: false,
             disk_gb: None,
             listen: None,
             rack: None,
@@ -137,6 +142,16 @@ impl ServerFile {
             return Err(ServerError::Unreachable(addr));
         }
         Ok(Location { server: self.id, rack, addr })
+    }
+
+    /// Disk 0 first.
+    pub(super) fn data_folders(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.data].into_iter().chain(&self.more_data)
+    }
+
+    /// A server that only its own machine can reach is a trial, and has no disks to wait for.
+    pub(super) fn may_use_system_disk(&self, cluster: &ClusterFile) -> bool {
+        self.system_disk || self.location(cluster).is_ok_and(|at| at.addr.ip().is_loopback())
     }
 
     /// Where the server keeps the log while it votes.

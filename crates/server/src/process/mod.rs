@@ -79,6 +79,8 @@ pub enum ServerError {
         /// The next start would wait for the mount, and not end in the same way.
         is_noted: bool,
     },
+    #[error("{} is on the root file system; mount its disk, or set `system_disk = true` in the server's file if it has none", .0.display())]
+    OnSystemDisk(PathBuf),
     #[error("cannot serve metrics on {0}: {1}; set `metrics` to a free port of this machine")]
     Metrics(std::net::SocketAddr, io::Error),
     #[error("cannot start a thread: {0}; raise the limit on processes")]
@@ -173,6 +175,11 @@ impl Running {
 /// took that for a founding would vote as if it had promised nothing.
 pub fn init(file: &ServerFile) -> Result<(), ServerError> {
     let cluster = ClusterFile::load(&file.cluster)?;
+    let mounts = Mounts::of(file, cluster.id).with_system_disk(file.may_use_system_disk(&cluster));
+    if let Some(bare) = file.data_folders().find(|it| mounts.needs_a_disk(&it.join(CHUNKS_FOLDER)))
+    {
+        return Err(ServerError::OnSystemDisk(bare.clone()));
+    }
     let Some(seat) = cluster.seed_map().seats.into_iter().find(|it| it.server == file.id) else {
         return Ok(());
     };
@@ -369,7 +376,7 @@ fn open_stores(
     open_files: usize,
     open_disk: &Arc<OpenDisk>,
 ) -> Result<Vec<Option<Opened>>, ServerError> {
-    let mounts = Mounts::of(file, cluster.id);
+    let mounts = Mounts::of(file, cluster.id).with_system_disk(file.may_use_system_disk(cluster));
     let opener = |folder: &PathBuf| {
         let mounts = mounts.clone();
         let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
@@ -387,7 +394,7 @@ fn open_stores(
             Ok(((store, recovered), site))
         })
     };
-    let folders = || [&file.data].into_iter().chain(&file.more_data);
+    let folders = || file.data_folders();
     let opened = opening::open_side_by_side(folders().map(opener).collect(), HUNG_AFTER)?;
     let (mut stores, mut trouble) = (Vec::new(), None);
     for (folder, opened) in folders().zip(opened) {
@@ -414,7 +421,7 @@ fn stopped_answering() -> io::Error {
 
 /// A server answers to one log, which must not get to decide about another log's disk.
 fn check_one_lineage(file: &ServerFile, stores: &[Option<Opened>]) -> Result<(), ServerError> {
-    let disks = [&file.data].into_iter().chain(&file.more_data).zip(stores);
+    let disks = file.data_folders().zip(stores);
     let bound: Vec<_> =
         disks.filter_map(|(path, it)| Some((path, founding_of(&it.as_ref()?.0.1)?))).collect();
     let Some(&(path, newest)) = bound.iter().max_by_key(|(_, founding)| founding) else {
@@ -453,7 +460,7 @@ fn serve(
         })
     };
     let workers: Vec<_> = stores.into_iter().map(|store| store.map(start)).collect();
-    let folders = Vec::from_iter([&file.data].into_iter().chain(&file.more_data).cloned());
+    let folders = Vec::from_iter(file.data_folders().cloned());
     spawn_watched("server", move || {
         let is_waiting = Arc::new(AtomicBool::new(false));
         let tell = |event| drop(events.send(event));

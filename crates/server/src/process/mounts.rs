@@ -6,6 +6,9 @@
 //! disks, in the folder that systemd gives it for its state or else in `/var/tmp`, and in memory until
 //! the machine reboots.
 //!
+//! A disk that was never mounted is in no list. So no store is founded on the root file system either,
+//! unless the server's file allows it or the folder is a temporary one.
+//!
 //! The list also has each store's [`Site`], which shows a mount that is missing behind a container's
 //! volume. The log keeps the sites too, for a machine that has no list left, and has the last word on
 //! each store.
@@ -48,6 +51,8 @@ pub struct Mounts {
     machines_lists: Vec<PathBuf>,
     /// Without the file system that has this, the server would not have started.
     cluster_file: PathBuf,
+    /// A store may be founded on the root file system only within these.
+    allowed_on_system_disk: Vec<PathBuf>,
     fstab: PathBuf,
     mounted: PathBuf,
 }
@@ -76,6 +81,8 @@ struct Beneath {
     /// The path within its file system.
     inner_path: PathBuf,
     sees_root: bool,
+    /// Whether its file system is that of `/`, however it is bound.
+    is_system_disk: bool,
 }
 
 impl Mounts {
@@ -96,14 +103,38 @@ impl Mounts {
         let state = state.or_else(|| file.note_folder.is_none().then(|| USUAL_STATE_FOLDER.into()));
         let off_the_disks = state.into_iter().chain([file.note_folder()]).map(|it| it.join(&name));
         let off_the_disks = Vec::from_iter(off_the_disks);
-        let folders = [&file.data].into_iter().chain(&file.more_data).chain(&file.voter_data);
+        let folders = file.data_folders().chain(&file.voter_data);
         let on_the_disks = folders.map(|folder| folder.join(format!("{LIST_FILE}{suffix}")));
         Mounts {
             lists: on_the_disks.chain(off_the_disks.clone()).collect(),
             machines_lists: off_the_disks,
             cluster_file: file.cluster.clone(),
+            allowed_on_system_disk: vec![std::env::temp_dir(), USUAL_STATE_FOLDER.into()],
             fstab: "/etc/fstab".into(),
             mounted: MOUNT_TABLE.into(),
+        }
+    }
+
+    pub fn with_system_disk(mut self, is_allowed: bool) -> Mounts {
+        self.allowed_on_system_disk.extend(is_allowed.then(|| "/".into()));
+        self
+    }
+
+    /// Whether `store` has yet to be founded, and would lie on the root file system without leave.
+    pub fn needs_a_disk(&self, store: &Path) -> bool {
+        let real = resolve(store);
+        matches!(store.try_exists(), Ok(false))
+            && !self.allowed_on_system_disk.iter().any(|it| real.starts_with(resolve(it)))
+            && self.beneath(&real).is_some_and(|it| it.is_system_disk)
+    }
+
+    fn wait_for_a_disk(&self, store: &Path) {
+        if self.needs_a_disk(store) {
+            let why = ServerError::OnSystemDisk(store.parent().unwrap_or(store).into());
+            tracing::error!("waiting for a disk to be mounted: {why}, and restart it");
+        }
+        while self.needs_a_disk(store) {
+            std::thread::sleep(LOOK_EVERY);
         }
     }
 
@@ -112,6 +143,7 @@ impl Mounts {
     pub fn wait_for(&self, store: &Path) -> Result<bool, ServerError> {
         let is_absent = || matches!(store.try_exists(), Ok(false));
         self.wait_if_absent(store)?;
+        self.wait_for_a_disk(store);
         // Unlike a list, this must count whoever owns it. It can only make the server wait.
         let marker = store.with_file_name(MARKER_FILE);
         let refusal = || fs::read_to_string(&marker).ok().and_then(|text| parse_site(&text));
@@ -304,7 +336,9 @@ impl Mounts {
         let sees_root = rows.iter().any(|row| {
             matches!(&row[..], [_, _, other, root, ..] if other == device && root == Path::new("/"))
         });
+        let system = above.iter().rfind(|(point, _)| *point == Path::new("/"));
         Some(Beneath {
+            is_system_disk: system.is_some_and(|(_, (root_device, _))| *root_device == device),
             point: point.into(),
             disks_point: disks_point.into(),
             inner_path,
@@ -442,7 +476,8 @@ mod tests {
                 ..ServerFile::new(root.join("cluster.toml"), ServerId(1), root.join("a"))
             };
             let (fstab, mounted) = (root.join("fstab"), root.join("mounted"));
-            let mounts = Mounts { fstab, mounted, ..Mounts::of(&file, ClusterId(1)) };
+            let usual = Mounts::of(&file, ClusterId(1));
+            let mounts = Mounts { fstab, mounted, allowed_on_system_disk: Vec::new(), ..usual };
             Machine { root, mounts, _dir: dir }
         }
 
@@ -567,12 +602,34 @@ mod tests {
         assert!(mounts.site_that_hid(&store).is_some(), "an old store is opened");
     }
 
-    // Known issue: until the mount, this machine is one that is meant to use its system disk.
     #[test]
-    #[should_panic(expected = "a store is founded beneath the mount point")]
     fn a_disk_that_nothing_has_a_record_of_is_waited_for() {
-        let awaited = Machine::new().awaited(&[], "a");
-        assert!(awaited.is_some(), "a store is founded beneath the mount point");
+        let machine = Machine::new();
+        let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+        for bare in [&[][..], &["=a"]] {
+            machine.mount(bare);
+            std::thread::scope(|scope| {
+                let start = scope.spawn(|| mounts.wait_for(&store).unwrap());
+                std::thread::sleep(2 * LOOK_EVERY);
+                assert!(!start.is_finished(), "a store is founded beneath the mount point");
+                machine.mount(&["a"]);
+            });
+        }
+    }
+
+    #[test]
+    fn the_system_disk_takes_a_store_that_exists_or_is_allowed_or_temporary() {
+        let machine = Machine::new();
+        let (mounts, store) = (&machine.mounts, machine.root.join("a/chunks"));
+        let bound = format!("2 1 8:0 /elsewhere {}/a rw", machine.root.display());
+        fs::write(&mounts.mounted, format!("1 0 8:0 / / rw\n{bound}\n")).unwrap();
+        assert!(mounts.needs_a_disk(&store), "a bind mount passes for a disk");
+        assert!(!mounts.clone().with_system_disk(true).needs_a_disk(&store));
+        let file = ServerFile::new("cluster.toml".into(), ServerId(1), machine.root.join("a"));
+        let usual = Mounts { mounted: mounts.mounted.clone(), ..Mounts::of(&file, ClusterId(1)) };
+        assert!(!usual.needs_a_disk(&store) && usual.needs_a_disk("/srv/absent/chunks".as_ref()));
+        fs::create_dir(&store).unwrap();
+        assert!(!mounts.needs_a_disk(&store));
     }
 
     #[test]
