@@ -27,9 +27,20 @@ Servers kept no position of the log, and obeyed `Surplus` without looking at the
 ## What remains
 
 - If at most two servers know of the lost commits and both are silent, the log opens, and closes only when one returns. That needs a holder's disk to be rolled back or emptied as well, or all holders to be servers
-  that the restored log has fenced or never knew. It looks exactly like a power cut with two servers dead, after which the log must open by itself
-  (`a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent`, which is expected to fail).
+  that the restored log has fenced or never knew. The proof below shows that no rule prevents it.
 - Voters that are resumed from snapshots of their memory [unnoticed](bug-resumed-voter.md) have no doubt. Three servers then have to notice, and can only if the leader has changed or the log has not yet grown past them.
+
+## Why the first cannot be fixed
+
+Take a moment T, at which every disk is copied. X and Y are two servers that do not vote.
+
+1. The power fails at T. Every server but X and Y returns.
+2. The cluster goes on, and acknowledges a chunk on X, Y and a third server. The power fails. The third server, the voters, and any other that saved a later position get their disks of T back. Every server but X and Y returns.
+
+The servers that run have the same disks in both, no memory, and the same silence from X and Y. In the first, five voters and three servers are in reach, so writes of new IDs must be taken (B8), with no operator (D8), however long two servers stay dead.
+So in the second the chunk's ID is taken for a new one. A clock shows only how long the power was off. To wait for X and Y is to break those promises after every power cut that a server does not survive.
+
+`a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent` is the second history, and is expected to fail.
 
 ## Test
 

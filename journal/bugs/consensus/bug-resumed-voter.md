@@ -45,7 +45,7 @@ which B and C are cut off and the snapshot of A is then taken:
 1. A is paused at that moment. D and E die, and A goes on beside B and C.
 2. A commits an entry with D and E. They are cut off, and A is resumed from the snapshot beside B and C.
 
-A, B and C have the same memory and disks in both, and find the same streams broken. In the first they must take writes, so they do in the second. Only a commit by four voters would tell the two apart, and that stops when two are dead.
+A, B and C have the same memory and disks in both, and find the same streams broken. In the first they are a majority and must take writes (B8), so they do in the second. Only a commit by four voters would tell the two apart, and that stops when two are dead.
 Asking the servers would not, since D, E and A may be the holders. [Three that know do close the log](bug-03-the-log-went-back.md) afterwards.
 
 The same holds if what a voter had heard died with it before it told a third: its disk was put back too, or the power failed during the one fsync that would have saved it. Then no machine in reach differs from the first history.

@@ -51,6 +51,11 @@ And if the bare server had stopped, `recover` waited for the witnesses without s
 
 With the stamps, every start rewrote the lists, and 100 starts that failed on a port in use left 70 drafts behind. Each start now removes them, and of several drafts the longest counts.
 
+All of that needs a record of the mount, and a disk that was never mounted has none. We had called that unfixable, since such a machine is one that is meant to use its system disk. But the server's file can say which it is.
+So `init` refuses, and a server waits, if a new store would lie on the file system of `/`, bound or not, unless `system_disk` is set. Stores that exist open as before.
+Temporary folders and servers on loopback are exempt: they are trials, and a rule for all would have broken every script that starts a few servers by hand.
+Making every file name its mount point was weighed too. It would cover any file system, but stop every existing server at its next new disk.
+
 ## Cost
 
 One `stat` for each write; not measured. Moving the folder of a running server now fails that disk. There are new files `mount-points`, `mount-in-doubt` and `/var/tmp/chunkcast-mounts-*`. The ledger has format 7, with about 25 bytes for each disk, and the log has a new command.
@@ -64,18 +69,18 @@ A refused server needs its supervisor only if it cannot write `mount-in-doubt`. 
 A server also waits if its new disk is mounted in another way than the old one, as when it is a subvolume, or a container's volume is another folder of the host. So does one whose `chunks` was moved off its disk without `mount-points`, or with one that missed the last start, as on a full disk or when that start was cut short. To use the folder as it is, the operator does what the server's log says:
 create `chunks` in it, or delete `mount-in-doubt`.
 
-## Still open
+## What cannot be fixed
 
-A late mount still hides chunks if nothing shows that a mount is missing:
+A store is still founded beneath a mount point if the bare folder is on a file system that the server may use, such as a separate `/srv` or a container's volume, and nothing has a record of the mount. Take two histories:
 
-- **The disk was never mounted at any start of the server,** and `/etc/fstab` does not list it. Until the mount, that machine is in every respect one that is meant to use its system disk, and such a server must take writes.
-  Afterwards the folder beneath is out of an unprivileged process's reach. So no fix is possible.
-- **The bare folder is itself shown by a bind mount,** from no deeper in a file system whose root is in sight, and the disk was bound in the same way. The table of mounts is then the one that a replacement gives, which must be taken.
-- **The machine has kept no list, and the server has not registered since the upgrade.** Nothing anywhere says that there was a mount, and an emptied folder on the system disk must be taken. So no fix is possible.
-- **The machine has kept no list, and neither a voter's table nor any server that reports has its site.** Besides a new container and the loss of all five voters, that takes that every other server
-  is empty or declared lost, or has been off since before that disk was first used. Nothing then says that there was a mount, so no fix is possible.
+1. The operator means the store to lie in that folder, as it is.
+2. The operator means to mount a disk there, has never done so while the server ran, and has not listed it in `/etc/fstab`.
 
-During `recover`, [the wrong disk can be named](bug-recover-names-the-wrong-disk.md).
+The server's file, the table of mounts and the log are the same in both. In the first the server must take writes (B8), so it does in the second. Only a word from the operator can tell them apart, and a line in `/etc/fstab` is that word.
+After the mount, the folder beneath is out of an unprivileged process's reach. No answer is wrong and nothing is lost: the chunks are `unavailable` until the folder is added to `more_data`.
+
+The same holds if every record of an earlier mount is lost, or if the bare folder is bound exactly as the disk was, which is what a replacement looks like.
+
 `recover` asks the servers for their sites only when it begins, so it cannot name a disk that only later witnesses dispute. That was found by reading, and has no test.
 
 ## Test
@@ -88,4 +93,4 @@ So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and
 `unmounted-disk-and-late-witnesses`, `a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost`, `drafts_of_starts_that_were_cut_short_neither_pile_up_nor_hide_the_list`
 and `a_site_that_has_changed_is_saved_at_once_but_a_mere_registration_costs_no_write` were seen to fail without their fixes.
 So were `a_late_mount_in_a_log_of_the_release_before_demands_no_report` and `unmounted-disk-on-a-stopped-server`.
-Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` shows what is left, and is expected to fail.
+Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` fails without the rule for the root file system, and `the_system_disk_takes_a_store_that_exists_or_is_allowed_or_temporary` has its exemptions.

@@ -36,8 +36,13 @@ At first that state lasted for ever in a cluster that was upgraded, had had `key
 
 From an upgrade, new keys or a change to `voters` until a reader has the stamp, a thief that is the only server in its reach to speak of an ID is still believed. `status` says so all that time.
 
-**No fix is possible that keeps [promise 9](../../../docs/reference/promises.md).** Take a new reader that reaches one server, which shows a record with no valid receipt. That may be a true holder that has not had a majority since the change,
-and must be served. Or it is a thief, on any later day. The reader has only its key, its cluster file and that server's word, and they are the same in both cases. So it takes both or refuses both, until one of its files changes.
+**No rule closes that window.** Take a new reader in a minority, which reaches only server S. S shows a record with no valid receipt, and bytes that match it.
+
+1. S is a true holder of an acknowledged chunk, and has been cut off since before the change, so it could earn no receipt.
+2. A thief has S's key, and has made the record up.
+
+The reader's key, its cluster file and every message that it gets are the same in both, since the thief can sign all that S can. In the first the minority must serve the chunk (B10), so the reader takes the bytes in the second.
+Only a change to the reader's own files can tell it that no such true holder is left, and the `receipts` line is that change.
 
 Having every reader demand a receipt was weighed. It needs no operator. But a minority would then refuse acknowledged chunks whose holder it reaches, with no thief at all,
 for the 16 to 64 hours that a server with 5.8 TB takes, and for as long as a holder is cut off or full.
