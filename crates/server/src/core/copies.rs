@@ -29,6 +29,8 @@ use self::inherited::Inherited;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
 
+/// With this many copies waiting for the disk or the log, new writes are refused as busy.
+pub const MAX_COPIES_IN_PROGRESS: usize = 16_384;
 /// Beyond this a damaged copy is forgotten once the log has flagged it, so that a ruined disk takes
 /// bounded memory. The log has it rebuilt all the same, and a later walk frees it.
 const MAX_DAMAGED_REMEMBERED: usize = 2048;

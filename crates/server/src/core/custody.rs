@@ -4,11 +4,37 @@
 //! signed retirements, and the count of copies that nothing explains. `docs/reference/promises.md` lists every
 //! path by which a copy is deleted.
 
+use chunkcast_store::Recovered;
 use chunkcast_wire::timeouts::UNEXPLAINED_REPORT;
-use chunkcast_wire::{Message, NetOut, StreamId, Time};
+use chunkcast_wire::{Message, NetOut, RetirementVerifier, StreamId, Time};
 
 use super::ServerCore;
+use super::high_water_mark::HighWaterMark;
+use super::log_binding::LogBindings;
+use super::purge::Purge;
+use super::retirements::Retirements;
 use super::scrubber::ScrubReason;
+
+pub struct Custody {
+    pub log_bindings: LogBindings,
+    pub high_water_mark: HighWaterMark,
+    pub retirements: Retirements,
+    pub purge: Purge,
+    unexplained_report: UnexplainedReport,
+}
+
+impl Custody {
+    pub fn new(disks: &[Option<Recovered>], verifier: RetirementVerifier) -> Custody {
+        let log_bindings = LogBindings::new(disks);
+        Custody {
+            high_water_mark: HighWaterMark::new(disks, log_bindings.founding()),
+            retirements: Retirements::new(verifier, log_bindings.swept()),
+            log_bindings,
+            purge: Purge::default(),
+            unexplained_report: UnexplainedReport::default(),
+        }
+    }
+}
 
 /// Telling the log how many unexplained copies the server keeps.
 ///
@@ -16,7 +42,7 @@ use super::scrubber::ScrubReason;
 /// a count of 0 is reported only after a walk that has claimed every copy, or after it was higher,
 /// and no walk lowers it before its end.
 #[derive(Default)]
-pub struct UnexplainedReport {
+struct UnexplainedReport {
     count_is_known: bool,
     send_at: Time,
 }
@@ -26,20 +52,20 @@ impl ServerCore {
     /// founding to one, or from a founding to its successor.
     pub(super) fn follow_founding(&mut self, now: Time) {
         if let Some(founding) = self.attachment.map().founding
-            && Some(founding) != self.log_bindings.founding()
+            && Some(founding) != self.custody.log_bindings.founding()
             // A new disk waits for a log that has a leader: any peer may have given it the map.
-            && (self.log_bindings.founding().is_some() || self.attachment.route().is_some())
+            && (self.custody.log_bindings.founding().is_some() || self.attachment.route().is_some())
         {
             tracing::info!(%founding, "binding the disks to the log");
-            self.log_bindings.bind(founding);
-            self.retirements.start_over();
-            self.purge.start_over();
-            self.high_water_mark.start_over();
+            self.custody.log_bindings.bind(founding);
+            self.custody.retirements.start_over();
+            self.custody.purge.start_over();
+            self.custody.high_water_mark.start_over();
             self.session_manager.end_session();
             self.begin_report_if_owed();
         }
-        if !self.purge.has_outdated_jobs() {
-            self.log_bindings.poll(now, &mut self.jobs);
+        if !self.custody.purge.has_outdated_jobs() {
+            self.custody.log_bindings.poll(now, &mut self.jobs);
         }
     }
 
@@ -47,17 +73,23 @@ impl ServerCore {
     /// hide that the disk is an old copy.
     pub(super) fn carry_out_retirements(&mut self, now: Time) {
         let (copies, jobs) = (&mut self.copies, &mut self.jobs);
-        self.purge.poll(copies, jobs);
-        self.retirements.poll(now, &self.log_bindings, &self.purge, copies, jobs);
+        self.custody.purge.poll(copies, jobs);
+        self.custody.retirements.poll(
+            now,
+            &self.custody.log_bindings,
+            &self.custody.purge,
+            copies,
+            jobs,
+        );
     }
 
     /// Call only with a session.
     pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
         let request = match self.reporting.handover.poll(now, &mut self.jobs) {
-            None if self.reporting.handover.is_done() => self.retirements.take_request(
+            None if self.reporting.handover.is_done() => self.custody.retirements.take_request(
                 now,
                 self.attachment.route_changes(),
-                &self.log_bindings,
+                &self.custody.log_bindings,
             ),
             request => request,
         };
@@ -65,10 +97,10 @@ impl ServerCore {
             net.send(route, request);
         }
         let unexplained = self.copies.unexplained.max(self.copies.unexplained_before);
-        let copies = unexplained + self.retirements.copies_kept();
+        let copies = unexplained + self.custody.retirements.copies_kept();
         // A leader that has lost a report has lost the count that went with it.
         let is_repeated = copies > 0 && self.is_report_due(now);
-        let report = &mut self.unexplained_report;
+        let report = &mut self.custody.unexplained_report;
         report.count_is_known |= copies > 0;
         if report.count_is_known && (now >= report.send_at || is_repeated) {
             report.send_at = now + UNEXPLAINED_REPORT;
@@ -80,14 +112,14 @@ impl ServerCore {
 
     pub(super) fn on_walk_finished(&mut self, scrub_reason: ScrubReason) {
         if scrub_reason == ScrubReason::Discard {
-            self.retirements.forget_unverified();
+            self.custody.retirements.forget_unverified();
         }
         if let ScrubReason::Report { .. } = scrub_reason {
             self.on_marked_copies_settled();
         }
         if scrub_reason.claims_every_copy() {
             self.copies.unexplained_before = 0;
-            self.unexplained_report =
+            self.custody.unexplained_report =
                 UnexplainedReport { count_is_known: true, send_at: Time::ZERO };
         }
     }

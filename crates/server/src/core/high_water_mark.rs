@@ -80,7 +80,7 @@ impl ServerCore {
     /// Call before anything else is sent on the route.
     pub(super) fn show_progress(&mut self, route: StreamId, net: &mut NetOut) {
         let (session, high_water_mark) =
-            (self.session_manager.session(), &mut self.high_water_mark);
+            (self.session_manager.session(), &mut self.custody.high_water_mark);
         let position = high_water_mark.position;
         let news = (self.attachment.route_changes(), session, position.map(|it| it.epoch));
         if high_water_mark.shown.replace(news) != Some(news) {
@@ -95,7 +95,7 @@ impl ServerCore {
 
     /// A voter that answers an earlier message may have counted claims that were sent after it.
     pub(super) fn on_went_back(&mut self, number: u64) {
-        if number == self.high_water_mark.last_number {
+        if number == self.custody.high_water_mark.last_number {
             tracing::error!("this server has gone back in time; all copies will be claimed anew");
             self.session_manager.disown_disks();
         }

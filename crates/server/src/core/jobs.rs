@@ -5,7 +5,15 @@ use std::collections::BTreeMap;
 use chunkcast_store::Job;
 use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source, StreamId};
 
-use super::reads::Read;
+/// A reader's request for a chunk's bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    pub from: Requester,
+    pub number: u64,
+    pub chunk: Chunk,
+    /// The reader has the committed record.
+    pub committed: bool,
+}
 
 pub enum Purpose {
     /// A step in the life of a copy.

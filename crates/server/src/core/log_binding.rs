@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_store::{Job, LogBinding, Recovered};
-use chunkcast_wire::{
-    ClusterMap, DiskNumber, Founding, Group, GroupId, MapUpdate, Member, Retirement, Run, Seat,
-    ServerId, ServerSites, Time, VoterCertificate, codec,
-};
+use chunkcast_wire::{DiskNumber, Founding, Retirement, Time};
 
 use super::jobs::{Jobs, Purpose};
+use super::saved_map::saved_map;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -19,60 +17,7 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
     disk.log_binding.founding.or_else(|| (disk.identity.session > 0).then(fallback))
 }
 
-/// Starts a saved map. The first format starts with a 0, and lists the retired runs.
-const MAP_FORMAT: u8 = 3;
-/// The same, and then the sites of all servers.
-const MAP_WITH_SITES_FORMAT: u8 = 4;
-/// It lacks the voter certificates and the fields after them.
-const SECOND_MAP_FORMAT: u8 = 2;
-
-pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
-    match sites {
-        [] => codec::encode(&(MAP_FORMAT, map.whole())),
-        _ => codec::encode(&(MAP_WITH_SITES_FORMAT, map.whole(), sites)),
-    }
-}
-
-pub fn saved_sites(disk: &Recovered) -> Vec<ServerSites> {
-    map_with_sites(disk).map_or(Vec::new(), |(_, sites)| sites)
-}
-
-fn map_with_sites(disk: &Recovered) -> Option<(MapUpdate, Vec<ServerSites>)> {
-    codec::decode(disk.map.as_ref()?.strip_prefix(&[MAP_WITH_SITES_FORMAT])?).ok()
-}
-
-pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
-    type FirstFormat = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>, Vec<Run>);
-    let bytes = disk.map.as_ref()?;
-    if bytes.starts_with(&[MAP_WITH_SITES_FORMAT]) {
-        return map_with_sites(disk).map(|(map, _)| map);
-    }
-    if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
-        return codec::decode(map).ok();
-    }
-    if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
-        return codec::decode(
-            &[map, &codec::encode(&<(Vec<VoterCertificate>, Vec<ServerId>, bool)>::default())]
-                .concat(),
-        )
-        .ok();
-    }
-    let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
-    let (founding, (voter_certificates, outlived)) = (Some(Founding::LEGACY), Default::default());
-    Some(MapUpdate {
-        since,
-        version,
-        members,
-        groups,
-        seats,
-        founding,
-        voter_certificates,
-        outlived,
-        count_is_in_doubt: false,
-    })
-}
-
-/// The standing that every working disk should have, and the saving of it.
+/// The binding that every working disk should have, and the saving of it.
 ///
 /// The server registers with a log only once every disk durably names that log. From then on the
 /// disk is never offered to any other, except a successor.

@@ -78,12 +78,12 @@ impl ServerCore {
             // It could neither record a change of log nor claim anything.
             _ if self.disks.is_broken() => Reply::Refused(Refusal::Unavailable),
             RecoveryRequest::Describe => {
-                let founding = self.log_bindings.founding();
+                let founding = self.custody.log_bindings.founding();
                 let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
                 map.members.extend(self.strangers().map(Member::unregistered));
                 Reply::Recovery(RecoveryReply::Server {
                     map: Box::new(map),
-                    disks: self.log_bindings.disks(),
+                    disks: self.custody.log_bindings.disks(),
                     own_sites: self.config.sites.iter().flatten().copied().collect(),
                     known_sites: self.reporting.sites(),
                 })
@@ -128,7 +128,9 @@ impl ServerCore {
                 self.reporting.effect = Some(effect);
             }
         }
-        match self.log_bindings.founding() == successor && self.log_bindings.is_bound() {
+        match self.custody.log_bindings.founding() == successor
+            && self.custody.log_bindings.is_bound()
+        {
             true => Reply::Done,
             false => Reply::Refused(Refusal::Busy),
         }
@@ -180,10 +182,10 @@ impl ServerCore {
 
     /// Call when the server starts or changes to a log, before it claims anything there.
     pub(super) fn begin_report_if_owed(&mut self) {
-        if self.log_bindings.owes_report() {
+        if self.custody.log_bindings.owes_report() {
             self.reporting.marked_are_settled = false;
-            self.reporting.handover.begin(self.log_bindings.disks());
-            self.scrubber.abandon_walk();
+            self.reporting.handover.begin(self.custody.log_bindings.disks());
+            self.healing.scrubber.abandon_walk();
             self.copies.begin_report(&mut self.jobs);
         }
     }
@@ -191,7 +193,8 @@ impl ServerCore {
     /// The walk that the log is waiting for, if any.
     pub(super) fn report_scrub_reason(&self) -> Option<ScrubReason> {
         let Reporting { marked_are_settled, handover, .. } = &self.reporting;
-        let is_due = self.log_bindings.owes_report() && handover.is_done() && !marked_are_settled;
+        let is_due =
+            self.custody.log_bindings.owes_report() && handover.is_done() && !marked_are_settled;
         self.session_manager
             .expiries()
             .filter(|_| is_due)
@@ -206,7 +209,8 @@ impl ServerCore {
     /// the mount of. Nobody else may remember it.
     pub(super) fn on_sites(&mut self, mut page: Vec<ServerSites>) {
         if let Some(founding) = self.attachment.map().founding
-            && (self.log_bindings.owes_report() || self.log_bindings.founding() != Some(founding))
+            && (self.custody.log_bindings.owes_report()
+                || self.custody.log_bindings.founding() != Some(founding))
         {
             let Reporting { sites, confirmed_by, .. } = &mut self.reporting;
             page.retain(|new| {
@@ -227,27 +231,29 @@ impl ServerCore {
                 !is_disputed
             });
         }
-        let has_news = self.reporting.remember_sites(page);
-        self.saved_map_version.take_if(|_| has_news);
+        if self.reporting.remember_sites(page) {
+            self.map_saver.on_sites_changed();
+        }
     }
 
     fn unconfirmed_sites(&self) -> Vec<ServerSites> {
         let Reporting { sites, confirmed_by, .. } = &self.reporting;
-        let Some(founding) = self.log_bindings.founding() else { return Vec::new() };
+        let Some(founding) = self.custody.log_bindings.founding() else { return Vec::new() };
         let earlier = sites.values().filter(|it| it.session <= founding.counter_base());
         earlier.filter(|it| confirmed_by.get(&it.server) != Some(&founding)).cloned().collect()
     }
 
     /// The servers that the successor has yet to be told of.
     pub(super) fn strangers(&self) -> impl Iterator<Item = Location> {
-        let (members, owes) = (&self.attachment.map().members, self.log_bindings.owes_report());
+        let (members, owes) =
+            (&self.attachment.map().members, self.custody.log_bindings.owes_report());
         let known = self.reporting.known.values().take_while(move |_| owes);
         known.filter(|at| !members.contains_key(&at.server)).copied()
     }
 
     pub(super) fn is_report_due(&self, now: Time) -> bool {
         let Reporting { marked_are_settled, send_at, .. } = self.reporting;
-        self.log_bindings.owes_report() && marked_are_settled && now >= send_at
+        self.custody.log_bindings.owes_report() && marked_are_settled && now >= send_at
     }
 
     pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
@@ -263,9 +269,9 @@ impl ServerCore {
     }
 
     pub(super) fn on_report_taken(&mut self) {
-        if self.log_bindings.owes_report() && self.reporting.marked_are_settled {
+        if self.custody.log_bindings.owes_report() && self.reporting.marked_are_settled {
             tracing::info!("every copy is reported to the successor log");
-            self.log_bindings.set_reported();
+            self.custody.log_bindings.set_reported();
             self.copies.end_report();
         }
     }

@@ -45,30 +45,32 @@ impl Renewal {
 impl ServerCore {
     /// Whether every copy has a receipt that a reader with these founders can check.
     pub(super) fn has_receipts(&self, founders: &[ServerId]) -> bool {
-        self.renewal.owed_walk.is_none()
+        self.healing.renewal.owed_walk.is_none()
             && self.trust().founders() == BTreeSet::from_iter(founders.iter().copied())
     }
 
     pub(super) fn renew_receipts(&mut self, now: Time) {
-        if self.renewal.owed_walk.is_none() {
+        if self.healing.renewal.owed_walk.is_none() {
             return;
         }
         // A successor signs for no lone copy until it is open.
         let log_signs = self.in_touch(now)
             && self.session_manager.session().is_some()
             && !self.attachment.status().shut
-            && !self.log_bindings.owes_report();
-        self.scrubber.set_yielding(self.log_is_behind(now));
-        match self.scrubber.scrub_reason() {
-            None | Some(ScrubReason::Routine) if log_signs && now >= self.renewal.retry_at => {
-                self.scrubber.request(ScrubReason::Receipts);
-                self.renewal.pause = LONGEST_PAUSE.min(2 * self.renewal.pause);
-                self.renewal.retry_at = now + self.renewal.pause;
+            && !self.custody.log_bindings.owes_report();
+        self.healing.scrubber.set_yielding(self.log_is_behind(now));
+        match self.healing.scrubber.scrub_reason() {
+            None | Some(ScrubReason::Routine)
+                if log_signs && now >= self.healing.renewal.retry_at =>
+            {
+                self.healing.scrubber.request(ScrubReason::Receipts);
+                self.healing.renewal.pause = LONGEST_PAUSE.min(2 * self.healing.renewal.pause);
+                self.healing.renewal.retry_at = now + self.healing.renewal.pause;
             }
             Some(ScrubReason::Receipts) => {
-                self.renewal.retry_at = now + self.renewal.pause;
-                if self.scrubber.lacks_receipts() && !log_signs {
-                    self.scrubber.give_up_receipts();
+                self.healing.renewal.retry_at = now + self.healing.renewal.pause;
+                if self.healing.scrubber.lacks_receipts() && !log_signs {
+                    self.healing.scrubber.give_up_receipts();
                 }
             }
             _ => {}
@@ -87,35 +89,35 @@ impl ServerCore {
             Ok(Done::Found(None)) => false,
             _ => true,
         };
-        self.scrubber.on_looked_up(lacks_receipt.then_some(chunk));
+        self.healing.scrubber.on_looked_up(lacks_receipt.then_some(chunk));
         // A full disk keeps its reserve for the notes of new copies, and for frees.
         if lacks_receipt && self.disks.is_disk_full(disk) {
-            self.scrubber.give_up_receipts();
+            self.healing.scrubber.give_up_receipts();
         }
     }
 
     /// Call when any job on a copy ends. A disk may refuse a note, and after new keys a voter may sign
     /// before it has a voter certificate again. No walk that has begun can be relied on to come back to that copy.
     pub(super) fn check_note(&mut self, chunk: &Chunk, is_saved: bool) {
-        let next_walk = Some(self.scrubber.next_walk());
+        let next_walk = Some(self.healing.scrubber.next_walk());
         if !self.trust().expects_receipts()
-            && self.renewal.owed_walk != next_walk
+            && self.healing.renewal.owed_walk != next_walk
             && let Some(record) = self.copies.record_being_noted(chunk).cloned()
             && !(is_saved && self.has_receipt(&record))
         {
-            self.renewal.owed_walk = next_walk;
-            self.scrubber.give_up_receipts();
+            self.healing.renewal.owed_walk = next_walk;
+            self.healing.scrubber.give_up_receipts();
         }
     }
 
     fn has_receipt(&mut self, Record { chunk, receipt, .. }: &Record) -> bool {
         let Some(receipt) = receipt else { return false };
-        if !self.renewal.vouchers.contains(&receipt.voucher) {
+        if !self.healing.renewal.vouchers.contains(&receipt.voucher) {
             if !self.trust().is_committed(self.attachment.map(), chunk, receipt) {
                 return false;
             }
-            self.renewal.vouchers.push_front(receipt.voucher.clone());
-            self.renewal.vouchers.truncate(MAX_VOUCHERS);
+            self.healing.renewal.vouchers.push_front(receipt.voucher.clone());
+            self.healing.renewal.vouchers.truncate(MAX_VOUCHERS);
         }
         true
     }

@@ -1,5 +1,7 @@
 //! What a server answers without the log: reads, `Ask`s, its map, and requests to scrub.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
@@ -9,29 +11,44 @@ use chunkcast_wire::{
 };
 
 use super::ServerCore;
-use super::copies::Want;
-use super::jobs::Purpose;
-use super::reads::Read;
+use super::copies::{MAX_COPIES_IN_PROGRESS, Want};
+use super::jobs::{Purpose, Read};
+use super::lookups::Lookups;
 use super::scrubber::ScrubReason;
 
 /// How many `Ask`s wait for the disks at once. Further clients are told to wait.
 const MAX_OPEN_ANSWERS: usize = 1024;
 /// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
 /// and that must not crowd out the writes.
-const MAX_COPIES_TO_INSPECT: usize = super::MAX_COPIES_IN_PROGRESS / 4;
+const MAX_COPIES_TO_INSPECT: usize = MAX_COPIES_IN_PROGRESS / 4;
 /// How many copies are read at once for writers. Further writers are told to wait.
 const MAX_OPEN_VERIFICATIONS: usize = 64;
 const MAX_SCRUB_REQUESTS: usize = 16;
 
+/// The requests that are being answered.
+#[derive(Default)]
+pub struct Serving {
+    pub lookups: Lookups,
+    /// The streams that readers, admins and other servers have opened.
+    connections: BTreeMap<StreamId, Connection>,
+    scrub_requests: Vec<ScrubRequest>,
+    /// The IDs that are being looked up to answer an `Ask`.
+    answering: BTreeSet<(ChunkId, Source)>,
+    /// When a copy that a reader found missing may next be looked up.
+    locate_missing_at: Time,
+    /// The copies that are being read to answer a writer's `Verify`.
+    verifying: BTreeSet<(Chunk, Source)>,
+}
+
 /// A request to scrub, which is answered when a walk with at least this number ends.
-pub struct ScrubRequest {
+struct ScrubRequest {
     stream: StreamId,
     number: u64,
     walk: u64,
     scrub_reason: ScrubReason,
 }
 
-pub struct Connection {
+struct Connection {
     role: Role,
     key: KeyFingerprint,
     /// A map is large and a request for it is not, so each stream gets only one.
@@ -39,7 +56,7 @@ pub struct Connection {
 }
 
 impl ServerCore {
-    pub(super) fn on_visitor(
+    pub(super) fn on_accepted_stream(
         &mut self,
         now: Time,
         stream: StreamId,
@@ -48,12 +65,14 @@ impl ServerCore {
     ) {
         match event {
             StreamEvent::Up { peer, key } => {
-                self.connections.insert(stream, Connection { role: peer, key, has_map: false });
+                self.serving
+                    .connections
+                    .insert(stream, Connection { role: peer, key, has_map: false });
             }
             StreamEvent::Message(Message::Map(update)) => {
-                match self.connections.get(&stream).map(|it| it.role) {
+                match self.serving.connections.get(&stream).map(|it| it.role) {
                     Some(Role::Server(from)) => self.on_announced(now, from, update, net),
-                    _ => self.dismiss(stream, net),
+                    _ => self.close_stream(stream, net),
                 }
             }
             StreamEvent::Message(Message::Request { number, request }) => {
@@ -65,16 +84,16 @@ impl ServerCore {
                 let status = self.attachment.status();
                 net.send(stream, Message::Pong { status, majority_age_ms: None });
             }
-            StreamEvent::BytesSent(size) => self.reads.release(now, stream, size),
-            StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.dismiss(stream, net),
+            StreamEvent::BytesSent(size) => self.data_path.on_reply_sent(now, stream, size),
+            StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.close_stream(stream, net),
         }
     }
 
-    pub(super) fn dismiss(&mut self, stream: StreamId, net: &mut NetOut) {
+    pub(super) fn close_stream(&mut self, stream: StreamId, net: &mut NetOut) {
         net.close(stream);
-        self.connections.remove(&stream);
-        self.reads.on_closed(stream);
-        self.scrub_requests.retain(|request| request.stream != stream);
+        self.serving.connections.remove(&stream);
+        self.data_path.on_stream_closed(stream);
+        self.serving.scrub_requests.retain(|request| request.stream != stream);
     }
 
     /// The reply, unless it comes later.
@@ -87,7 +106,7 @@ impl ServerCore {
         net: &mut NetOut,
     ) -> Option<Reply> {
         let busy = Reply::Refused(Refusal::Busy);
-        let connection = self.connections.get_mut(&stream)?;
+        let connection = self.serving.connections.get_mut(&stream)?;
         let (from, is_admin) =
             (Requester { key: connection.key, stream }, connection.role == Role::Admin);
         let committed = matches!(request, Request::ReadCommitted(_));
@@ -98,15 +117,18 @@ impl ServerCore {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
             Request::Read(chunk) | Request::ReadCommitted(chunk) => {
-                (!self.reads.push(Read { from, number, chunk, committed })).then_some(busy)
+                (!self.data_path.queue_read(Read { from, number, chunk, committed }))
+                    .then_some(busy)
             }
-            Request::Lookup(ids) if self.lookups.start(from, number, ids.len()) => {
+            Request::Lookup(ids) if self.serving.lookups.start(from, number, ids.len()) => {
                 for id in ids {
                     let Some(record) = self.copies.unnoted_record(&id) else {
                         self.jobs.submit(Job::Lookup(id), Purpose::Lookup(from));
                         continue;
                     };
-                    if let Some(reply) = self.lookups.on_done(from, Some(record.clone()), true) {
+                    if let Some(reply) =
+                        self.serving.lookups.on_done(from, Some(record.clone()), true)
+                    {
                         net.send(stream, reply);
                     }
                 }
@@ -121,13 +143,14 @@ impl ServerCore {
             }
             Request::Scrub | Request::Discard if !is_admin => Some(Reply::Refused(Refusal::Denied)),
             Request::Scrub | Request::Discard
-                if self.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>
+                if self.serving.scrub_requests.len() >= MAX_SCRUB_REQUESTS =>
             {
                 Some(busy)
             }
             // Only the log that the disks belong to can say which copies it has no record of.
             Request::Discard
-                if self.session_manager.session().is_none() || self.log_bindings.owes_report() =>
+                if self.session_manager.session().is_none()
+                    || self.custody.log_bindings.owes_report() =>
             {
                 Some(Reply::Refused(Refusal::Unavailable))
             }
@@ -137,8 +160,13 @@ impl ServerCore {
                 } else {
                     ScrubReason::Discard
                 };
-                let walk = self.scrubber.request(scrub_reason);
-                self.scrub_requests.push(ScrubRequest { stream, number, walk, scrub_reason });
+                let walk = self.healing.scrubber.request(scrub_reason);
+                self.serving.scrub_requests.push(ScrubRequest {
+                    stream,
+                    number,
+                    walk,
+                    scrub_reason,
+                });
                 None
             }
             Request::Recovery(request) if is_admin => {
@@ -160,7 +188,7 @@ impl ServerCore {
                     || request.scrub_reason == ScrubReason::Urgent)
                 && request.scrub_reason <= scrub_reason
         };
-        for request in self.scrub_requests.extract_if(.., is_done) {
+        for request in self.serving.scrub_requests.extract_if(.., is_done) {
             net.send(request.stream, Message::Reply { number: request.number, reply: Reply::Done });
         }
     }
@@ -168,35 +196,23 @@ impl ServerCore {
     pub(super) fn on_read(
         &mut self,
         now: Time,
-        Read { from: Requester { stream, .. }, number, chunk, committed }: Read,
+        mut read: Read,
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
-        if !self.reads.on_read(now, stream, chunk.size as usize) {
-            return;
-        }
-        let committed = committed
-            || self.copies.unnoted_record(&chunk.id).is_some_and(|it| it.chunk == chunk)
-            || planted(Flaw::ServeBeforeCommit);
-        let reply = match result {
-            Ok(Done::Read { bytes, noted }) if noted || committed => {
-                self.metrics.served_bytes += bytes.len() as u64;
-                Reply::Bytes(bytes)
+        // The log's verdict may be known before the disk has its note.
+        let record = self.copies.unnoted_record(&read.chunk.id);
+        read.committed |=
+            record.is_some_and(|it| it.chunk == read.chunk) || planted(Flaw::ServeBeforeCommit);
+        let Some(reply) = self.data_path.on_read(now, &read, result) else { return };
+        let reply = reply.unwrap_or_else(|failure| {
+            match failure {
+                Failure::Missing => self.ask_about_missing_copy(now, read.chunk.id, net),
+                _ => self.inspect(read.chunk),
             }
-            other => {
-                self.reads.release(now, stream, chunk.size as usize);
-                match other {
-                    Ok(_) => {
-                        return net
-                            .send(stream, Message::Reply { number, reply: Reply::Undecided });
-                    }
-                    Err(Failure::Missing) => self.ask_about_missing_copy(now, chunk.id, net),
-                    Err(_) => self.inspect(chunk),
-                }
-                Reply::Refused(Refusal::Unavailable)
-            }
-        };
-        net.send(stream, Message::Reply { number, reply });
+            Reply::Refused(Refusal::Unavailable)
+        });
+        net.send(read.from.stream, Message::Reply { number: read.number, reply });
     }
 
     /// If the log sent the reader here, it must be told that the copy is gone. But a reader can name
@@ -204,9 +220,9 @@ impl ServerCore {
     /// which adds nothing to the log, and does so at a bounded rate.
     fn ask_about_missing_copy(&mut self, now: Time, id: ChunkId, net: &mut NetOut) {
         // A voter takes any message for a sign of life, and a broken server must be fenced.
-        let may_ask = now >= self.locate_missing_at && !self.disks.is_broken();
+        let may_ask = now >= self.serving.locate_missing_at && !self.disks.is_broken();
         if let Some(route) = self.attachment.route().filter(|_| may_ask) {
-            self.locate_missing_at = now + timeouts::MISSING_COPY_LOOKUP;
+            self.serving.locate_missing_at = now + timeouts::MISSING_COPY_LOOKUP;
             net.send(route, Message::Request { number: 0, request: Request::Locate(id) });
         }
     }
@@ -229,7 +245,9 @@ impl ServerCore {
 
     /// If the disk is slow, the repeats of the question show the writer that the server is alive.
     pub(super) fn on_ask(&mut self, now: Time, from: Source, id: ChunkId, net: &mut NetOut) {
-        if self.answering.len() >= MAX_OPEN_ANSWERS || !self.answering.insert((id.clone(), from)) {
+        if self.serving.answering.len() >= MAX_OPEN_ANSWERS
+            || !self.serving.answering.insert((id.clone(), from))
+        {
             return self.send_answer(from, id, Holding::Expecting, net);
         }
         // Judged now, not after the lookup: a copy that is at rest now has its note in the index.
@@ -242,7 +260,7 @@ impl ServerCore {
     }
 
     pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
-        self.answering.remove(&(id.clone(), to));
+        self.serving.answering.remove(&(id.clone(), to));
         self.send_answer(to, id, holding, net);
     }
 
@@ -254,8 +272,8 @@ impl ServerCore {
         }
         let verdict_is_coming = self.copies.in_progress(&chunk) && self.in_touch(now);
         if !verdict_is_coming
-            && self.verifying.len() < MAX_OPEN_VERIFICATIONS
-            && self.verifying.insert((chunk.clone(), from))
+            && self.serving.verifying.len() < MAX_OPEN_VERIFICATIONS
+            && self.serving.verifying.insert((chunk.clone(), from))
         {
             self.jobs.submit(Job::Verify(chunk.clone()), Purpose::Verify { to: from, chunk });
         } else {
@@ -296,7 +314,7 @@ impl ServerCore {
     }
 
     fn answer_verify(&mut self, to: Source, chunk: Chunk, holding: Holding, net: &mut NetOut) {
-        self.verifying.remove(&(chunk.clone(), to));
+        self.serving.verifying.remove(&(chunk.clone(), to));
         self.send_answer(to, chunk.id, holding, net);
     }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_store::{Copy, Identity, LogBinding};
 use chunkcast_wire::{
-    Admission, ClusterId, Incarnations, LeaderStatus, MapUpdate, Mark, Outcome, Request, Retirable,
-    Retirement, Role, Seat, ServerId, SimulatedAdmin, SimulatedKey, StreamOp,
-    VoterCertificateSigner,
+    Admission, Claims, ClusterId, Founding, Incarnations, LeaderStatus, Location, MapUpdate, Mark,
+    Message, Outcome, Reply, Request, Retirable, Retirement, Role, Seat, ServerId, SimulatedAdmin,
+    SimulatedKey, StreamOp, VoterCertificateSigner,
 };
 
 use super::tests::{chunk, placement};

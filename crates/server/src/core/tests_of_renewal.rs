@@ -1,10 +1,13 @@
 //! A server with a real store, whose copies are from before receipts, against a scripted voter.
 
+use std::collections::BTreeSet;
+
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_store::{Store, StoreConfig};
 use chunkcast_wire::{
-    Admission, Branch, ClusterId, Incarnations, LeaderStatus, Outcome, Role, ServerId,
-    SimulatedAdmin, SimulatedKey, StreamOp, Voucher, codec,
+    Admission, Branch, Chunk, ChunkId, Claims, ClusterId, Founding, Incarnations, LeaderStatus,
+    Location, Message, Outcome, Record, Role, ServerId, SimulatedAdmin, SimulatedKey, StreamOp,
+    Voucher, codec,
 };
 
 use super::tests::{chunk, placement};

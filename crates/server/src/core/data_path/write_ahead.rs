@@ -12,7 +12,7 @@ use chunkcast_transfer::{Arrival, ArrivalId};
 use chunkcast_wire::timeouts::WRITE_AHEAD_STALL;
 use chunkcast_wire::{Chunk, Time};
 
-use super::jobs::{Jobs, Purpose};
+use crate::core::jobs::{Jobs, Purpose};
 
 /// Each partial record has a segment to itself.
 const MAX_PARTIAL_RECORDS: usize = 4;

@@ -8,23 +8,14 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{
-    Chunk, FairQueue, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts,
-};
+use chunkcast_wire::{FairQueue, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts};
+
+use crate::core::jobs::Read;
 
 /// Bounds the reads that wait, from all readers together. More are refused as busy.
 const MAX_WAITING: usize = 12_288;
 /// What a read is charged at least, which bounds the number of small ones.
 const MIN_CHARGE_BYTES: usize = 64 << 10;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Read {
-    pub from: Requester,
-    pub number: u64,
-    pub chunk: Chunk,
-    /// The reader has the committed record.
-    pub committed: bool,
-}
 
 pub struct ReadQueue {
     memory_bytes: usize,
@@ -152,7 +143,7 @@ fn may_start(read: &Read, charged: &Shares, memory: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::KeyFingerprint;
+    use chunkcast_wire::{Chunk, KeyFingerprint};
 
     use super::*;
     use crate::core::tests::chunk;

@@ -1,0 +1,50 @@
+//! Deciding whether the server takes new writes and rebuilds copies, and if not, why.
+
+use chunkcast_wire::{Refusal, Time, timeouts};
+
+use super::ServerCore;
+use super::copies::MAX_COPIES_IN_PROGRESS;
+
+impl ServerCore {
+    /// Whether its disks have room for a chunk, and the voters' for the chunk's record.
+    pub fn has_room(&self) -> bool {
+        !self.disks.is_broken() && !self.disks.is_full() && !self.attachment.status().full
+    }
+
+    pub(super) fn in_touch(&self, now: Time) -> bool {
+        !self.disks.is_broken() && self.attachment.leaderless_for(now) < timeouts::RIDE_OUT_ELECTION
+    }
+
+    pub(super) fn log_is_behind(&self, now: Time) -> bool {
+        self.attachment.status().overloaded || self.copies.claims.is_backed_up(now)
+    }
+
+    pub(super) fn refusal(&self, now: Time) -> Option<Refusal> {
+        if self.disks.is_broken() {
+            Some(Refusal::NoSpace)
+        } else if !self.in_touch(now) {
+            Some(if self.attachment.majority_lost(now) {
+                Refusal::NoMajority
+            } else {
+                Refusal::Busy
+            })
+        } else if !self.has_room() {
+            Some(Refusal::NoSpace)
+        } else if self.session_manager.session().is_none() || self.attachment.status().in_doubt {
+            Some(Refusal::Unavailable)
+        } else if self.log_is_behind(now) || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
+            Some(Refusal::Busy)
+        } else {
+            None
+        }
+    }
+
+    /// Two reasons to refuse writes do not stop healing. Damaged copies can fill the table, and
+    /// rebuilding may be the only way to mend them. And full voters need no new row for a rebuilt copy.
+    pub(super) fn may_rebuild(&self, now: Time) -> bool {
+        self.in_touch(now)
+            && !self.disks.is_full()
+            && self.session_manager.session().is_some()
+            && !self.log_is_behind(now)
+    }
+}

@@ -1,0 +1,106 @@
+//! Handing each finished job of the disks to the part of the server that asked for it.
+
+use chunkcast_store::{Done, Failure};
+use chunkcast_wire::{DiskNumber, Holding, NetOut, Record, Time};
+
+use super::ServerCore;
+use super::copies::Want;
+use super::jobs::Purpose;
+
+impl ServerCore {
+    pub(super) fn take_disk_news(&mut self, now: Time, net: &mut NetOut) {
+        for (disk, mark) in self.disks.freed_marks.drain(..) {
+            self.session_manager.raise_mark(disk, mark);
+        }
+        for (tag, disk, result) in std::mem::take(&mut self.disks.finished) {
+            if let Ok(Done::Kept { mark }) = result {
+                self.session_manager.raise_mark(disk, mark);
+            }
+            if let Some(purpose) = self.jobs.finish(tag) {
+                self.on_job_done(now, purpose, (disk, result), net);
+            }
+        }
+        for disk in self.disks.dropped.drain(..) {
+            self.session_manager.on_disk_dropped(disk);
+            self.copies.on_disk_dropped(disk);
+            self.custody.log_bindings.on_disk_dropped(disk);
+        }
+    }
+
+    fn on_job_done(
+        &mut self,
+        now: Time,
+        purpose: Purpose,
+        (disk, result): (DiskNumber, Result<Done, Failure>),
+        net: &mut NetOut,
+    ) {
+        match (purpose, result) {
+            (Purpose::Copy(chunk), result) => {
+                self.check_note(&chunk, result.is_ok());
+                self.copies.on_done(chunk, disk, result, &mut self.jobs)
+            }
+            (Purpose::WriteAhead, _) => self.data_path.on_written_ahead(),
+            (Purpose::Read(read), result) => self.on_read(now, read, result, net),
+            (Purpose::Lookup(from), result) => {
+                let is_sure = result.is_ok() && self.disks.readable() == self.configured_disks;
+                let found = if let Ok(Done::Found(found)) = result { found } else { None };
+                if let Some(reply) = self.serving.lookups.on_done(from, found, is_sure) {
+                    net.send(from.stream, reply);
+                }
+            }
+            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
+                // A receipt may not fit in a datagram, and a writer asks a voter anyway.
+                self.answer(to, id, Holding::Noted(Record { receipt: None, ..record }), net);
+            }
+            (Purpose::Answer { to, id, otherwise }, _) => {
+                self.answer(to, id, otherwise, net);
+            }
+            (Purpose::Verify { to, chunk }, result) => {
+                self.on_verified(to, chunk, result.is_ok().then_some(disk), net)
+            }
+            (Purpose::VerifyNote { to, chunk }, result) => {
+                self.on_note_found(now, (to, chunk), result, net)
+            }
+            (Purpose::Scrubber, Ok(Done::Listed(copies))) => {
+                self.healing.scrubber.on_listed(Some(copies))
+            }
+            (Purpose::Renewal(chunk), result) => self.on_looked_up(chunk, disk, result),
+            (Purpose::ScrubCursor, _) => self.healing.scrubber.on_cursor_saved(now),
+            (Purpose::Scrubber, _) => self.healing.scrubber.on_listed(None),
+            (Purpose::Identity(disk), Ok(Done::Disowned)) => self.session_manager.on_disowned(disk),
+            (Purpose::Identity(disk), result) => {
+                self.session_manager.on_saved(now, disk, result.is_ok());
+                if let Ok(Done::Salvaged(chunks)) = result {
+                    for chunk in chunks {
+                        self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
+                    }
+                }
+            }
+            (Purpose::Retirement, result) => {
+                let listed =
+                    if let Ok(Done::Listed(copies)) = result { Some(copies) } else { None };
+                let (purge, copies, jobs) =
+                    (&mut self.custody.purge, &mut self.copies, &mut self.jobs);
+                self.custody.retirements.on_listed(now, listed, purge, copies, jobs);
+            }
+            (Purpose::LogBinding(disk), result) => {
+                self.custody.log_bindings.on_saved(now, disk, result.is_ok())
+            }
+            (Purpose::Purge(run), result) => self.custody.purge.on_done(run, result.is_ok()),
+            (Purpose::Archive { stream, number }, result) => {
+                self.on_archive_read((stream, number), result, net)
+            }
+            (Purpose::Handover(number), result) => {
+                if self.reporting.handover.on_done(now, number, result) {
+                    self.custody.retirements.start_over();
+                    self.custody.log_bindings.on_archive_cleared();
+                }
+            }
+            (Purpose::Proof, result) => self.on_receipt_found(result, net),
+            (Purpose::Position, result) => {
+                self.custody.high_water_mark.on_saved(now, result.is_ok())
+            }
+            (Purpose::Map, _) => self.map_saver.on_saved(),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Counting what the data path does, for operators. None of the counts affects what it does.
+
+use std::collections::BTreeMap;
+
+use chunkcast_transfer::Ticket;
+use chunkcast_wire::{Body, Control, Data, Ingest, Stage, Time, Transmit};
+
+use crate::core::copies::MAX_COPIES_IN_PROGRESS;
+
+#[derive(Default)]
+pub struct Metrics {
+    pub ingest: Ingest,
+    pub served_bytes: u64,
+    /// When each undecided chunk was complete, and whether it has been stored since.
+    open: BTreeMap<Ticket, (Time, bool)>,
+}
+
+impl Metrics {
+    pub fn on_data(&mut self, data: &Data<'_>) {
+        self.ingest.pieces += 1;
+        self.ingest.repairs += u64::from(data.repair);
+    }
+
+    pub fn on_sent(&mut self, transmits: &[Transmit]) {
+        let nacks =
+            transmits.iter().filter(|it| matches!(it.body, Body::Control(Control::Nack(_))));
+        self.ingest.nacks += nacks.count() as u64;
+    }
+
+    pub fn on_keep(&mut self, now: Time, ticket: Ticket, size: u32) {
+        self.ingest.kept_bytes += u64::from(size);
+        self.open.insert(ticket, (now, false));
+        if self.open.len() > MAX_COPIES_IN_PROGRESS {
+            self.open.pop_first();
+        }
+    }
+
+    pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
+        let Some((since, stored)) = self.open.get_mut(&ticket) else { return };
+        let wait = now - *since;
+        match stage {
+            Stage::Stored | Stage::Counted if *stored => {}
+            Stage::Stored | Stage::Counted => {
+                *stored = true;
+                self.ingest.until_stored.record(wait);
+            }
+            Stage::Decided(_) => {
+                self.open.remove(&ticket);
+                self.ingest.until_decided.record(wait);
+            }
+            Stage::Failed(_) => _ = self.open.remove(&ticket),
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! The data path: chunks' bytes on their way from writers to the disks, and from the disks to readers.
+//!
+//! It knows nothing of the log, the session, scrubbing or recovery. The rest of the core sees only
+//! whole chunks, and never a packet.
+//!
+//! ```text
+//!            events                                    effects
+//! packets    on_pieces, on_control ────►┌──────────┐─► next_received    a chunk to store and claim
+//! the core   on_stage, poll's refusal ─►│ DataPath │─► submit_jobs      parts to write, chunks to read
+//! readers    queue_read, on_reply_sent ►│          │─► poll             statuses and NACKs
+//! the disks  on_read, on_written_ahead ►└──────────┘─► on_read          a reader's reply
+//! ```
+
+mod metrics;
+mod reads;
+mod write_ahead;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_store::{Done, Failure, Job, PartialRecord};
+use chunkcast_transfer::{Keep, Receiver, ReceiverConfig, Ticket};
+use chunkcast_wire::{
+    Assembler, Chunk, Coalescing, Control, Data, Ingest, NetOut, Refusal, Reply, Source, Stage,
+    StreamId, Suspects, Time,
+};
+
+use self::metrics::Metrics;
+use self::reads::ReadQueue;
+use self::write_ahead::WriteAhead;
+use super::config::ServerConfig;
+use super::jobs::{Jobs, Purpose, Read};
+
+/// Over this range of chunks received a second, the server goes from answering each event at once
+/// to gathering them into batches.
+const COALESCE_CHUNKS_PER_S: Range<f64> = 400.0..1400.0;
+/// Reads get the memory divided by this, and writes the rest.
+const READ_MEMORY_SHARE: usize = 4;
+
+/// A whole chunk of which this server is a keeper. Its bytes are **not yet verified**: the store
+/// hashes what it writes.
+pub struct Received {
+    pub chunk: Chunk,
+    pub bytes: Bytes,
+    /// For [`DataPath::on_stage`]. The bytes count against memory until the first stage.
+    pub ticket: Ticket,
+    pub suspects: Option<Suspects>,
+    /// What has been written ahead.
+    pub partial: Option<PartialRecord>,
+}
+
+/// Events may come in any order. After each batch of them, drain [`Self::next_received`], then call
+/// [`Self::submit_jobs`], and last [`Self::poll`].
+pub struct DataPath {
+    receiver: Receiver,
+    write_ahead: WriteAhead,
+    reads: ReadQueue,
+    coalescing: Coalescing,
+    /// The chunks received that `coalescing` has yet to count.
+    newly_received: u64,
+    metrics: Metrics,
+}
+
+impl DataPath {
+    /// It refuses writes until [`Self::poll`] is told otherwise.
+    pub fn new(config: &ServerConfig, assembler: Assembler) -> DataPath {
+        let ServerConfig { location, memory_bytes, socket_bytes, link_bits, seed, .. } = *config;
+        let read_bytes = memory_bytes / READ_MEMORY_SHARE;
+        let (me, memory_bytes) = (location.server, memory_bytes - read_bytes);
+        let receiving = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed };
+        let mut receiver = Receiver::new(receiving, assembler);
+        receiver.set_refusal(Some(Refusal::Unavailable));
+        DataPath {
+            receiver,
+            write_ahead: WriteAhead::default(),
+            reads: ReadQueue::new(read_bytes),
+            coalescing: Coalescing::new(COALESCE_CHUNKS_PER_S),
+            newly_received: 0,
+            metrics: Metrics::default(),
+        }
+    }
+
+    /// A run of authenticated packets of one transfer.
+    pub fn on_pieces(&mut self, now: Time, from: Source, pieces: &[Data<'_>]) {
+        pieces.iter().for_each(|data| self.metrics.on_data(data));
+        self.receiver.on_pieces(now, from, pieces);
+    }
+
+    /// A control datagram. Those that concern no transfer are ignored.
+    pub fn on_control(&mut self, now: Time, from: Source, control: Control) {
+        self.receiver.on_control(now, from, control);
+    }
+
+    /// See [`chunkcast_wire::Core::on_receive_time`].
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        self.receiver.on_receive_time(now, busy);
+    }
+
+    /// How far a received chunk has come, for its writer.
+    pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
+        self.metrics.on_stage(now, ticket, stage);
+        self.receiver.report(now, ticket, stage);
+    }
+
+    /// A job for [`Purpose::WriteAhead`] has ended, well or not.
+    pub fn on_written_ahead(&mut self) {
+        self.write_ahead.on_job_done();
+    }
+
+    /// False if the reader has too many reads waiting.
+    pub fn queue_read(&mut self, read: Read) -> bool {
+        self.reads.push(read)
+    }
+
+    /// A job for [`Purpose::Read`] has ended. Returns what to reply, unless the stream has closed.
+    /// The bytes go out only if the copy has a note, or [`Read::committed`] is set.
+    pub fn on_read(
+        &mut self,
+        now: Time,
+        read: &Read,
+        result: Result<Done, Failure>,
+    ) -> Option<Result<Reply, Failure>> {
+        let (stream, size) = (read.from.stream, read.chunk.size as usize);
+        if !self.reads.on_read(now, stream, size) {
+            return None;
+        }
+        let reply = result.map(|done| match done {
+            Done::Read { bytes, noted } if noted || read.committed => Reply::Bytes(bytes),
+            _ => Reply::Undecided,
+        });
+        match &reply {
+            Ok(Reply::Bytes(bytes)) => self.metrics.served_bytes += bytes.len() as u64,
+            _ => self.reads.release(now, stream, size),
+        }
+        Some(reply)
+    }
+
+    /// A reply with `size` bytes of a chunk has left the send queue, which frees its memory.
+    pub fn on_reply_sent(&mut self, now: Time, stream: StreamId, size: usize) {
+        self.reads.release(now, stream, size);
+    }
+
+    pub fn on_stream_closed(&mut self, stream: StreamId) {
+        self.reads.on_closed(stream);
+    }
+
+    /// Call a few times a second, and then close each [`Self::stalled_reader`].
+    pub fn on_tick(&mut self, now: Time) {
+        self.write_ahead.on_tick(now);
+    }
+
+    /// A stream that holds memory and takes no replies. It is named until it is closed.
+    pub fn stalled_reader(&self, now: Time) -> Option<StreamId> {
+        self.reads.stalled_stream(now)
+    }
+
+    pub fn next_received(&mut self, now: Time) -> Option<Received> {
+        let Keep { ticket, chunk, bytes, suspects, arrival } = self.receiver.next_keep()?;
+        self.newly_received += 1;
+        self.metrics.on_keep(now, ticket, chunk.size);
+        let partial = arrival.and_then(|id| self.write_ahead.take(id));
+        Some(Received { chunk, bytes, ticket, suspects, partial })
+    }
+
+    /// Writes ahead if the disks have no queue, and starts the reads that there is memory for.
+    pub fn submit_jobs(&mut self, now: Time, jobs: &mut Jobs) {
+        self.coalescing.count(now, std::mem::take(&mut self.newly_received));
+        while let Some((id, arrival)) = self.receiver.next_arrival() {
+            self.write_ahead.on_arrival(now, id, arrival, jobs);
+        }
+        while let Some(read) = self.reads.start_next(now) {
+            jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
+        }
+    }
+
+    /// Sends the statuses and NACKs that are due, and returns when to call again. New transfers get
+    /// the `refusal`, if there is one, and open ones go on.
+    pub fn poll(&mut self, now: Time, refusal: Option<Refusal>, net: &mut NetOut) -> Time {
+        self.receiver.set_refusal(refusal);
+        let sent = net.transmits.len();
+        let wake = self.receiver.poll(now, net);
+        self.metrics.on_sent(&net.transmits[sent..]);
+        wake
+    }
+
+    /// See [`chunkcast_wire::Core::gather_for`].
+    pub fn gather_for(&self) -> Duration {
+        self.coalescing.gathering()
+    }
+
+    /// Whether ingest uses most of the port, the memory or the disk, so that healing should yield.
+    pub fn is_busy(&self) -> bool {
+        self.receiver.is_busy()
+    }
+
+    /// The memory that incoming chunks take.
+    pub fn held_bytes(&self) -> usize {
+        self.receiver.held_bytes()
+    }
+
+    pub fn ingest(&self) -> Ingest {
+        self.metrics.ingest
+    }
+
+    pub fn served_bytes(&self) -> u64 {
+        self.metrics.served_bytes
+    }
+}

@@ -1,0 +1,127 @@
+//! The server's exchange with the log: what it hears from its voter, and what it sends there.
+
+use chunkcast_links::Heard;
+use chunkcast_wire::{
+    ClaimKind, Claims, Message, NetOut, Reply, Session, StreamEvent, StreamId, Time,
+};
+
+use super::ServerCore;
+use super::receipts::Receipts;
+use super::space_report::SpaceReport;
+
+#[derive(Default)]
+pub struct LogLink {
+    receipts: Receipts,
+    space_report: SpaceReport,
+    /// The route and the session by which the open claims were sent.
+    claimed_by: (u64, Option<Session>),
+}
+
+impl ServerCore {
+    /// An event on a stream that this server opened: to a voter, or to a holder to rebuild from.
+    pub(super) fn on_dialed_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        event: StreamEvent,
+        net: &mut NetOut,
+    ) {
+        if let StreamEvent::Message(Message::Pong { status, .. }) = &event
+            && status.leader_term.is_none()
+            && self.seat_is_empty()
+        {
+            net.send(stream, Message::SeatIsEmpty);
+        }
+        match self.attachment.on_stream(now, stream, event, net) {
+            Heard::Handled => {}
+            Heard::FromVoter(Message::Receipts { voucher, branches }) => {
+                self.log_link.receipts.on_message(stream, voucher, branches);
+            }
+            Heard::FromVoter(message) => {
+                self.copies.receipts = self.log_link.receipts.take(stream);
+                self.on_voter(now, message);
+            }
+            Heard::Other(event) => self.healing.rebuilder.on_stream(now, stream, event),
+        }
+    }
+
+    pub(super) fn on_voter(&mut self, now: Time, message: Message) {
+        match message {
+            Message::Admitted { nonce, admission } => {
+                self.session_manager.on_admitted(nonce, admission)
+            }
+            Message::SessionEnded { session } => self.session_manager.on_session_ended(session),
+            Message::Outcomes { session, outcomes }
+                if Some(session) == self.session_manager.session() =>
+            {
+                for (number, outcome) in outcomes {
+                    self.copies.on_outcome(now, number, outcome, &mut self.jobs);
+                }
+            }
+            Message::Reply { reply: Reply::Retirements { first, page }, .. } => {
+                self.custody.retirements.on_page(first, page, &mut self.custody.log_bindings);
+            }
+            Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),
+            Message::Reply { number, reply } => self.reporting.handover.on_reply(number, reply),
+            Message::Replaced(chunks) => {
+                chunks.into_iter().for_each(|chunk| self.copies.on_replaced(chunk, &mut self.jobs));
+            }
+            Message::Positions(positions) => {
+                self.custody
+                    .high_water_mark
+                    .on_positions(&positions, self.custody.log_bindings.founding());
+            }
+            Message::WentBack { number } => self.on_went_back(number),
+            Message::Sites(page) => self.on_sites(page),
+            Message::ReportTaken => self.on_report_taken(),
+            Message::ShowReceipts(ids) => self.look_up_receipts(ids),
+            Message::Rebuild(records) => self.healing.rebuilder.advise(now, records),
+            _ => {}
+        }
+    }
+
+    pub(super) fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
+        let session = self.session_manager.session();
+        let by = (self.attachment.route_changes(), session);
+        if std::mem::replace(&mut self.log_link.claimed_by, by) != by {
+            self.copies.claims.repeat_all();
+            self.session_manager.on_route_changed();
+            self.log_link.space_report.on_route_changed();
+        }
+        self.session_manager.save_if_changed(now, &mut self.jobs);
+        let Some(route) = self.attachment.route().filter(|_| self.custody.log_bindings.is_bound())
+        else {
+            return;
+        };
+        self.show_progress(route, net);
+        if let Some(registration) = self.session_manager.take_registration(now) {
+            let message = match self.config.sites.clone() {
+                sites if sites.is_empty() => Message::Register(registration),
+                sites => Message::RegisterAt(registration, sites),
+            };
+            net.send(route, message);
+        }
+        if let Some(space) =
+            self.disks.space().filter(|&it| self.log_link.space_report.take_due(now, it))
+        {
+            net.send(route, Message::Space(space));
+        }
+        let Some(session) = session else { return };
+        self.send_custody_messages(now, route, net);
+        let server = self.config.location.server;
+        let mut send = |disk, claims| {
+            let mark = self.session_manager.mark(disk);
+            net.send(route, Message::Claims(Claims { server, session, disk, mark, claims }));
+        };
+        while let Some((disk, claims)) = self.copies.claims.take_batch(now) {
+            // That a copy is absent rests on every disk. With all their marks, the log can tell an
+            // old image of any of them, in which the copy would be back.
+            if claims.iter().any(|claim| claim.kind == ClaimKind::Absent) {
+                let others =
+                    self.custody.log_bindings.disks().into_iter().filter(|&other| other != disk);
+                others.for_each(|other| send(other, Vec::new()));
+            }
+            send(disk, claims);
+        }
+    }
+}

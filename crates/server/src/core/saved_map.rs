@@ -1,0 +1,104 @@
+//! Keeping the cluster's map on the disks, so that a restart finds voters that no file names.
+
+use chunkcast_store::{Job, Recovered};
+use chunkcast_wire::{
+    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Run, Seat, ServerId, ServerSites,
+    VoterCertificate, codec,
+};
+
+use super::ServerCore;
+use super::jobs::Purpose;
+
+/// Starts a saved map. The first format starts with a 0, and lists the retired runs.
+const MAP_FORMAT: u8 = 3;
+/// The same, and then the sites of all servers.
+const MAP_WITH_SITES_FORMAT: u8 = 4;
+/// It lacks the voter certificates and the fields after them.
+const SECOND_MAP_FORMAT: u8 = 2;
+
+pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
+    match sites {
+        [] => codec::encode(&(MAP_FORMAT, map.whole())),
+        _ => codec::encode(&(MAP_WITH_SITES_FORMAT, map.whole(), sites)),
+    }
+}
+
+pub struct MapSaver {
+    /// `None` if the sites that are saved with it have changed.
+    saved_version: Option<(Option<Founding>, u64)>,
+    is_saving: bool,
+}
+
+impl MapSaver {
+    /// `map` needs no saving.
+    pub fn new(map: &ClusterMap) -> MapSaver {
+        MapSaver { saved_version: Some((map.founding, map.version)), is_saving: false }
+    }
+
+    pub fn on_sites_changed(&mut self) {
+        self.saved_version = None;
+    }
+
+    pub fn has_unsaved_sites(&self) -> bool {
+        self.saved_version.is_none()
+    }
+
+    pub fn on_saved(&mut self) {
+        self.is_saving = false;
+    }
+}
+
+impl ServerCore {
+    pub(super) fn save_map_if_changed(&mut self) {
+        let map = self.attachment.map();
+        let saved_version = Some((map.founding, map.version));
+        if saved_version != self.map_saver.saved_version
+            && !self.map_saver.is_saving
+            // The old saved map is the only lasting record of servers that a successor lacks.
+            && self.strangers().next().is_none()
+        {
+            self.map_saver = MapSaver { saved_version, is_saving: true };
+            let bytes = encode_map(map, &self.reporting.sites());
+            self.jobs.submit(Job::SaveMap(bytes.into()), Purpose::Map);
+        }
+    }
+}
+
+pub fn saved_sites(disk: &Recovered) -> Vec<ServerSites> {
+    map_with_sites(disk).map_or(Vec::new(), |(_, sites)| sites)
+}
+
+fn map_with_sites(disk: &Recovered) -> Option<(MapUpdate, Vec<ServerSites>)> {
+    codec::decode(disk.map.as_ref()?.strip_prefix(&[MAP_WITH_SITES_FORMAT])?).ok()
+}
+
+pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
+    type FirstFormat = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>, Vec<Run>);
+    let bytes = disk.map.as_ref()?;
+    if bytes.starts_with(&[MAP_WITH_SITES_FORMAT]) {
+        return map_with_sites(disk).map(|(map, _)| map);
+    }
+    if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
+        return codec::decode(map).ok();
+    }
+    if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
+        return codec::decode(
+            &[map, &codec::encode(&<(Vec<VoterCertificate>, Vec<ServerId>, bool)>::default())]
+                .concat(),
+        )
+        .ok();
+    }
+    let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
+    let (founding, (voter_certificates, outlived)) = (Some(Founding::LEGACY), Default::default());
+    Some(MapUpdate {
+        since,
+        version,
+        members,
+        groups,
+        seats,
+        founding,
+        voter_certificates,
+        outlived,
+        count_is_in_doubt: false,
+    })
+}

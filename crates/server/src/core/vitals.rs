@@ -1,0 +1,43 @@
+//! What the server shows of its state, to operators and to voters.
+
+use chunkcast_wire::{Time, Vitals, VoterState};
+
+use super::ServerCore;
+
+impl ServerCore {
+    /// The voter runs outside the core, so the process says how it is.
+    pub fn set_voter_state(&mut self, state: VoterState) {
+        self.voter_state = Some(state);
+    }
+
+    fn has_seat(&self) -> bool {
+        self.attachment.map().seats.iter().any(|seat| seat.server == self.config.location.server)
+    }
+
+    /// Whether the map gives this server a seat, and its folder is known to hold none.
+    pub(super) fn seat_is_empty(&self) -> bool {
+        self.voter_state == Some(VoterState::Absent) && self.has_seat()
+    }
+
+    pub fn vitals(&self, now: Time) -> Vitals {
+        let server = self.config.location.server;
+        Vitals {
+            server,
+            session: self.session_manager.session(),
+            refusal: self.refusal(now),
+            catching_up: self.session_manager.expiries_to_make_good().is_some(),
+            leader_term: self.attachment.status().leader_term,
+            has_seat: self.has_seat(),
+            voter: self.voter_state.unwrap_or_default(),
+            knows_founding: self.custody.log_bindings.founding().is_some(),
+            space: self.disks.space(),
+            working_disks: self.disks.working() as u64,
+            socket_bytes: self.config.socket_bytes as u64,
+            held_bytes: self.data_path.held_bytes() as u64,
+            copies_in_progress: self.copies.len() as u64,
+            damage_found: self.copies.damage_found,
+            served_bytes: self.data_path.served_bytes(),
+            ingest: self.data_path.ingest(),
+        }
+    }
+}
