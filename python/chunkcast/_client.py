@@ -5,11 +5,9 @@ from __future__ import annotations
 import os
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
 from typing import BinaryIO, Literal
 
 from . import _native
-from ._drafts import draft_of
 from ._errors import BadInput, Closed
 from ._sources import read_steadily
 from ._values import Commit, Data, Placement, Record, Status, snapshot
@@ -105,9 +103,12 @@ class Client:
     def download(
         self, id: str, path: str | os.PathLike[str], *, timeout: float | None = None
     ) -> None:
-        """Reads a file of any size in bounded memory. `path` gets all of it, or is left alone."""
-        with draft_of(Path(path)) as draft, open(draft, "xb") as file:
-            file.writelines(self.stream(id, timeout=timeout))
+        """Reads a file of any size in bounded memory. `path` gets all of it, or is left alone.
+
+        As with `get -o`, a link stays a link, a file keeps its permissions, and a pipe or a device
+        is written once the whole file is verified.
+        """
+        self._open().open(id, 0, None, timeout).save(path)
 
     def stream(
         self, id: str, start: int = 0, stop: int | None = None, *, timeout: float | None = None

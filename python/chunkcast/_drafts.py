@@ -1,28 +1,18 @@
 """Files that appear whole and fsynced, or not at all."""
 
-import os
-import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from ._native import replace, target_of
 
 
 @contextmanager
 def draft_of(path: Path) -> Iterator[Path]:
-    """The run may be retired next, so the file is made as durable as the chunks were."""
-    draft = path.with_name(f".{path.name}.{uuid.uuid4().hex[:8]}")
-    try:
+    """Gives a name for a new file, which then replaces the plain file `path` as in `download`."""
+    target = target_of(path)
+    with TemporaryDirectory(prefix=".chunkcast-", dir=target.parent) as private:
+        draft = Path(private, target.name)
         yield draft
-        _sync(draft)
-        draft.replace(path)
-        _sync(path.parent)
-    finally:
-        draft.unlink(missing_ok=True)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        replace(target, draft)

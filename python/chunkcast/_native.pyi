@@ -1,4 +1,5 @@
 from os import PathLike
+from pathlib import Path
 from typing import TypeAlias, final
 
 from ._errors import Error
@@ -12,6 +13,10 @@ __all__ = [
     "Writer",
     "__version__",
     "is_still_written",
+    "may_be_remote",
+    "read_fresh",
+    "replace",
+    "target_of",
 ]
 __version__: str
 
@@ -50,6 +55,7 @@ class Failures:
 @final
 class FileReader:
     def next(self) -> bytes | None: ...
+    def save(self, path: str | PathLike[str]) -> None: ...
 
 @final
 class FileWriter:
@@ -76,3 +82,7 @@ class Writer:
     def progress(self) -> tuple[int, int, int, int]: ...
 
 def is_still_written(descriptor: int) -> bool: ...
+def may_be_remote(descriptor: int) -> bool: ...
+def read_fresh(descriptor: int, offset: int) -> bytes: ...
+def replace(target: Path, draft: Path) -> None: ...
+def target_of(path: str | PathLike[str]) -> Path: ...

@@ -4,9 +4,14 @@
 //! if the call succeeds. A file can then never go on with a piece missing. They are boxed because a
 //! hasher needs a stricter alignment than Python gives its objects.
 
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use chunkcast_client::Bytes;
+use chunkcast_files::saving::{self, SaveError};
 use chunkcast_files::{Reader, Writer};
+use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -17,6 +22,34 @@ use crate::link::Link;
 #[pyfunction]
 pub fn is_still_written(py: Python<'_>, descriptor: i32) -> bool {
     py.detach(|| chunkcast_sys::is_still_written(&descriptor, Instant::now()))
+}
+
+#[pyfunction]
+pub fn may_be_remote(py: Python<'_>, descriptor: i32) -> bool {
+    py.detach(|| chunkcast_sys::may_be_remote(&descriptor))
+}
+
+#[pyfunction]
+pub fn read_fresh(py: Python<'_>, descriptor: i32, offset: u64) -> PyResult<Bound<'_, PyBytes>> {
+    let bytes = py.detach(|| chunkcast_sys::read_fresh(&descriptor, offset));
+    Ok(PyBytes::new(py, &bytes.map_err(|error| os_error(error, None))?))
+}
+
+#[pyfunction]
+pub fn target_of(py: Python<'_>, path: PathBuf) -> PyResult<PathBuf> {
+    py.detach(|| saving::target_of(&path)).map_err(|error| os_error(error, Some(&path)))
+}
+
+#[pyfunction]
+pub fn replace(py: Python<'_>, target: PathBuf, draft: PathBuf) -> PyResult<()> {
+    py.detach(|| saving::replace(&target, &draft)).map_err(|error| os_error(error, Some(&target)))
+}
+
+/// With the `errno` and `filename` that Python's own calls give.
+fn os_error(error: io::Error, path: Option<&Path>) -> PyErr {
+    let Some(number) = error.raw_os_error() else { return error.into() };
+    let words = error.to_string().replace(&format!(" (os error {number})"), "");
+    PyOSError::new_err((number, words, path.map(|it| it.as_os_str().to_owned())))
 }
 
 fn take<T>(slot: &mut Option<T>) -> PyResult<T> {
@@ -70,5 +103,33 @@ impl FileReader {
         let bytes = self.link.wait(py, reader.next())?.map_err(errors::of_call)?;
         self.reader = Some(reader);
         Ok(bytes.map(|bytes| PyBytes::new(py, &bytes)))
+    }
+
+    fn save(&mut self, py: Python<'_>, path: PathBuf) -> PyResult<()> {
+        let mut download = Download { reader: take(&mut self.reader)?, link: &self.link };
+        py.detach(|| saving::save(&mut download, &path)).map_err(|error| match error {
+            SaveError::Source(error) => error,
+            SaveError::Gathering(error) => os_error(error, Some(&std::env::temp_dir())),
+            SaveError::Output(error) => os_error(error, Some(&path)),
+        })
+    }
+}
+
+/// It runs on the caller's thread, which has let go of the GIL.
+struct Download<'a> {
+    reader: Box<Reader>,
+    link: &'a Link,
+}
+
+impl saving::Source for Download<'_> {
+    type Error = PyErr;
+
+    fn next(&mut self) -> PyResult<Option<Bytes>> {
+        self.check_signals()?;
+        Python::attach(|py| self.link.wait(py, self.reader.next()))?.map_err(errors::of_call)
+    }
+
+    fn check_signals(&mut self) -> PyResult<()> {
+        Python::attach(|py| py.check_signals())
     }
 }

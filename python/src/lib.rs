@@ -16,6 +16,10 @@ use pyo3::prelude::*;
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(files::is_still_written, module)?)?;
+    module.add_function(wrap_pyfunction!(files::may_be_remote, module)?)?;
+    module.add_function(wrap_pyfunction!(files::read_fresh, module)?)?;
+    module.add_function(wrap_pyfunction!(files::replace, module)?)?;
+    module.add_function(wrap_pyfunction!(files::target_of, module)?)?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;

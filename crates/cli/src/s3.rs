@@ -7,7 +7,7 @@ use std::{env, fs};
 use anyhow::Result;
 use chunkcast_client::Options;
 use chunkcast_console::TransportKind;
-use chunkcast_s3::AccessKey;
+use chunkcast_s3::{AccessKey, Domain};
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
@@ -18,6 +18,10 @@ pub struct S3 {
     /// It speaks plain HTTP, so put a TLS proxy before any address but loopback
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
+    /// A name by which clients reach the gateway. BUCKET.NAME is then served as that bucket. Give
+    /// it once for each name [default: path style only, by any name that cannot hold a bucket]
+    #[arg(long, value_name = "NAME")]
+    domain: Vec<Domain>,
     /// An access key's ID and its secret on each line [default: AWS_ACCESS_KEY_ID and
     /// AWS_SECRET_ACCESS_KEY]
     #[arg(long, value_name = "FILE")]
@@ -47,7 +51,7 @@ impl S3 {
         if let Some(metrics) = &metrics {
             output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
         }
-        Ok(chunkcast_s3::serve(listener, metrics, client, keys)?)
+        Ok(chunkcast_s3::serve(listener, metrics, client, keys, self.domain)?)
     }
 
     fn keys(&self) -> Result<Vec<AccessKey>> {

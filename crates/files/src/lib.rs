@@ -26,6 +26,7 @@
 mod format;
 mod pins;
 mod reader;
+pub mod saving;
 mod writer;
 
 use std::collections::BTreeSet;

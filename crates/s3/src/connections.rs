@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::blocks::Blocks;
+use crate::hosts::Hosts;
 use crate::metrics::Counters;
 use crate::signatures::check_expiry;
 use crate::{MAX_XML_BYTES, asked, dialect, forms};
@@ -62,11 +63,13 @@ struct Connection {
     number: u64,
 }
 
-/// Admits only signed requests. `s3s` has verified the signature by then.
-pub struct RequireSignature;
+/// Admits only signed requests whose meaning is certain. `s3s` has verified the signature by then.
+pub struct Admission {
+    pub hosts: Hosts,
+}
 
 #[async_trait::async_trait]
-impl S3Access for RequireSignature {
+impl S3Access for Admission {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
         if context.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "a signature is required"));
@@ -74,6 +77,7 @@ impl S3Access for RequireSignature {
         if let Some(connection) = context.extensions_mut().get::<Connection>() {
             connection.all.unauthenticated().open.remove(&connection.number);
         }
+        self.hosts.check(context.uri(), context.headers()).await?;
         asked::check_operation(context.s3_op().name(), context.uri())
     }
 }
@@ -145,7 +149,7 @@ impl Connections {
         };
         let upload = async {
             match forms::read_fields(&mut request).await {
-                Ok(()) => self.service.call(request).await,
+                Ok(()) => dialect::call_with_form(&self.service, request).await,
                 Err(error) => refuse(error),
             }
         };

@@ -17,6 +17,23 @@ pub async fn call(service: &S3Service, request: Request<Body>) -> Result<HttpRes
     }
 }
 
+/// The library's answer locates the object as `/bucket/key`, even if the bucket is in the host's name.
+pub async fn call_with_form(
+    service: &S3Service,
+    request: Request<Body>,
+) -> Result<HttpResponse, HttpError> {
+    let is_bucket_in_host = request.uri().path() == "/";
+    let mut response = service.call(request).await?;
+    if is_bucket_in_host
+        && let Some(document) = response.body().bytes()
+        && let Some((head, path)) = String::from_utf8_lossy(&document).split_once("<Location>/")
+        && let Some((_, key)) = path.split_once('/')
+    {
+        *response.body_mut() = Body::from(format!("{head}<Location>/{key}"));
+    }
+    Ok(response)
+}
+
 /// With Signature Version 2, boto3 asks for `/bucket` but signs `/bucket/`. Both name one thing.
 fn with_closing_slash(request: &Request<Body>) -> Option<Request<Body>> {
     let (uri, headers) = (request.uri(), request.headers());

@@ -13,6 +13,7 @@ mod dialect;
 mod errors;
 mod forms;
 mod gateway;
+mod hosts;
 mod listing;
 mod memory;
 mod metrics;
@@ -33,8 +34,10 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::S3ServiceBuilder;
 use s3s::validation::NameValidation;
 
-use self::connections::{Connections, RequireSignature};
+use self::connections::{Admission, Connections};
 use self::gateway::Gateway;
+pub use self::hosts::Domain;
+use self::hosts::Hosts;
 use self::memory::Pool;
 use self::metrics::{Counters, Metrics};
 
@@ -62,6 +65,7 @@ pub fn serve(
     metrics_listener: Option<TcpListener>,
     client: Client,
     keys: Vec<AccessKey>,
+    domains: Vec<Domain>,
 ) -> io::Result<()> {
     let mut auth = SimpleAuth::new();
     for key in keys {
@@ -83,7 +87,9 @@ pub fn serve(
         counters: counters.clone(),
     });
     service.set_auth(auth);
-    service.set_access(RequireSignature);
+    let hosts = Hosts::new(domains);
+    service.set_host(hosts.clone());
+    service.set_access(Admission { hosts });
     service.set_validation(AnyBucketName);
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     let connections = Arc::new(Connections::new(service.build(), counters.clone()));

@@ -57,10 +57,15 @@ fn refresh_metadata(file: RawFd) {
     unsafe { libc::syscall(libc::SYS_statx, file, path, flags, STATX_BASIC_STATS, statx) };
 }
 
-/// A file server's client keeps the bytes while the file's size and times stay the same, as they may
-/// if its writer has a mapping. A local file's cache is the writer's own.
+/// Whether another machine may write the file, unknown to this one's cache.
+pub fn may_be_remote(file: &impl AsRawFd) -> bool {
+    let is_local = |system| system == OVERLAYFS || LOCAL_FILE_SYSTEMS.contains(&system);
+    !file_system(file.as_raw_fd()).is_some_and(is_local)
+}
+
+/// For a file system on which [`read_fresh`](crate::read_fresh) cannot go past the cache.
 fn drop_cached_bytes(file: RawFd) {
-    if !file_system(file).is_some_and(|it| it == OVERLAYFS || LOCAL_FILE_SYSTEMS.contains(&it)) {
+    if may_be_remote(&file) {
         // SAFETY: takes no pointers.
         unsafe { libc::posix_fadvise(file, 0, 0, libc::POSIX_FADV_DONTNEED) };
     }

@@ -4,10 +4,15 @@
 
 **Cause.** Such a writer [changes no size and no time](bug-mapped-writer-gets-no-wait.md), so only the second reading can show it. That reading came from the cache that the first had filled.
 
-**Fix.** After the wait, the file's cached bytes are dropped, unless its file system is known to be local. NFS, SMB and Lustre were not tried. A file system that keeps a cache of its own, outside the kernel's, can still hide such a writer.
+**First fix.** After the wait, the file's cached bytes were dropped. But the kernel keeps pages that a program on this machine has mapped, so with a viewer holding a read-only mapping, `put` still stored the unfinished bytes.
 
-**Still open.** The kernel keeps pages that a program on this machine has mapped. With another process holding a read-only mapping of the file, the script's `put` stored the unfinished bytes. When that process had unmapped it first, `put` refused the file. No fix was tried; a second reading with `O_DIRECT` might be one.
+**Fix.** Unless its file system is known to be local, a file is read with `O_DIRECT` (`crates/sys/src/fresh.rs`). Both readings are direct. If only the second were, the first would see the same old pages at each try, and a finished file would be refused until the viewer quit.
+The flag is set on the open descriptor for the length of each read, since standard input cannot always be opened again.
 
-**Cost.** Such a file crosses the network once more, even if it fits in memory.
+Python's `upload` reads a path or a plain open file in the same way. Any other object, such as a `GzipFile`, reads through the cache by itself. So its file is hashed through the cache beforehand and directly afterwards, and is refused if the two differ.
 
-**Test.** `scripts/repro/file-servers-bytes-are-cached`, which runs in CI and was seen to fail without the fix. `scripts/repro/file-servers-bytes-are-mapped` shows what is still open, and is expected to fail.
+**Limits.** Only FUSE was tried, not NFS, SMB or Lustre. A file system that refuses `O_DIRECT` gets the first fix alone. One that answers a direct read from a cache of its own shows nothing of its writer, which is [the case of a writer that pauses](bug-paused-writer.md#why-no-reader-can-tell).
+
+**Cost.** Such a file crosses the network twice, and a third time in `put` of a folder, even if it fits in memory. Direct reads have no read-ahead, so each takes 8 MiB.
+
+**Test.** `scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.

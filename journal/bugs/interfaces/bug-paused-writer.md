@@ -37,9 +37,22 @@ Python pays that for each file. That goes for every file system that is not name
 On overlayfs each file also costs a reading of every visible process's map. With 570 processes in view, a folder of 3,000 tiny files took 18 s in the test build, where the release before took 7 s (one run each, on a busy machine).
 With 3,400 in view, 500 files took 29 s. Each hung program costs 2 s and a thread, once.
 
+## Why no reader can tell
+
+Suppose that some `put` stores every finished file in a finite time, and never an unfinished one. It knows only what system calls tell it, and the writer need not cooperate.
+
+1. In history A, a program writes the bytes `half`, closes the file, and then sleeps and exits without touching it again. The file is finished, so `put` binds the ID to `half` at some time T, while the program sleeps or after it has gone.
+2. History B is the same until T. After T, that program or a new one opens the file and appends the rest.
+3. Until T, every call of `put`'s has the same answer in both: bytes, size, times, leases, locks, events and the list of processes. So `put` does the same in B, and binds the ID to an unfinished file. An ID is bound for ever, so nothing after T can mend that.
+
+That contradicts the supposition. A longer wait only moves T, and a `put` that draws its wait at random fails in B as often as it succeeds in A.
+The same holds for a writer that keeps the file open where the kernel does not show it, as on another machine: A then has a writer that closed the file, B one that did not, and no call tells them apart.
+
+So one of the premises must go. The writer can cooperate, by renaming the file when it is done, which is the advice. `put` could refuse every file whose writers it cannot see, but step 2 needs no hidden writer, so it would have to refuse all files. Or IDs could take new bytes, which breaks the store's first promise.
+
 ## Still open
 
-A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. Nothing that a reader can see tells these apart, so no fix is possible.
+A pause of more than 2 s looks like the end, as any pause does if the writer closes the file between its writes. By the argument above, no fix is possible.
 
 On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's, or if it hangs with its map locked. Such a file is watched for 2 s, like any whose writers cannot be seen.
 

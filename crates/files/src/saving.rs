@@ -1,0 +1,201 @@
+//! Saving a file on this machine, whole or not at all. `get` and the Python package share this.
+//!
+//! These calls block, so they take the bytes from a function and not from a [`Reader`](crate::Reader).
+
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use chunkcast_client::Bytes;
+use chunkcast_wire::MAX_CHUNK_BYTES;
+use rustix::fs::{Mode, OFlags, XattrFlags};
+use rustix::io::Errno;
+use tempfile::SpooledTempFile;
+
+const POUR_BYTES: usize = 1 << 20;
+const ACL: &str = "system.posix_acl_access";
+/// Linux's limit for any extended attribute.
+const MAX_ACL_BYTES: usize = 64 << 10;
+
+/// Where the bytes of a file come from.
+pub trait Source {
+    type Error;
+
+    /// The next bytes, or `None` at the end.
+    fn next(&mut self) -> Result<Option<Bytes>, Self::Error>;
+
+    /// Called before each wait for a pipe, and after a signal. An error ends the saving.
+    fn check_signals(&mut self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub enum SaveError<E> {
+    Source(E),
+    /// Of the temporary file in which a stream's bytes are gathered.
+    Gathering(io::Error),
+    Output(io::Error),
+}
+
+/// Writes all of `source` to `path` and syncs it, or leaves `path` alone. A plain file is replaced,
+/// as by [`replace`]. A device or a pipe is written, as by [`pour`].
+pub fn save<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
+    if fs::metadata(path).is_ok_and(|old| !old.is_file()) {
+        // `File::open` would go on waiting for a pipe's reader after a signal.
+        let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
+        let open = || Ok(rustix::fs::open(path, flags, Mode::empty())?);
+        let stream = patiently(source, open)?;
+        return pour(source, &mut File::from(stream));
+    }
+    let target = target_of(path).map_err(SaveError::Output)?;
+    // The draft of a file that may be private is private until it is finished.
+    let mode = Mode::from(if target.exists() { 0o600 } else { 0o666 });
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let create = |path: &Path| Ok(File::from(rustix::fs::open(path, flags, mode)?));
+    let draft = tempfile::Builder::new().prefix(".chunkcast-").make_in(folder_of(&target), create);
+    let mut draft = draft.map_err(SaveError::Output)?;
+    while let Some(bytes) = source.next().map_err(SaveError::Source)? {
+        draft.as_file_mut().write_all(&bytes).map_err(SaveError::Output)?;
+    }
+    replace(&target, draft.path()).map_err(SaveError::Output)
+}
+
+/// What has gone into a pipe cannot be taken back, so the bytes are gathered first: under `TMPDIR`,
+/// if they are more than a chunk. The stream then gets the whole verified file or nothing.
+pub fn pour<S: Source>(source: &mut S, stream: &mut impl Write) -> Result<(), SaveError<S::Error>> {
+    let mut gathered = SpooledTempFile::new(MAX_CHUNK_BYTES);
+    let first = source.next().map_err(SaveError::Source)?.unwrap_or_default();
+    while let Some(bytes) = source.next().map_err(SaveError::Source)? {
+        gathered.write_all(&bytes).map_err(SaveError::Gathering)?;
+    }
+    gathered.rewind().map_err(SaveError::Gathering)?;
+    let (mut rest, mut buffer) = (&first[..], vec![0; POUR_BYTES]);
+    loop {
+        while !rest.is_empty() {
+            match patiently(source, || stream.write(rest))? {
+                0 => return Err(SaveError::Output(ErrorKind::WriteZero.into())),
+                count => rest = &rest[count..],
+            }
+        }
+        match gathered.read(&mut buffer).map_err(SaveError::Gathering)? {
+            0 => return stream.flush().map_err(SaveError::Output),
+            count => rest = &buffer[..count],
+        }
+    }
+}
+
+fn patiently<S: Source, T>(
+    source: &mut S,
+    mut call: impl FnMut() -> io::Result<T>,
+) -> Result<T, SaveError<S::Error>> {
+    loop {
+        source.check_signals().map_err(SaveError::Source)?;
+        match call() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            outcome => return outcome.map_err(SaveError::Output),
+        }
+    }
+}
+
+/// The plain file that `path` names, through any links, which need not exist yet.
+pub fn target_of(path: &Path) -> io::Result<PathBuf> {
+    match fs::metadata(path) {
+        Ok(old) if old.is_dir() => return Err(Errno::ISDIR.into()),
+        Ok(old) if !old.is_file() => return Err(Errno::SPIPE.into()),
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    // A loop of links has failed above.
+    let mut target = std::path::absolute(path)?;
+    while let Ok(next) = fs::read_link(&target) {
+        target = folder_of(&target).join(next);
+    }
+    Ok(target)
+}
+
+/// Syncs `draft` and moves it to `target`, which is from [`target_of`]. If a file was there, the
+/// new one is open to the same people, or to fewer where that cannot be arranged.
+pub fn replace(target: &Path, draft: &Path) -> io::Result<()> {
+    let file = File::open(draft)?;
+    match fs::metadata(target) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        old => copy_access(target, &old?, &file)?,
+    }
+    file.sync_all()?;
+    fs::rename(draft, target)?;
+    // The run may be retired next, and until its folder is synced a power cut can undo the rename.
+    File::open(folder_of(target))?.sync_all()
+}
+
+fn copy_access(old_path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
+    // Only a group's members may choose that group.
+    let has_group =
+        fchown(file, None, Some(old.gid())).is_ok() || file.metadata()?.gid() == old.gid();
+    let mut acl = vec![0; MAX_ACL_BYTES];
+    let copied = match rustix::fs::getxattr(old_path, ACL, &mut acl[..]) {
+        Ok(size) => rustix::fs::fsetxattr(file, ACL, &acl[..size], XattrFlags::empty()),
+        // The draft may have one from its folder.
+        Err(Errno::NODATA) => rustix::fs::fremovexattr(file, ACL),
+        Err(error) => Err(error),
+    };
+    let mut mode = old.mode() & 0o777;
+    if !has_group || !matches!(copied, Ok(()) | Err(Errno::NODATA | Errno::NOTSUP)) {
+        // The group's bits would now be for other people, so they give no more than everyone has.
+        mode &= 0o707 | (mode & 0o7) << 3;
+    }
+    // A file system with one mode for all files may refuse to set any.
+    if file.metadata()?.mode() & 0o777 != mode {
+        file.set_permissions(Permissions::from_mode(mode))?;
+    }
+    // Only root may give a file away.
+    let _ = fchown(file, Some(old.uid()), None);
+    Ok(())
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// Gives these pieces. An empty one is an error.
+    struct Pieces(std::slice::Iter<'static, &'static str>);
+
+    impl Source for Pieces {
+        type Error = ();
+
+        fn next(&mut self) -> Result<Option<Bytes>, ()> {
+            self.0
+                .next()
+                .map(|it| if it.is_empty() { Err(()) } else { Ok((*it).into()) })
+                .transpose()
+        }
+    }
+
+    #[test]
+    fn a_file_is_made_and_replaced_whole_through_its_link_and_no_draft_is_left() {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, link) = (dir.path().join("file"), dir.path().join("link"));
+        symlink("file", &link).unwrap();
+        save(&mut Pieces(["a longer old content"].iter()), &link).unwrap();
+        save(&mut Pieces(["n", "ew"].iter()), &link).unwrap();
+        save(&mut Pieces(["half", ""].iter()), &link).unwrap_err();
+        assert_eq!(fs::read(&file).unwrap(), b"new");
+        assert!(link.is_symlink());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn a_stream_gets_all_or_nothing() {
+        let mut stream = Vec::new();
+        pour(&mut Pieces(["a", "b", ""].iter()), &mut stream).unwrap_err();
+        pour(&mut Pieces(["c", "d", "e"].iter()), &mut stream).unwrap();
+        assert_eq!(stream, b"cde");
+    }
+}

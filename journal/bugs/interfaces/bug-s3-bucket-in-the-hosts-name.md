@@ -1,0 +1,9 @@
+# A bucket in the host's name bound the wrong ID
+
+**How it showed.** boto3, set to virtual-hosted style, put `scan1/0001` into `run-a`. It got 200, and the bytes were bound for ever to `scan1/0001`. The same key in `run-b` gave those bytes, and a key that was never written read as an XML listing.
+
+**Cause.** The gateway ignored `Host`, and took the key's first folder for the bucket. Signature Version 4 signs both readings alike.
+
+**Fix.** `--domain` serves such requests. Without it, a name that may hold a bucket is refused before any operation runs. [The decision](../../decisions/s3-host-names.md) says how the gateway tells, and what it cannot.
+
+**Test.** `python/tests/test_s3_hosts.py`, seen to fail before the fix, and the tests in `crates/s3/src/hosts.rs`.
