@@ -44,8 +44,6 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -
         }
     }
     if let Some(watch) = watch {
-        // Whoever shares standard input expects it to be used up.
-        input.seek(io::SeekFrom::Start(watch.position())).map_err(unreadable)?;
         let look = watch.look();
         let first =
             seen.filter(|it| (it.stamp, it.hash) == (look.stamp, look.hash)).unwrap_or(look);
@@ -124,10 +122,11 @@ impl Watch {
         self.start + self.read.count()
     }
 
-    /// Gives no bytes at the file's end.
-    fn read_next(&mut self, file: &File) -> io::Result<Bytes> {
+    /// Gives no bytes at the file's end. Like a plain read, it moves the file's position.
+    fn read_next(&mut self, mut file: &File) -> io::Result<Bytes> {
         let bytes = chunkcast_sys::read_fresh(file, self.position())?;
         self.read.update(&bytes);
+        file.seek(io::SeekFrom::Start(self.position()))?;
         Ok(bytes)
     }
 
