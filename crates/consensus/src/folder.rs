@@ -72,11 +72,8 @@ impl SeatFile {
         disk.sync_names()?;
         let mut body = vec![VERSION];
         codec::encode_into(self, &mut body);
-        let file = disk.open(DRAFT_NAME, Access::Buffered)?;
-        file.write_at(0, &[&crc32c::crc32c(&body).to_le_bytes(), &body])?;
-        file.sync()?;
-        disk.rename(DRAFT_NAME, SEAT_FILE)?;
-        Ok(disk.sync_names()?)
+        let checksum = crc32c::crc32c(&body).to_le_bytes();
+        Ok(chunkcast_disk::replace(disk, SEAT_FILE, DRAFT_NAME, &[&checksum, &body])?)
     }
 
     pub fn read(disk: &dyn Disk) -> Result<SeatFile, OpenError> {

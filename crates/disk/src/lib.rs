@@ -50,11 +50,39 @@ pub trait Disk: Send + Sync {
     fn remove_table(&self, name: &str) -> io::Result<()>;
 }
 
+/// Replaces a file durably, by way of the file `draft`. A crash leaves the old content or the new.
+pub fn replace(disk: &dyn Disk, name: &str, draft: &str, parts: &[&[u8]]) -> io::Result<()> {
+    write_draft(disk, draft, parts)?;
+    commit_draft(disk, name, draft)
+}
+
+/// The first half of [`replace`]. A failure here leaves the old content in force.
+fn write_draft(disk: &dyn Disk, draft: &str, parts: &[&[u8]]) -> io::Result<()> {
+    match disk.remove(draft) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    let file = disk.open(draft, Access::Buffered)?;
+    file.write_at(0, parts)?;
+    file.sync()
+}
+
+/// The second half of [`replace`]. After a failure here, a restart may find either content.
+fn commit_draft(disk: &dyn Disk, name: &str, draft: &str) -> io::Result<()> {
+    disk.rename(draft, name)?;
+    disk.sync_names()
+}
+
 /// Whether the process or the machine is out of descriptors or memory. That says nothing about the
 /// disk, and passes.
 pub fn is_shortage(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::OutOfMemory
         || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
+/// Whether the file system, or the quota, has no room.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The kind for an error that is made of this one's text, such that [`is_shortage`] holds of both.

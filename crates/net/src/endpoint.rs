@@ -1,15 +1,13 @@
 //! A node's sockets, bound and ready for a driver.
 
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, UdpSocket};
-
 use chunkcast_wire::relay::Place;
-use chunkcast_wire::{Addr, ClusterId, KeyId, Location, Role};
+use chunkcast_wire::{Addr, KeyId, Location, Role};
 use mio::{Poll, Token, Waker};
 
+use crate::address::address_toward;
 use crate::datagram::Datagrams;
 use crate::stream::{Streams, Urgent};
-use crate::{ClusterFile, Credential, Fabric};
+use crate::{ClusterFile, Credential, Fabric, NetError};
 
 pub(crate) const WAKER: Token = Token(usize::MAX);
 /// With less, a scheduling delay of a millisecond or two loses data at 10 Gb/s.
@@ -24,39 +22,6 @@ pub struct EndpointConfig {
     pub place: Option<String>,
     /// Where a server sits in a relay's fabric, if the cluster file does not say.
     pub rack: Option<u16>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum NetError {
-    #[error("the key is of cluster {key}, but the cluster file of {file}; use that cluster's key")]
-    WrongCluster { key: ClusterId, file: ClusterId },
-    #[error("a {0:?} key cannot serve; use the server's own key")]
-    NotAServer(Role),
-    #[error("the cluster file is wrong: {0}")]
-    Cluster(String),
-    #[error("{0}")]
-    Place(String),
-    #[error("{0} is in use; stop the process that has it, or give this server another address")]
-    InUse(Addr),
-    #[error("cannot listen on {addr}: {error}; use an address of this machine")]
-    Bind { addr: Addr, error: io::Error },
-    #[error("this machine has no route to {addr}: {error}; check its network and the cluster file")]
-    NoRoute { addr: Addr, error: io::Error },
-    #[error("this machine has no network device {0:?}; correct the fabric's interface")]
-    Interface(String),
-    #[error("the cluster's fabric has no multicast; use the fanout transport")]
-    NoMulticast,
-    #[error("a system call for the network failed: {0}")]
-    Io(#[from] io::Error),
-}
-
-impl NetError {
-    pub(crate) fn binding(addr: Addr) -> impl Fn(io::Error) -> NetError {
-        move |error| match error.kind() {
-            io::ErrorKind::AddrInUse => NetError::InUse(addr),
-            _ => NetError::Bind { addr, error },
-        }
-    }
 }
 
 pub struct Endpoint {
@@ -153,15 +118,5 @@ impl Endpoint {
     /// Where others reach this node, unless it only opens streams.
     pub fn addr(&self) -> Option<Addr> {
         self.datagrams.as_ref().map(|datagrams| datagrams.addr).or(self.listening)
-    }
-}
-
-/// This machine's address on the way to `addr`. Connecting a UDP socket sends nothing.
-pub(crate) fn address_toward(addr: Addr) -> Result<Ipv4Addr, NetError> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
-    probe.connect(addr).map_err(|error| NetError::NoRoute { addr, error })?;
-    match probe.local_addr()?.ip() {
-        IpAddr::V4(ip) => Ok(ip),
-        IpAddr::V6(_) => unreachable!("the socket is IPv4"),
     }
 }

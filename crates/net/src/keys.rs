@@ -71,6 +71,13 @@ pub fn path(folder: impl AsRef<Path>, role: Role) -> PathBuf {
     folder.as_ref().join(format!("{}.key", label(role)))
 }
 
+impl ClusterFile {
+    /// Loads the role's usual credential from the keys folder.
+    pub fn credential(&self, role: Role) -> Result<Credential, KeyError> {
+        Credential::load(path(&self.keys, role))
+    }
+}
+
 fn label(role: Role) -> String {
     match role {
         Role::Server(server) => format!("server-{}", server.0),
@@ -129,12 +136,6 @@ impl fmt::Debug for Secret {
     }
 }
 
-pub(crate) fn random<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    aws_lc_rs::rand::fill(&mut bytes).expect("the kernel has random numbers");
-    bytes
-}
-
 /// Writes a new file that only its owner can read.
 fn write_private(path: &Path, content: &impl Serialize) -> Result<fs::File, KeyError> {
     let text = toml::to_string(content).expect("key files hold only strings and small numbers");
@@ -165,22 +166,6 @@ fn parse_private<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     match toml::from_str::<Versioned>(text).map_err(terse)?.version {
         VERSION => toml::from_str(text).map_err(terse),
         version => Err(format!("it has version {version}, not {VERSION}")),
-    }
-}
-
-/// TOML's integers are signed, so a cluster's ID is written as it is displayed.
-pub(crate) mod cluster_id_text {
-    use chunkcast_wire::ClusterId;
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    pub fn serialize<S: Serializer>(id: &ClusterId, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_str(id)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<ClusterId, D::Error> {
-        u64::from_str_radix(&String::deserialize(from)?, 16)
-            .map(ClusterId)
-            .map_err(|_| Error::custom("a cluster's ID is 16 hexadecimal digits"))
     }
 }
 

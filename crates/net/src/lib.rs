@@ -3,13 +3,17 @@
 //! A node loads the [`ClusterFile`] and its [`Credential`], binds an [`Endpoint`], and hands its
 //! [`Core`](chunkcast_wire::Core) to a [`Driver`]. Other threads reach the core by a [`Handle`].
 
+mod address;
 mod clock;
 mod cluster;
+mod cluster_id_text;
 mod counters;
 mod datagram;
 mod driver;
 mod endpoint;
+mod error;
 pub mod keys;
+mod random;
 mod route;
 mod spin;
 mod stream;
@@ -19,6 +23,7 @@ pub use clock::now;
 pub use cluster::{ClusterFile, ClusterFileError, Fabric};
 pub use counters::NetCounters;
 pub use driver::{Driver, Handle};
-pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig, NetError};
+pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig};
+pub use error::NetError;
 pub use keys::Credential;
 pub use stream::STREAMS_MAX;

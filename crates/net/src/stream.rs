@@ -179,7 +179,7 @@ impl Streams {
         match op {
             StreamOp::Open(to) => {
                 // Each stream draws anew, so that readers who drew the same relay do not share it.
-                let lot = u16::from_le_bytes(crate::keys::random());
+                let lot = u16::from_le_bytes(crate::random::random());
                 let relays = self.relays.as_ref();
                 let hop =
                     relays.map_or(to, |(relays, place)| relays[place.home(relays.len(), lot)]);

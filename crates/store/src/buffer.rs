@@ -10,8 +10,10 @@ use chunkcast_sys::{PrefixBuffer, copy_streaming};
 use chunkcast_wire::{Assembler, Assembly};
 
 use crate::lock;
-use crate::record::LARGE_BYTES;
 
+/// From this size on a record has its blocks to itself and its header takes a whole one, so that
+/// its bytes are written without a copy. Smaller records are packed.
+pub(crate) const LARGE_BYTES: usize = 256 << 10;
 /// The most that one pool keeps while nobody uses it.
 const MAX_IDLE_BYTES: usize = 64 << 20;
 /// The allocator is good enough at smaller buffers.

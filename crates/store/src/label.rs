@@ -5,7 +5,7 @@
 
 use std::io;
 
-use chunkcast_disk::{Access, Disk};
+use chunkcast_disk::{Access, Disk, is_full};
 use chunkcast_wire::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -75,8 +75,8 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
 }
 
 pub(crate) fn replace(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
-    match replace_by_draft(disk, name, content) {
-        Err(error) if crate::store::is_full(&error) && overwrite(disk, name, content)? => Ok(()),
+    match chunkcast_disk::replace(disk, name, &format!("{name}.draft"), &[&seal(content)]) {
+        Err(error) if is_full(&error) && overwrite(disk, name, content)? => Ok(()),
         result => result,
     }
 }
@@ -96,19 +96,6 @@ fn overwrite(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<bool> {
     file.write_at(0, &[&bytes])?;
     file.sync()?;
     disk.sync_names().and(Ok(true))
-}
-
-fn replace_by_draft(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<()> {
-    let draft = format!("{name}.draft");
-    match disk.remove(&draft) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-        _ => {}
-    }
-    let file = disk.open(&draft, Access::Buffered)?;
-    file.write_at(0, &[&seal(content)])?;
-    file.sync()?;
-    disk.rename(&draft, name)?;
-    disk.sync_names()
 }
 
 /// Starts from 1, so that a run of zeros is not valid.

@@ -14,11 +14,8 @@ use chunkcast_wire::{Chunk, MAX_CHUNK_BYTES, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::BLOCK;
-use crate::buffer::{Buffer, Buffers};
+use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
 
-/// From this size on a record has its blocks to itself and its header takes a whole one, so that
-/// its bytes are written without a copy. Smaller records are packed.
-pub(crate) const LARGE_BYTES: usize = 256 << 10;
 pub(crate) const MAGIC_START: u8 = 0xcc;
 const MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'2'];
 const FORMAT_1_MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'c'];

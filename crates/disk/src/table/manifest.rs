@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::file::{FileInfo, TableFile, file_name};
 use super::version::{Slice, Tier, Version};
 use super::{damaged, decode, encode};
-use crate::{Access, Disk};
+use crate::{Access, Disk, commit_draft, write_draft};
 
 const NAME: &str = "manifest";
 const NEXT_NAME: &str = "manifest.next";
@@ -32,20 +32,13 @@ pub(super) fn prepare(disk: &dyn Disk, version: &Version) -> io::Result<()> {
     }
     let tiers = version.tiers.values().map(|tier| Vec::from_iter(tier.slices.iter().map(save)));
     let bytes = encode(&Vec::from_iter(tiers));
-    match disk.remove(NEXT_NAME) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-        _ => {}
-    }
-    let file = disk.open(NEXT_NAME, Access::Buffered)?;
-    file.write_at(0, &[&bytes, &crc32c::crc32c(&bytes).to_le_bytes()])?;
-    file.sync()?;
+    write_draft(disk, NEXT_NAME, &[&bytes, &crc32c::crc32c(&bytes).to_le_bytes()])?;
     disk.sync_names()
 }
 
 /// Puts the prepared manifest in force. After a failure, a restart may find either of the two.
 pub(super) fn switch(disk: &dyn Disk) -> io::Result<()> {
-    disk.rename(NEXT_NAME, NAME)?;
-    disk.sync_names()
+    commit_draft(disk, NAME, NEXT_NAME)
 }
 
 /// `names` are the folder's files, sorted.

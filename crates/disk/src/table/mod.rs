@@ -22,7 +22,7 @@ mod tree;
 mod upgrade;
 mod version;
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read_only::open_read_only;
 use self::tree::Tree;
-use crate::{Changes, KeyRange, OpenFolder, RealDisk, Table, View, Visitor};
+use crate::{Changes, Disk, KeyRange, OpenFolder, Table, View, Visitor, replace};
 
 /// Names the format of a table's folder. The first format has a file of this name too, with other
 /// contents, so a release that knows only that format refuses this one.
@@ -49,6 +49,13 @@ const FILE_BYTES: u64 = 32 << 20;
 const MAX_TIERS: usize = 64;
 /// How often an idle table looks for files that readers have let go of, or retries what failed.
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
+
+/// A table's own folder.
+pub(crate) struct TableFolder {
+    pub open: OpenFolder,
+    /// Gives sole access to a folder's files.
+    pub lock: fn(OpenFolder) -> io::Result<Arc<dyn Disk>>,
+}
 
 pub(crate) struct LsmTable {
     shared: Arc<Shared>,
@@ -73,16 +80,16 @@ struct CompactorState {
 
 impl LsmTable {
     /// Makes an empty table in a folder that is empty.
-    pub fn create(folder: &OpenFolder) -> io::Result<()> {
+    pub fn create(folder: &TableFolder) -> io::Result<()> {
         create_tree(folder)?;
         write_version_file(folder)
     }
 
-    pub fn open(folder: &OpenFolder, memory_bytes: u64) -> io::Result<Arc<LsmTable>> {
-        if needs_upgrade(folder)? {
+    pub fn open(folder: &TableFolder, memory_bytes: u64) -> io::Result<Arc<LsmTable>> {
+        if needs_upgrade(&folder.open)? {
             upgrade::convert(folder)?;
         }
-        upgrade::remove_first_format(folder)?;
+        upgrade::remove_first_format(&folder.open)?;
         let tree = open_tree(folder, memory_bytes)?;
         let shared =
             Arc::new(Shared { tree, compactor: Mutex::default(), changed: Condvar::new() });
@@ -106,26 +113,22 @@ fn needs_upgrade(folder: &OpenFolder) -> io::Result<bool> {
     }
 }
 
-fn create_tree(folder: &OpenFolder) -> io::Result<()> {
-    Tree::create(&RealDisk::locked(folder.create_subfolder(FILES_FOLDER)?)?)?;
-    folder.sync()
+fn create_tree(folder: &TableFolder) -> io::Result<()> {
+    Tree::create(&*(folder.lock)(folder.open.create_subfolder(FILES_FOLDER)?)?)?;
+    folder.open.sync()
 }
 
-fn open_tree(folder: &OpenFolder, memory_bytes: u64) -> io::Result<Tree> {
-    let files = folder.subfolder(FILES_FOLDER).map_err(|error| match error.kind() {
+fn open_tree(folder: &TableFolder, memory_bytes: u64) -> io::Result<Tree> {
+    let files = folder.open.subfolder(FILES_FOLDER).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => damaged("its files are missing"),
         _ => error,
     })?;
-    Tree::open(Arc::new(RealDisk::locked(files)?), memory_bytes, FILE_BYTES)
+    Tree::open((folder.lock)(files)?, memory_bytes, FILE_BYTES)
 }
 
-fn write_version_file(folder: &OpenFolder) -> io::Result<()> {
-    const NEXT: &str = "version.next";
-    let mut next = folder.open_file(NEXT, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)?;
-    next.write_all(VERSION)?;
-    next.sync_all()?;
-    folder.rename(NEXT, VERSION_FILE)?;
-    folder.sync()
+fn write_version_file(folder: &TableFolder) -> io::Result<()> {
+    let disk = (folder.lock)(folder.open.subfolder(".")?)?;
+    replace(&*disk, VERSION_FILE, "version.next", &[VERSION])
 }
 
 impl Shared {

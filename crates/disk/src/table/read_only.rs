@@ -7,7 +7,7 @@ use std::{fs, io};
 use tempfile::TempDir;
 
 use super::tree::Snapshot;
-use super::{needs_upgrade, open_tree, upgrade};
+use super::{TableFolder, needs_upgrade, open_tree, upgrade};
 use crate::{Changes, KeyRange, OpenFolder, Table, View, Visitor};
 
 /// The usual temporary folder may be on the failed disk too, and then memory has to do.
@@ -20,16 +20,16 @@ struct ReadOnlyTable {
     _copy: Option<TempDir>,
 }
 
-pub(crate) fn open_read_only(table: &OpenFolder, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
+pub(crate) fn open_read_only(table: &TableFolder, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
     let upgrade_in = |parent: &Path| {
         let folder = tempfile::Builder::new().prefix("chunkcast-table-").tempdir_in(parent)?;
-        copy_folder(table.path(), folder.path())?;
-        let opened = OpenFolder::open(folder.path())?;
+        copy_folder(table.open.path(), folder.path())?;
+        let opened = TableFolder { open: OpenFolder::open(folder.path())?, lock: table.lock };
         upgrade::convert(&opened)?;
-        upgrade::remove_first_format(&opened)?;
+        upgrade::remove_first_format(&opened.open)?;
         io::Result::Ok((folder, opened))
     };
-    let copy = needs_upgrade(table)?
+    let copy = needs_upgrade(&table.open)?
         .then(|| {
             upgrade_in(&std::env::temp_dir()).or_else(|_| upgrade_in(FALLBACK_FOLDER.as_ref()))
         })

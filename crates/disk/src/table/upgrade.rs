@@ -7,7 +7,9 @@ use std::io;
 
 use fjall::{Database, KeyspaceCreateOptions};
 
-use super::{FILE_BYTES, FILES_FOLDER, create_tree, damaged, open_tree, write_version_file};
+use super::{
+    FILE_BYTES, FILES_FOLDER, TableFolder, create_tree, damaged, open_tree, write_version_file,
+};
 use crate::{Changes, OpenFolder};
 
 const KEYSPACE: &str = "rows";
@@ -16,24 +18,24 @@ pub(super) fn is_first_format(version_file: &[u8]) -> bool {
     version_file.starts_with(b"FJL")
 }
 
-pub(super) fn convert(folder: &OpenFolder) -> io::Result<()> {
+pub(super) fn convert(folder: &TableFolder) -> io::Result<()> {
     copy_rows(folder).map_err(|error| {
         let text = format!(
             "cannot upgrade the table {}, which takes as much free space as it has: {error}",
-            folder.path().display()
+            folder.open.path().display()
         );
         io::Error::new(crate::kind_of(&error), text)
     })?;
     write_version_file(folder)
 }
 
-fn copy_rows(folder: &OpenFolder) -> io::Result<()> {
-    folder.remove_all(FILES_FOLDER)?;
+fn copy_rows(folder: &TableFolder) -> io::Result<()> {
+    folder.open.remove_all(FILES_FOLDER)?;
     create_tree(folder)?;
     let tree = open_tree(folder, 0)?;
     // The library works by path.
-    folder.check_in_place()?;
-    let database = Database::builder(folder.path()).worker_threads(1).open().map_err(to_io)?;
+    folder.open.check_in_place()?;
+    let database = Database::builder(folder.open.path()).worker_threads(1).open().map_err(to_io)?;
     let rows = database.keyspace(KEYSPACE, KeyspaceCreateOptions::default).map_err(to_io)?;
     let mut batch = Changes::new();
     let mut bytes = 0;

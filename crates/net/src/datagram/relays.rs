@@ -35,7 +35,7 @@ impl Relays {
         let links = relays.iter().map(link).collect();
         let slowdown = relays.len().div_ceil(RELAYS_AT_FULL_PACE).min(SLOWEST_PACE) as u32;
         let (retry, refresh) = (HELLO_RETRY * slowdown, HELLO_REFRESH * slowdown);
-        let home = place.home(relays.len(), u16::from_le_bytes(crate::keys::random()));
+        let home = place.home(relays.len(), u16::from_le_bytes(crate::random::random()));
         Relays { place, home, joins: Vec::new(), revision, links, retry, refresh }
     }
 

@@ -6,7 +6,7 @@ use aegis::aegis128x2::{Aegis128X2Mac, Key, Nonce};
 use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
-use crate::keys::{self, DatagramKeys};
+use crate::keys::DatagramKeys;
 
 /// The most destinations whose counts a sealer keeps.
 const FLOWS_MAX: usize = 16_384;
@@ -69,7 +69,7 @@ pub struct Sealer {
 
 impl Sealer {
     pub fn new(keys: DatagramKeys) -> Sealer {
-        let id = SealerId(keys::random());
+        let id = SealerId(crate::random::random());
         Sealer { id, keys, subkeys: HashMap::new(), counts: HashMap::new(), total: 0 }
     }
 

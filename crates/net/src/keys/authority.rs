@@ -10,7 +10,8 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use super::credential::CredentialFile;
-use super::{ANY_SERVER, KeyError, Secret, VERSION, random};
+use super::{ANY_SERVER, KeyError, Secret, VERSION};
+use crate::random::random;
 
 const FILE: &str = "authority.key";
 
@@ -25,7 +26,7 @@ pub struct Authority {
 #[serde(deny_unknown_fields)]
 pub(super) struct AuthorityFile {
     version: u32,
-    #[serde(with = "super::cluster_id_text")]
+    #[serde(with = "crate::cluster_id_text")]
     cluster: ClusterId,
     master: Secret,
     #[serde(with = "hex")]

@@ -3,8 +3,10 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Digest, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId, codec,
+    ClusterId, Digest, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId,
+    VoterCertificateSigner, codec,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
@@ -54,7 +56,7 @@ impl DatagramKeys {
 #[serde(deny_unknown_fields)]
 pub(super) struct CredentialFile {
     pub version: u32,
-    #[serde(with = "super::cluster_id_text")]
+    #[serde(with = "crate::cluster_id_text")]
     pub cluster: ClusterId,
     /// Names `secret`. A server has none, and its `secret` is the master.
     pub key_id: Option<u32>,
@@ -85,8 +87,9 @@ impl Credential {
         };
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
-        let (cluster, signer) = (file.cluster, Arc::new(Signer::new(&file)?));
-        let mut verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file)?);
+        let (cluster, signer) =
+            (file.cluster, Arc::new(Signer::new(&file.private_key, &file.certificate)?));
+        let mut verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file.authority)?);
         if let Some(founders) = &file.founders {
             verifier = verifier.with_first_founders(founders);
         }
@@ -131,6 +134,24 @@ impl Credential {
             DatagramKeys::Master(_) => KeyId::default(),
             DatagramKeys::Client(id, _) => id,
         }
+    }
+}
+
+impl VoterCertificateSigner for Credential {
+    fn cluster(&self) -> ClusterId {
+        Credential::cluster(self)
+    }
+
+    fn role(&self) -> Role {
+        Credential::role(self)
+    }
+
+    fn certificate(&self) -> Bytes {
+        self.signer.certificate.clone()
+    }
+
+    fn sign(&self, statement: &[u8]) -> Bytes {
+        self.signer.signature(statement)
     }
 }
 

@@ -4,47 +4,29 @@ use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{
-    ClusterId, Retirable, Retirement, Role, SignatureCheck, VoterCertificateSigner,
-};
+use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
-use super::credential::{Credential, CredentialFile};
-
 pub(super) struct Signer {
     key: Ed25519KeyPair,
-    certificate: Bytes,
+    pub certificate: Bytes,
 }
 
 impl Signer {
-    pub fn new(file: &CredentialFile) -> Result<Signer, String> {
-        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(&file.private_key)
+    pub fn new(private_key: &[u8], certificate: &[u8]) -> Result<Signer, String> {
+        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(private_key)
             .map_err(|error| format!("its private key is not Ed25519: {error}"))?;
-        Ok(Signer { key, certificate: file.certificate.clone().into() })
+        Ok(Signer { key, certificate: Bytes::copy_from_slice(certificate) })
+    }
+
+    pub fn signature(&self, statement: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(self.key.sign(statement).as_ref())
     }
 
     pub fn sign(&self, cluster: ClusterId, target: Retirable) -> Retirement {
-        let signature = Bytes::copy_from_slice(self.key.sign(&target.statement(cluster)).as_ref());
+        let signature = self.signature(&target.statement(cluster));
         Retirement { target, certificate: self.certificate.clone(), signature }
-    }
-}
-
-impl VoterCertificateSigner for Credential {
-    fn cluster(&self) -> ClusterId {
-        Credential::cluster(self)
-    }
-
-    fn role(&self) -> Role {
-        Credential::role(self)
-    }
-
-    fn certificate(&self) -> Bytes {
-        self.signer.certificate.clone()
-    }
-
-    fn sign(&self, statement: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(self.signer.key.sign(statement).as_ref())
     }
 }
 
@@ -53,8 +35,8 @@ impl VoterCertificateSigner for Credential {
 pub(super) struct AdminCheck(TrustAnchor<'static>);
 
 impl AdminCheck {
-    pub fn new(file: &CredentialFile) -> Result<AdminCheck, String> {
-        let authority = CertificateDer::from(&file.authority[..]);
+    pub fn new(authority: &[u8]) -> Result<AdminCheck, String> {
+        let authority = CertificateDer::from(authority);
         let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(|it| it.to_string())?;
         Ok(AdminCheck(anchor.to_owned()))
     }
@@ -85,11 +67,13 @@ impl SignatureCheck for AdminCheck {
 #[cfg(test)]
 mod tests {
     use chunkcast_wire::{
-        Chunk, ClusterMap, Founding, Receipt, ServerId, Trust, VoterCertificate, Voucher,
+        Chunk, ClusterMap, Founding, Receipt, ServerId, Trust, VoterCertificate,
+        VoterCertificateSigner, Voucher,
     };
 
     use super::*;
-    use crate::keys;
+    use crate::keys::credential::CredentialFile;
+    use crate::{Credential, keys};
 
     #[test]
     fn only_this_clusters_admin_can_sign_and_only_for_the_run_named() {
@@ -153,7 +137,7 @@ mod tests {
         let thief: CredentialFile = keys::parse_private(&text(path)).unwrap();
         let admin: CredentialFile =
             keys::parse_private(&text(keys::path(&folder, Role::Admin))).unwrap();
-        let check = AdminCheck::new(&thief).unwrap();
+        let check = AdminCheck::new(&thief.authority).unwrap();
         let own = [CertificateDer::from(&thief.certificate[..])];
         let counts = |certificate: &[u8]| {
             let date = UnixTime::since_unix_epoch(Duration::from_secs(1 << 30));

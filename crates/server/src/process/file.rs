@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::{ServerError, VOTER_FOLDER};
 use crate::ServerConfig;
 
+/// Any user may write there, with or without a session, and systemd's sandbox leaves it open.
+const USUAL_NOTE_FOLDER: &str = "/dev/shm";
+
 /// Writes get three quarters of the memory, and the largest chunk must fit in that.
 const MIN_MEMORY_MIB: usize = (MAX_CHUNK_BYTES >> 20) * 3 / 2;
 const MIN_DISK_GB: f64 = 0.001;
@@ -160,7 +163,7 @@ impl ServerFile {
     }
 
     pub(super) fn note_folder(&self) -> PathBuf {
-        self.note_folder.clone().unwrap_or(super::note::USUAL_FOLDER.into())
+        self.note_folder.clone().unwrap_or(USUAL_NOTE_FOLDER.into())
     }
 
     pub(super) fn store_config(&self, cluster: &ClusterFile) -> StoreConfig {

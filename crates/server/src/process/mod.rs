@@ -11,6 +11,7 @@ mod monitor;
 mod mounts;
 mod note;
 mod opening;
+mod private_file;
 mod seat;
 
 use std::collections::BTreeSet;

@@ -26,10 +26,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use chunkcast_store::Pulse;
+use chunkcast_sys::Draft;
 use chunkcast_wire::{ClusterId, Digest, Site};
 
-use super::note::read_private;
 use super::opening::open_side_by_side;
+use super::private_file::read_private;
 use super::{ServerError, ServerFile, spawn};
 
 /// Within each data folder, and `voter_data`.
@@ -282,15 +283,11 @@ impl Mounts {
             return Ok(());
         }
         let bytes = Vec::from_iter(new.iter().map(|it| it.as_os_str().as_bytes())).join(&0);
-        let draft = list.with_extension(format!("{:016x}", rand::random::<u64>()));
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        let written = file.write_all(&bytes).and_then(|()| file.sync_all());
+        let extension = format!("{:016x}", rand::random::<u64>());
+        let mut draft = Draft::with_extension(list, 0o600, &extension)?;
+        draft.file().write_all(&bytes)?;
         let is_taken = || list.symlink_metadata().is_ok() && read_private(list).is_err();
-        written
-            .and_then(|()| {
-                fs::rename(&draft, list).or_else(|it| is_taken().then_some(()).ok_or(it))
-            })
-            .inspect_err(|_| drop(fs::remove_file(&draft)))
+        draft.commit().or_else(|error| if is_taken() { draft.keep() } else { Err(error) })
     }
 
     fn known(&self) -> Result<Known, ServerError> {

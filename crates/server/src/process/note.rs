@@ -1,22 +1,20 @@
 //! The voter's [`BootNote`], as a small file in memory that every process can reach.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use chunkcast_voter::{BLANK_NOTE, BootNote, NOTED_COUNTS_BYTES, NoteBytes, SEAT_FILE};
 use chunkcast_wire::{ClusterId, ServerId};
-use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 
 use super::mounts::needs_no_other_disk_than;
+use super::private_file::read_private;
 
-/// Any user may write there, with or without a session, and systemd's sandbox leaves it open.
-pub const USUAL_FOLDER: &str = "/dev/shm";
 const PREFIX: &str = "chunkcast-voter-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-const MAX_BYTES: u64 = 8 << 10;
 /// They end with the file's first page, so writing them takes no more memory, and cannot fail for want of it.
 const COUNTS_AT: usize = 4096 - NOTED_COUNTS_BYTES;
 
@@ -116,19 +114,6 @@ fn unless_short<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if chunkcast_disk::is_shortage(&error) => Err(error),
         result => Ok(result.ok()),
     }
-}
-
-/// A small file that only this user can have written, and what it says.
-pub fn read_private(path: &Path) -> io::Result<(File, Vec<u8>)> {
-    let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-    let file = File::options().read(true).write(true).custom_flags(flags).open(path)?;
-    let (about, me) = (file.metadata()?, rustix::process::geteuid().as_raw());
-    if !about.is_file() || about.uid() != me || about.mode() & 0o077 != 0 || about.nlink() != 1 {
-        return Err(io::ErrorKind::PermissionDenied.into());
-    }
-    let mut bytes = Vec::new();
-    (&file).take(MAX_BYTES).read_to_end(&mut bytes)?;
-    Ok((file, bytes))
 }
 
 /// A file that is copied, restored or founded anew has another inode or another time of change.

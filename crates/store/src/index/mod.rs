@@ -18,12 +18,12 @@ use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
 use self::receipts::Vouchers;
-pub(crate) use self::receipts::{KeptReceipt, PartName, VoucherName};
+pub(crate) use self::rows::Head;
 use self::rows::{COPY, HEAD, POSITION, RECEIPT, RETIRING, SEGMENT, UNDECIDED, VOUCHER};
-pub(crate) use self::rows::{Head, Slot};
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
 use crate::journal::{Entry, Tail};
+pub(crate) use crate::journal::{Slot, VoucherName};
 use crate::record::{Extent, SegmentId};
 use crate::{Identity, lock};
 

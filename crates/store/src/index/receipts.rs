@@ -8,26 +8,15 @@ use std::io;
 
 use bytes::Bytes;
 use chunkcast_wire::{Chunk, Digest, MAX_PROOF_BYTES, MAX_VOUCHER_BYTES, Receipt, codec};
-use serde::{Deserialize, Serialize};
 
 use super::Index;
 use super::rows::{self, RECEIPT};
-use crate::journal::Entry;
+use crate::journal::{Entry, KeptReceipt, PartName, VoucherName};
 use crate::lock;
 
 const PART_BYTES: usize = 2048;
 
-/// The start of a voucher's hash.
-pub(crate) type VoucherName = [u8; 8];
-/// With the number of the part.
-pub(crate) type PartName = (VoucherName, u8);
 pub(super) type Vouchers = BTreeMap<PartName, Bytes>;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct KeptReceipt {
-    voucher: VoucherName,
-    proof: Bytes,
-}
 
 impl Index {
     /// The entries that keep this receipt. `named` has the vouchers that were seen to already.

@@ -3,12 +3,12 @@
 use std::io;
 
 use chunkcast_disk::{KeyRange, prefix_range};
-use chunkcast_wire::{Chunk, ChunkId, Digest, Placement, Run, codec};
+use chunkcast_wire::{Chunk, ChunkId, Digest, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::Identity;
-use crate::record::Extent;
+use crate::journal::Slot;
 
 /// A chunk, and its [`Slot`].
 pub(super) const COPY: u8 = b'c';
@@ -16,7 +16,7 @@ pub(super) const COPY: u8 = b'c';
 pub(super) const HEAD: u8 = b'h';
 /// The only row with a [`LogPosition`](chunkcast_wire::LogPosition).
 pub(super) const POSITION: u8 = b'p';
-/// A noted chunk, and its [`KeptReceipt`](super::KeptReceipt).
+/// A noted chunk, and its [`KeptReceipt`](crate::journal::KeptReceipt).
 pub(super) const RECEIPT: u8 = b'q';
 /// A retired run whose rows are not cleared yet, and nothing.
 pub(super) const RETIRING: u8 = b'r';
@@ -26,12 +26,6 @@ pub(super) const SEGMENT: u8 = b's';
 pub(super) const UNDECIDED: u8 = b'u';
 /// The name of a part of a voucher, and that part.
 pub(super) const VOUCHER: u8 = b'v';
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Slot {
-    pub extent: Extent,
-    pub noted: Option<Placement>,
-}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Head {

@@ -4,15 +4,32 @@
 
 use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
-use chunkcast_wire::{Chunk, LogPosition, Run, codec};
+use chunkcast_wire::{Chunk, LogPosition, Placement, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::index::{KeptReceipt, PartName, Slot};
-use crate::record::SegmentId;
+use crate::record::{Extent, SegmentId};
 
 /// What is left of a block after the checksum, the length and the page's own fields.
 const ENTRY_ROOM_BYTES: usize = BLOCK_BYTES - 32;
+
+/// Where a copy lies, and its note if it has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub extent: Extent,
+    pub noted: Option<Placement>,
+}
+
+/// The start of a voucher's hash.
+pub(crate) type VoucherName = [u8; 8];
+/// With the number of the part.
+pub(crate) type PartName = (VoucherName, u8);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeptReceipt {
+    pub voucher: VoucherName,
+    pub proof: Bytes,
+}
 
 /// Each entry is a whole new state, which needs no earlier entry to make sense.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

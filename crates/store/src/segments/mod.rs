@@ -30,9 +30,8 @@ use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, scan};
 use crate::buffer::Buffers;
-use crate::record::{
-    Extent, LARGE_BYTES, Layout, SegmentId, decode_header, directory_of, shared_directory,
-};
+use crate::buffer::LARGE_BYTES;
+use crate::record::{Extent, Layout, SegmentId, decode_header, directory_of, shared_directory};
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
 /// Each directory in a batch costs a sync of its own. Small chunks of more directories than this

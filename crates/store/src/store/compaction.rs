@@ -10,8 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use chunkcast_wire::Space;
 
-use super::maintenance::Progress;
-use super::{Change, Store};
+use super::{Change, Progress, Store};
 use crate::index::Occupancy;
 use crate::record::SegmentId;
 use crate::segments::{Budget, FileState, Writer, file_name};

@@ -9,16 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use chunkcast_wire::Run;
 
 use super::compaction::Compactor;
-use super::{Change, Store};
+use super::{Change, Progress, Store};
 use crate::index::Occupancy;
 use crate::segments::{FileState, file_name};
 use crate::{Failure, journal, lock};
 
 /// Writes of chunks wait once the index is this many checkpoints behind.
 const MAX_CHECKPOINTS_BEHIND: usize = 4;
-
-/// Whether a step did anything, or why it could not.
-pub(super) type Progress = Result<bool, Failure>;
 
 impl Store {
     fn is_behind(&self, checkpoints: usize) -> bool {

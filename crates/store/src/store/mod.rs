@@ -143,9 +143,8 @@ impl From<Job> for Task {
     }
 }
 
-pub(crate) fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-}
+/// Whether a step of maintenance did anything, or why it could not.
+type Progress = Result<bool, Failure>;
 
 impl Store {
     /// Carries out `jobs` with one sync for their bytes and one for the journal, and gives the
@@ -346,6 +345,6 @@ impl Store {
     }
 
     fn fail_unless_full(&self, error: io::Error) -> Failure {
-        if is_full(&error) { Failure::Full } else { self.fail(error) }
+        if chunkcast_disk::is_full(&error) { Failure::Full } else { self.fail(error) }
     }
 }

@@ -178,7 +178,7 @@ impl Store {
         saved.log_binding.swept = 0;
         match saved.save(&*self.disk, saved.log_binding, 0, &[]) {
             // The server saves it with the first page of retirements.
-            Err(error) if super::is_full(&error) => Ok(()),
+            Err(error) if chunkcast_disk::is_full(&error) => Ok(()),
             result => result,
         }
     }

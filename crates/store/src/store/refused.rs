@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::Run;
 
-use super::maintenance::Progress;
+use super::Progress;
 use super::{Change, Store};
 use crate::index::Sweep;
 use crate::record::SegmentId;

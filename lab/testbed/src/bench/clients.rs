@@ -97,9 +97,9 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     json_file::save(&dir.join(EFFORT), &effort)?;
 
     let history = History { ops: load.finish(clock.now()), ..History::default() };
-    let draft = dir.join(HISTORY).with_extension("draft");
-    history.write(File::create(&draft)?)?;
-    fs::rename(draft, dir.join(HISTORY))?;
+    let mut draft = chunkcast_sys::Draft::new(&dir.join(HISTORY), 0o666)?;
+    history.write(draft.file())?;
+    draft.publish()?;
     // It is stopped with the rest, so any exit of its own is a failure.
     loop {
         std::thread::park();

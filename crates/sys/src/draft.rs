@@ -1,0 +1,93 @@
+//! Replacing a file at a path so that nobody sees half of it.
+//!
+//! Stores and logs use `chunkcast_disk::replace` instead, which also runs on a simulated disk.
+
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+/// The new content of a file, in a file beside it. It is removed if it is dropped unused.
+pub struct Draft {
+    file: NamedTempFile,
+    target: PathBuf,
+}
+
+impl Draft {
+    /// An empty draft with a hidden, random name. The umask applies to `mode`.
+    pub fn new(target: &Path, mode: u32) -> io::Result<Draft> {
+        Draft::create(tempfile::Builder::new().prefix(".chunkcast-"), target, mode)
+    }
+
+    /// The same with the target's name and this extension. It fails if that file exists.
+    pub fn with_extension(target: &Path, mode: u32, extension: &str) -> io::Result<Draft> {
+        let name = Path::new(target.file_name().unwrap_or_default()).with_extension(extension);
+        Draft::create(tempfile::Builder::new().prefix(&name).rand_bytes(0), target, mode)
+    }
+
+    fn create(builder: &mut tempfile::Builder, target: &Path, mode: u32) -> io::Result<Draft> {
+        let target = std::path::absolute(target)?;
+        let file =
+            builder.permissions(Permissions::from_mode(mode)).tempfile_in(folder(&target))?;
+        Ok(Draft { file, target })
+    }
+
+    pub fn file(&mut self) -> &mut File {
+        self.file.as_file_mut()
+    }
+
+    /// Replaces the target. A power cut may undo that, or leave the target empty.
+    pub fn publish(&mut self) -> io::Result<()> {
+        std::fs::rename(self.file.path(), &self.target)?;
+        self.file.disable_cleanup(true);
+        Ok(())
+    }
+
+    /// Replaces the target durably. Until the folder is synced, a power cut could undo the rename.
+    pub fn commit(&mut self) -> io::Result<()> {
+        self.file().sync_all()?;
+        self.publish()?;
+        File::open(folder(&self.target))?.sync_all()
+    }
+
+    /// Leaves the draft under its own name.
+    pub fn keep(mut self) -> io::Result<()> {
+        self.file().sync_all()?;
+        self.file.disable_cleanup(true);
+        Ok(())
+    }
+}
+
+/// Replaces a file durably with one that has `content`, and the mode of any new file.
+pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut draft = Draft::new(path, 0o666)?;
+    draft.file().write_all(content)?;
+    draft.commit()
+}
+
+fn folder(file: &Path) -> &Path {
+    file.parent().unwrap_or(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn only_a_draft_that_is_kept_stays_beside_the_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        replace_file(&path, b"a longer old content").unwrap();
+        replace_file(&path, b"new").unwrap();
+        Draft::new(&path, 0o600).unwrap().file().write_all(b"half").unwrap();
+        Draft::with_extension(&path, 0o600, "kept").unwrap().keep().unwrap();
+
+        assert_eq!(fs::read(&path).unwrap(), b"new");
+        assert!(dir.path().join("file.kept").exists());
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 2);
+    }
+}
