@@ -11,8 +11,10 @@
 | Ask the core at each scrape | A stuck core hangs the very check that should report it |
 | **Plain fields, copied out five times a second** | A scrape is up to half a second old |
 
-The age of the copy is the liveness check. HTTP is `httparse` on one blocking thread, since an async runtime or a pool
-would add threads to each of 600 processes. The price is that a silent visitor delays the next by half a second.
+The age of the copy is the liveness check. HTTP is hyper on a single-threaded runtime, so it takes one thread in each of
+600 processes. It was first `httparse` on a blocking thread, in the belief that a runtime would add threads. There each
+idle connection held up the next request by half a second: `/live` took 12.8 s behind 25. Now 64 connections are served
+at once, for 10 s each, and one more closes the oldest.
 
 ## Reaching 600 servers
 

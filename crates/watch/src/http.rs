@@ -1,115 +1,206 @@
-//! Read-only HTTP on one thread, one request at a time. It costs nothing while nobody asks.
+//! Read-only HTTP on the caller's thread. It costs nothing while nobody asks.
 
-use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::time::{Duration, Instant};
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::future::ready;
+use std::time::Duration;
 
-const REQUEST_BYTES_MAX: usize = 16 << 10;
-const HEADERS_MAX: usize = 64;
-/// How long one visitor may keep the others waiting. Browsers open connections that they never use.
-const ASK_WITHIN: Duration = Duration::from_millis(500);
-const TAKE_WITHIN: Duration = Duration::from_secs(2);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hyper::body::Incoming;
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+/// One more closes the oldest, so that idle connections never shut out a health check.
+const MAX_CONNECTIONS: usize = 64;
+const MAX_HEADER_BYTES: usize = 16 << 10;
+/// For a connection's one request and its response.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 pub struct Response {
-    pub status: &'static str,
-    pub content_type: &'static str,
-    pub body: String,
+    status: StatusCode,
+    content_type: &'static str,
+    body: String,
 }
 
 impl Response {
     pub fn ok(content_type: &'static str, body: impl Into<String>) -> Response {
-        Response { status: "200 OK", content_type, body: body.into() }
+        Response { status: StatusCode::OK, content_type, body: body.into() }
     }
 
     /// For a health check: fine, unless there is `trouble`.
     pub fn verdict(trouble: Option<&str>) -> Response {
-        trouble.map_or(Self::plain("200 OK", "ok"), |it| Self::plain("503 Service Unavailable", it))
+        match trouble {
+            None => Self::plain(StatusCode::OK, "ok"),
+            Some(trouble) => Self::plain(StatusCode::SERVICE_UNAVAILABLE, trouble),
+        }
     }
 
     pub fn not_found(paths: &str) -> Response {
-        Self::plain("404 Not Found", &format!("try {paths}"))
+        Self::plain(StatusCode::NOT_FOUND, &format!("try {paths}"))
     }
 
-    fn plain(status: &'static str, line: &str) -> Response {
+    fn plain(status: StatusCode, line: &str) -> Response {
         Response { status, content_type: "text/plain; charset=utf-8", body: format!("{line}\n") }
     }
 }
 
 /// Answers each `GET` by its path, for as long as the process lives.
-pub fn serve(listener: TcpListener, respond: impl Fn(&str) -> Response) -> ! {
-    loop {
-        match listener.accept() {
-            // A visitor that fails has only itself to tell.
-            Ok((stream, _)) => drop(converse(stream, &respond)),
-            Err(_) => std::thread::sleep(PAUSE_AFTER_ERROR),
+pub fn serve(listener: std::net::TcpListener, respond: impl Fn(&str) -> Response) -> ! {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("a process that is starting has descriptors to spare");
+    runtime.block_on(async {
+        let listener =
+            listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener));
+        let listener = listener.expect("a bound listener can be polled");
+        let mut connections = FuturesUnordered::new();
+        // Oldest first. Dropping one closes its connection.
+        let mut closers = VecDeque::<oneshot::Sender<()>>::new();
+        loop {
+            tokio::select! {
+                // What has been asked is answered before a newcomer can close it.
+                biased;
+                Some(()) = connections.next() => {}
+                stream = accept(&listener) => {
+                    closers.retain(|closer| !closer.is_closed());
+                    if closers.len() == MAX_CONNECTIONS {
+                        closers.pop_front();
+                    }
+                    let (closer, closed) = oneshot::channel();
+                    closers.push_back(closer);
+                    connections.push(serve_connection(stream, closed, &respond));
+                }
+            }
         }
-    }
-}
-
-fn converse(mut stream: TcpStream, respond: &impl Fn(&str) -> Response) -> io::Result<()> {
-    // A timeout of zero is refused, which ends the conversation.
-    let left = |deadline: Instant| Some(deadline.saturating_duration_since(Instant::now()));
-    let (mut request, mut len) = ([0; REQUEST_BYTES_MAX], 0);
-    let deadline = Instant::now() + ASK_WITHIN;
-    let Response { status, content_type, body } = loop {
-        stream.set_read_timeout(left(deadline))?;
-        match stream.read(&mut request[len..])? {
-            0 => return Ok(()),
-            more => len += more,
-        }
-        if let Some(response) = answer(&request[..len], respond) {
-            break response;
-        }
-    };
-    let text = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}\r\n\
-         Cache-Control: no-store\r\nConnection: close\r\n\r\n{body}",
-        body.len()
-    );
-    let (mut rest, deadline) = (text.as_bytes(), Instant::now() + TAKE_WITHIN);
-    while !rest.is_empty() {
-        stream.set_write_timeout(left(deadline))?;
-        rest = &rest[stream.write(rest)?..];
-    }
-    Ok(())
-}
-
-/// `None` while the request is incomplete.
-fn answer(bytes: &[u8], respond: &impl Fn(&str) -> Response) -> Option<Response> {
-    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
-    let mut request = httparse::Request::new(&mut headers);
-    Some(match (request.parse(bytes), request.method) {
-        (Ok(httparse::Status::Partial), _) => return None,
-        (Ok(_), Some("GET")) => respond(request.path?.split('?').next()?),
-        (Ok(_), _) => Response::plain("501 Not Implemented", "this is read-only; use GET"),
-        (Err(error), _) => Response::plain("400 Bad Request", &error.to_string()),
     })
+}
+
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(_) => sleep(PAUSE_AFTER_FAILED_ACCEPT).await,
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    closed: oneshot::Receiver<()>,
+    respond: &impl Fn(&str) -> Response,
+) {
+    let service = service_fn(|request| ready(Ok::<_, Infallible>(answer(&request, respond))));
+    let connection = http1::Builder::new()
+        .keep_alive(false)
+        .half_close(true)
+        .title_case_headers(true)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    // A connection's failure concerns only its client.
+    tokio::select! {
+        biased;
+        _ = timeout(CONNECTION_TIMEOUT, connection) => {}
+        _ = closed => {}
+    }
+}
+
+fn answer(
+    request: &Request<Incoming>,
+    respond: impl Fn(&str) -> Response,
+) -> hyper::Response<String> {
+    let Response { status, content_type, body } = match *request.method() {
+        Method::GET => respond(request.uri().path()),
+        _ => Response::plain(StatusCode::NOT_IMPLEMENTED, "this is read-only; use GET"),
+    };
+    hyper::Response::builder()
+        .status(status)
+        .header(CONTENT_TYPE, content_type)
+        .header(CACHE_CONTROL, "no-store")
+        .body(body)
+        .expect("the headers are constants")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{self, Read, Write};
+    use std::net::{Shutdown, SocketAddr, TcpStream};
+
     use super::*;
 
-    fn echo(path: &str) -> Response {
-        Response::ok("text/plain", path)
-    }
-
-    #[test]
-    fn fuzz_request() {
-        bolero::check!().for_each(|bytes| {
-            answer(bytes, &echo);
-            answer(&[b"GET /", bytes, b" HTTP/1.1\r\n\r\n"].concat(), &echo);
-        });
-    }
-
-    #[test]
-    fn a_silent_visitor_does_not_shut_out_the_next() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    fn echo_server() -> SocketAddr {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let addr = listener.local_addr().unwrap();
-        let [_silent, mut next] = [(); 2].map(|()| TcpStream::connect(addr).unwrap());
-        next.write_all(b"GET /live?x=1 HTTP/1.1\r\n\r\n").unwrap();
-        std::thread::spawn(move || serve(listener, echo));
-        assert!(io::read_to_string(next).unwrap().ends_with("\r\n\r\n/live"));
+        std::thread::spawn(move || serve(listener, |path| Response::ok("text/plain", path)));
+        addr
+    }
+
+    /// What the server sends until it closes or resets the connection.
+    fn ask(addr: SocketAddr, request: &[u8]) -> String {
+        let mut stream = TcpStream::connect(addr).unwrap();
+        let mut reply = Vec::new();
+        _ = stream.write_all(request).and_then(|()| stream.shutdown(Shutdown::Write));
+        _ = stream.read_to_end(&mut reply);
+        String::from_utf8_lossy(&reply).into()
+    }
+
+    fn is_open(stream: &TcpStream) -> bool {
+        stream.set_nonblocking(true).unwrap();
+        stream.peek(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+
+    fn assert_live(addr: SocketAddr) {
+        let reply = ask(addr, b"GET /live?x=1 HTTP/1.1\r\n\r\n");
+        assert!(
+            reply.starts_with("HTTP/1.1 200 OK") && reply.ends_with("\r\n\r\n/live"),
+            "{reply}"
+        );
+    }
+
+    #[test]
+    fn a_request_is_answered_while_25_earlier_connections_stay_idle() {
+        let addr = echo_server();
+        let idle = [(); 25].map(|()| TcpStream::connect(addr).unwrap());
+        assert_live(addr);
+        assert!(idle.iter().all(is_open));
+    }
+
+    #[test]
+    fn a_connection_beyond_the_limit_closes_the_oldest() {
+        let addr = echo_server();
+        let mut idle = [(); MAX_CONNECTIONS].map(|()| TcpStream::connect(addr).unwrap());
+        assert_live(addr);
+        assert_eq!(idle[0].read(&mut [0]).unwrap(), 0);
+        assert!(idle[1..].iter().all(is_open));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unfinished_request_is_closed_at_the_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(b"GET /live HT").unwrap();
+        let (stream, (_closer, closed)) = (accept(&listener).await, oneshot::channel());
+        let start = tokio::time::Instant::now();
+        serve_connection(stream, closed, &|_| unreachable!()).await;
+        assert_eq!(start.elapsed().as_secs(), CONNECTION_TIMEOUT.as_secs());
+    }
+
+    #[test]
+    fn bad_requests_are_refused() {
+        let addr = echo_server();
+        let long = format!("GET / HTTP/1.1\r\nX: {}\r\n\r\n", "x".repeat(2 * MAX_HEADER_BYTES));
+        for (request, status) in
+            [("nonsense\r\n\r\n", 400), (&long, 431), ("PUT / HTTP/1.1\r\n\r\n", 501)]
+        {
+            let reply = ask(addr, request.as_bytes());
+            assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{reply}");
+        }
+        assert_live(addr);
     }
 }
