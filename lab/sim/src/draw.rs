@@ -190,6 +190,7 @@ impl Dice {
             reorder: self.one_of(&[0.0, 0.0, 0.05]),
             corrupt: self.one_of(&[0.0, 0.0, 0.005]),
             mtu: self.one_of(&[1500, 9000]),
+            ..Fabric::default()
         }
     }
 

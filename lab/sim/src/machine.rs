@@ -184,13 +184,12 @@ impl World {
         }
         let assembler = machine.chunks[0].assembler();
         let (at, clock) = (location(&self.workload, number), self.new_clock());
-        let link_bits = (self.workload.fabric.server_link_mbit * 1e6) as u64;
         let map = seed_map(&self.workload);
         let founders = Vec::from_iter(map.seats.iter().map(|seat| seat.server));
         let verifier = SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders);
         let config = ServerConfig {
             socket_bytes: self.processors.socket_bytes(),
-            link_bits: (link_bits > 0 && !self.hazards.untold_servers).then_some(link_bits),
+            link_bits: self.workload.server_link_bits().filter(|_| !self.hazards.untold_servers),
             ..ServerConfig::new(at, verifier, self.rng.random())
         };
         let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));

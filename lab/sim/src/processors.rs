@@ -10,8 +10,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use chunkcast_wire::StreamEvent;
+use chunkcast_wire::{StreamEvent, Time};
 use chunkcast_workload::{self as lab, Host};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::costs::{Bill, Cost};
 use crate::inbox::Batch;
@@ -33,6 +35,8 @@ const TWO_THREAD_RECEIVE_TIME: f64 = 0.7;
 
 pub struct Processors {
     settings: lab::Processors,
+    /// Decides when machines stall.
+    seed: u64,
     /// Each machine's place in `machines`, by its first host.
     numbers: BTreeMap<Host, usize>,
     machines: Vec<Cores>,
@@ -58,9 +62,10 @@ enum Runnable {
 }
 
 impl Processors {
-    pub fn new(settings: lab::Processors) -> Processors {
+    pub fn new(settings: lab::Processors, seed: u64) -> Processors {
         Processors {
             settings,
+            seed,
             numbers: BTreeMap::new(),
             machines: Vec::new(),
             used: Duration::ZERO,
@@ -96,6 +101,22 @@ impl Processors {
             self.machines.push(Cores { idle, waiting: VecDeque::new() });
             self.machines.len() - 1
         })
+    }
+
+    /// What is left of the machine's stall, if it is in one. Time is cut into equal periods, and each
+    /// has one stall at a random place.
+    fn stall_left(&self, machine: usize, now: Time) -> Option<Duration> {
+        let lab::Processors { stalled_share, stall_ms, .. } = self.settings;
+        if stalled_share == 0.0 {
+            return None;
+        }
+        let stall_ns = (stall_ms * 1e6) as u64;
+        let period_ns = (stall_ms * 1e6 / stalled_share) as u64;
+        let (period, offset_ns) = (now.0 / period_ns, now.0 % period_ns);
+        let seed = self.seed.rotate_right(16) ^ (machine as u64) << 32 ^ period;
+        let begins = SmallRng::seed_from_u64(seed).random_range(0..=period_ns - stall_ns);
+        let stall = begins..begins + stall_ns;
+        stall.contains(&offset_ns).then(|| Duration::from_nanos(stall.end - offset_ns))
     }
 
     fn slowdown(&self) -> f64 {
@@ -154,6 +175,15 @@ impl World {
 
     /// Gives the machine's idle cores to those that wait.
     fn dispatch(&mut self, machine: usize) {
+        if let Some(left) = self.processors.stall_left(machine, self.now) {
+            // The stall takes a core, whose release will bring us here again.
+            let Cores { idle, waiting } = &mut self.processors.machines[machine];
+            if let Some(&(pid, _)) = waiting.front().filter(|_| *idle > 0) {
+                *idle -= 1;
+                self.schedule(left, pid, Due::SliceEnd { machine });
+            }
+            return;
+        }
         loop {
             let Cores { idle, waiting } = &mut self.processors.machines[machine];
             let Some((pid, runnable)) = waiting.pop_front_if(|_| *idle > 0) else { return };

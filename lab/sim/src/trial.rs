@@ -57,6 +57,12 @@ fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotRun> {
         duplicate: fabric.duplicate,
         reorder: fabric.reorder,
         corrupt: fabric.corrupt,
+        uplinks: fabric.uplinks,
+        uplink_packets: fabric.uplink_packets,
+        priority: fabric.priority,
+        ecn_kib: fabric.ecn_kib,
+        greedy_streams: fabric.greedy_streams,
+        data_loss: fabric.data_loss,
         mtu: fabric.mtu.into(),
     };
     config.validate().map_err(|why| CannotRun(why.to_string()))?;

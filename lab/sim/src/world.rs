@@ -86,7 +86,7 @@ impl World {
             history: History { header, ..History::default() },
             seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
-            processors: Processors::new(workload.processors.clone()),
+            processors: Processors::new(workload.processors.clone(), workload.seed),
             socket_drops: 0,
             processes: Vec::new(),
             agenda: BinaryHeap::new(),

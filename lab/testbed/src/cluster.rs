@@ -173,7 +173,7 @@ impl Cluster {
         // Relative paths, so that the folder can be moved or copied.
         let mut file = ServerFile::new("../cluster.toml".into(), id, "data".into());
         file.system_disk = true;
-        file.link_mbit = Some(self.plan.links.server_link_mbit).filter(|&mbit| mbit > 0);
+        file.link_mbit = self.plan.told_link_mbit;
         file.disk_gb = Some(self.plan.disk_gb).filter(|&gb| gb > 0.0);
         file.metrics = Some(self.metrics(number).into());
         Ok(file.save(self.server_file(number))?)

@@ -59,6 +59,9 @@ pub struct Plan {
     #[serde(default)]
     pub disk_gb: f64,
     pub links: FabricConfig,
+    /// The rate that servers are told their links have.
+    #[serde(default)]
+    pub told_link_mbit: Option<u64>,
     pub seed: u64,
     /// Servers hold unsynced writes in memory, so that killing one cuts its power. It costs a copy.
     pub volatile_disks: bool,
@@ -78,6 +81,7 @@ impl Plan {
             repair_after_s,
             disk_gb: 0.0,
             links: FabricConfig::default(),
+            told_link_mbit: None,
             seed: 1,
             volatile_disks: true,
             lifetime: Lifetime::Detached,
@@ -106,6 +110,7 @@ impl Plan {
             repair_after_s: workload.cluster.repair_after_s,
             disk_gb: workload.cluster.disk_gb,
             links,
+            told_link_mbit: workload.server_link_bits().map(|bits| bits / 1_000_000),
             seed: workload.seed,
             volatile_disks: workload.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
             lifetime: Lifetime::Tied,
@@ -153,6 +158,12 @@ fn links(table: &chunkcast_workload::Fabric) -> Result<FabricConfig, BadInput> {
         duplicate: table.duplicate,
         reorder: table.reorder,
         corrupt: table.corrupt,
+        uplinks: table.uplinks,
+        uplink_packets: table.uplink_packets,
+        priority: table.priority,
+        ecn_kib: table.ecn_kib,
+        greedy_streams: table.greedy_streams,
+        data_loss: table.data_loss,
         mtu: table.mtu.into(),
     };
     links.validate().map_err(|error| BadInput(error.to_string()))?;

@@ -72,8 +72,18 @@ pub struct Fabric {
     pub server_link_mbit: f64,
     /// Per rack.
     pub uplink_mbit: f64,
+    /// That rate is divided among so many links, which flows choose by hash.
+    pub uplinks: u16,
+    /// Each of those queues at most so many datagrams, however small; 0 is no such bound.
+    pub uplink_packets: u32,
     /// Shared by one switch's ports.
     pub buffer_kib: u64,
+    /// With false, control packets and voters' streams queue with the data.
+    pub priority: bool,
+    /// Data that joins a longer queue is marked; 0 is never.
+    pub ecn_kib: u64,
+    /// With true, streams of reads and healing fill a queue until it overflows.
+    pub greedy_streams: bool,
     /// One way.
     pub delay_us: u64,
     pub jitter_us: u64,
@@ -81,7 +91,11 @@ pub struct Fabric {
     pub duplicate: f64,
     pub reorder: f64,
     pub corrupt: f64,
+    /// Further loss that strikes only data.
+    pub data_loss: f64,
     pub mtu: u16,
+    /// With false, no host is told the rate of its link, as by default in a deployment.
+    pub rates_known: bool,
 }
 
 /// The simulator's disks.
@@ -104,6 +118,9 @@ pub struct Processors {
     pub slowdown: f64,
     /// The receive buffer that the kernel grants each datagram socket. Nodes ask for 16 MiB.
     pub socket_kib: u32,
+    /// Each machine runs nothing for this share of the time, in stalls of `stall_ms` at random moments.
+    pub stalled_share: f64,
+    pub stall_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -214,14 +231,21 @@ impl Default for Fabric {
             writer_link_mbit: 0.0,
             server_link_mbit: 0.0,
             uplink_mbit: 0.0,
+            uplinks: 1,
+            uplink_packets: 0,
             buffer_kib: 4096,
+            priority: true,
+            ecn_kib: 0,
+            greedy_streams: false,
             delay_us: 0,
             jitter_us: 0,
             loss: 0.0,
             duplicate: 0.0,
             reorder: 0.0,
             corrupt: 0.0,
+            data_loss: 0.0,
             mtu: 9000,
+            rates_known: true,
         }
     }
 }
@@ -234,7 +258,14 @@ impl Default for Disk {
 
 impl Default for Processors {
     fn default() -> Processors {
-        Processors { cores: 8, nodes_per_machine: 1, slowdown: 1.0, socket_kib: 4096 }
+        Processors {
+            cores: 8,
+            nodes_per_machine: 1,
+            slowdown: 1.0,
+            socket_kib: 4096,
+            stalled_share: 0.0,
+            stall_ms: 5.0,
+        }
     }
 }
 
@@ -369,10 +400,17 @@ impl Workload {
         (self.cluster.disk_gb > 0.0).then_some((self.cluster.disk_gb * 1e9) as u64)
     }
 
-    /// Each writer's rate bound in bits a second: its limit, or else its link, if it has either.
+    /// Each writer's rate bound in bits a second: its limit, or else its link if it is told of that.
     pub fn writer_bound_bits(&self) -> Option<u64> {
-        let rates = [self.writers.rate_limit_mbit, self.fabric.writer_link_mbit];
+        let link = if self.fabric.rates_known { self.fabric.writer_link_mbit } else { 0.0 };
+        let rates = [self.writers.rate_limit_mbit, link];
         rates.into_iter().find(|&mbit| mbit > 0.0).map(|mbit| (mbit * 1e6) as u64)
+    }
+
+    /// Each server's link in bits a second, if it has a limit and is told of that.
+    pub fn server_link_bits(&self) -> Option<u64> {
+        let bits = (self.fabric.server_link_mbit * 1e6) as u64;
+        (bits > 0 && self.fabric.rates_known).then_some(bits)
     }
 
     pub fn history_header(&self) -> chunkcast_check::Header {
@@ -419,8 +457,13 @@ mod tests {
     #[test]
     fn every_shipped_workload_parses_and_prints() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for entry in std::fs::read_dir(folder).unwrap() {
-            let workload = Workload::load(&entry.unwrap().path(), &[]).unwrap();
+        let mut paths = vec![folder];
+        while let Some(path) = paths.pop() {
+            if path.is_dir() {
+                paths.extend(std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+                continue;
+            }
+            let workload = Workload::load(&path, &[]).unwrap();
             assert_eq!(Workload::parse(&workload.to_toml(), &[]), Ok(workload));
         }
     }

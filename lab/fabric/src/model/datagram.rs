@@ -8,9 +8,9 @@ use chunkcast_wire::frame::Kind;
 use chunkcast_wire::relay::Place;
 use rand::Rng;
 
-use super::port::{Class, Pace};
+use super::port::Pace;
 use super::run::{Arrival, Delivery, Flight, Run};
-use super::topology::{HostIndex, Listener, SPINE, SwitchIndex, UPLINK};
+use super::topology::{HostIndex, Listener, SPINE, SwitchIndex};
 use super::{Event, Fabric, TOGETHER_NS};
 use crate::{Fault, FaultId};
 
@@ -24,6 +24,7 @@ pub(super) struct Hop<P> {
     flight: Arc<Flight<P>>,
     packets: Range<u32>,
     pub switch: SwitchIndex,
+    marked: bool,
 }
 
 impl<P> Hop<P> {
@@ -80,7 +81,7 @@ impl<P, S> Fabric<P, S> {
         for packets in parts(&run, queued, host.nic.pace) {
             let bytes = run.bytes_of(&packets);
             let at = host.nic.transmit(self.now, run.class(), bytes, self.config.mtu.into());
-            let hop = Hop { flight: flight.clone(), packets, switch: host.switch };
+            let hop = Hop { flight: flight.clone(), packets, switch: host.switch, marked: false };
             self.agenda.schedule(at, Event::AtSwitch(hop));
         }
         self.count_lost(&run, dropped, Cause::Overflow);
@@ -96,13 +97,15 @@ impl<P, S> Fabric<P, S> {
             if switch == hop.switch {
                 neighbours.iter().for_each(|&listener| self.forward_to_host(&hop, listener));
             } else if hop.switch == SPINE && switch != first_switch {
-                self.enqueue(&hop, self.topology.spine_ports[switch], Next::Switch(switch));
+                let port = self.topology.port_down(switch, flight.run.flow());
+                self.enqueue(&hop, port, Next::Switch(switch));
             } else {
                 listeners_elsewhere = true;
             }
         }
         if listeners_elsewhere && hop.switch == first_switch {
-            self.enqueue(&hop, UPLINK, Next::Switch(SPINE));
+            let port = self.topology.port_up(hop.switch, flight.run.flow());
+            self.enqueue(&hop, port, Next::Switch(SPINE));
         }
     }
 
@@ -124,10 +127,11 @@ impl<P, S> Fabric<P, S> {
 
     fn enqueue(&mut self, hop: &Hop<P>, port: usize, next: Next) {
         let (run, mtu) = (&hop.flight.run, self.config.mtu.into());
-        let class = if self.gives_priority { run.class() } else { Class::Bulk };
+        let class = self.queue_for(run.class());
         let switch = &mut self.topology.switches[hop.switch];
         let mut room = switch.room(self.now, port, class, run.bytes_of(&hop.packets));
-        let most_packets = self.uplink_packets.filter(|_| matches!(next, Next::Switch(_)));
+        let most_packets = Some(self.config.uplink_packets as usize)
+            .filter(|&most| most > 0 && matches!(next, Next::Switch(_)));
         if let Some(most) = most_packets {
             let free = most.saturating_sub(switch.ports[port].packets_queued(self.now));
             room = room.min(free as u64 * u64::from(run.packet_bytes));
@@ -135,6 +139,9 @@ impl<P, S> Fabric<P, S> {
         let (queued, dropped) = run.split(hop.packets.clone(), room);
         for packets in parts(run, queued, switch.ports[port].pace) {
             let switch = &mut self.topology.switches[hop.switch];
+            let backlog = switch.ports[port].backlog(self.now, class);
+            let is_long = self.config.ecn_kib > 0 && backlog / 1024 >= self.config.ecn_kib;
+            let marked = hop.marked || (is_long && run.kind.is_bulk());
             let at = switch.transmit(self.now, port, class, run.bytes_of(&packets), mtu);
             if most_packets.is_some() {
                 switch.ports[port].count_packets(packets.len(), at);
@@ -142,11 +149,13 @@ impl<P, S> Fabric<P, S> {
             let flight = hop.flight.clone();
             match next {
                 Next::Switch(switch) => {
-                    self.agenda.schedule(at, Event::AtSwitch(Hop { flight, packets, switch }));
+                    let hop = Hop { flight, packets, switch, marked };
+                    self.agenda.schedule(at, Event::AtSwitch(hop));
                 }
                 Next::Host(Listener { host, addr, .. }) => {
                     let at = self.arrival_time(host, class, at);
-                    let delivery = Delivery { to: addr, packets, flipped_bit: None, flight };
+                    let delivery =
+                        Delivery { to: addr, packets, flipped_bit: None, marked, flight };
                     self.agenda.schedule(at, Event::AtHost(host, delivery));
                 }
             }
@@ -159,8 +168,9 @@ impl<P, S> Fabric<P, S> {
         if let Some(fault) = self.blocker(whole.flight.source, host) {
             return self.count_lost(&whole.flight.run, whole.packets, Cause::Fault(fault));
         }
+        let data_loss = if whole.run().kind.is_bulk() { self.config.data_loss } else { 0.0 };
         for packet in whole.packets.clone() {
-            let lost = self.chance(self.config.loss);
+            let lost = self.chance(self.config.loss) || self.chance(data_loss);
             let corrupt = self.chance(self.config.corrupt);
             let duplicate = self.chance(self.config.duplicate);
             let reorder = self.chance(self.config.reorder);

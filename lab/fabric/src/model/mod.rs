@@ -73,8 +73,6 @@ pub struct Fabric<P, S = ()> {
     pipes: BTreeMap<PipeId, Pipe<S>>,
     pipes_opened: u64,
     meter: Meter,
-    gives_priority: bool,
-    uplink_packets: Option<usize>,
 }
 
 impl<P, S> Fabric<P, S> {
@@ -97,19 +95,7 @@ impl<P, S> Fabric<P, S> {
             pipes: BTreeMap::new(),
             pipes_opened: 0,
             meter: Meter::default(),
-            gives_priority: true,
-            uplink_packets: None,
         }
-    }
-
-    /// From now on, switches put control packets in the same queue as data.
-    pub fn give_no_priority(&mut self) {
-        self.gives_priority = false;
-    }
-
-    /// From now on, a link between switches queues at most so many datagrams, however small they are.
-    pub fn bound_uplinks_in_packets(&mut self, packets: usize) {
-        self.uplink_packets = Some(packets);
     }
 
     /// Puts the node at `addr` in `place`, listening to `joins` instead of whatever it did before.
@@ -228,6 +214,11 @@ impl<P, S> Fabric<P, S> {
                 && active.fault.blocks(active.targets(from), active.targets(to))
         };
         self.faults.iter().find(|(_, active)| blocks(active)).map(|(&id, _)| id)
+    }
+
+    /// The queue that a packet of this class takes in a switch.
+    fn queue_for(&self, class: Class) -> Class {
+        if self.config.priority { class } else { Class::Bulk }
     }
 
     /// When something that has left the last switch at `departure` reaches the host.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use chunkcast_wire::Time;
 use chunkcast_wire::relay::Place;
 
-use super::topology::{HostIndex, SPINE, SwitchIndex, UPLINK};
+use super::topology::{HostIndex, SPINE, SwitchIndex};
 use super::{Arrival, Class, Event, Fabric, TOGETHER_NS};
 
 const TCP_IP_BYTES: u64 = 52;
@@ -36,6 +36,35 @@ pub(super) struct Pipe<S> {
     delivered: u64,
     /// With the offset at which each ends.
     writes: VecDeque<(u64, S)>,
+    /// Set for a bulk pipe if the fabric has `greedy_streams`.
+    reno: Option<Reno>,
+}
+
+/// A window that grows until a queue overflows, and then halves (RFC 5681).
+struct Reno {
+    window: u64,
+    /// It doubles in each round trip until the first loss.
+    in_slow_start: bool,
+    /// Losses count as one until the stream has arrived up to this offset.
+    recovers_at: u64,
+}
+
+impl Reno {
+    fn new(mtu: u64) -> Reno {
+        Reno { window: 10 * mtu, in_slow_start: true, recovers_at: 0 }
+    }
+
+    fn on_arrived(&mut self, bytes: u64, mtu: u64) {
+        let growth = if self.in_slow_start { bytes } else { (mtu * bytes).div_ceil(self.window) };
+        self.window = (self.window + growth).min(WINDOW_BYTES_MAX);
+    }
+
+    fn on_loss(&mut self, received: u64, sent: u64, mtu: u64) {
+        if received >= self.recovers_at {
+            let window = (self.window / 2).max(2 * mtu);
+            *self = Reno { window, in_slow_start: false, recovers_at: sent };
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +81,10 @@ impl<P, S> Fabric<P, S> {
     pub fn open_pipe(&mut self, from: Place, to: Place, class: Class) -> PipeId {
         let (from, to) = (self.topology.host(from), self.topology.host(to));
         let writes = VecDeque::new();
-        let pipe = Pipe { from, to, class, written: 0, sent: 0, received: 0, delivered: 0, writes };
+        let is_greedy = self.config.greedy_streams && class == Class::Bulk;
+        let reno = is_greedy.then(|| Reno::new(self.config.mtu.into()));
+        let pipe =
+            Pipe { from, to, class, written: 0, sent: 0, received: 0, delivered: 0, writes, reno };
         self.pipes_opened += 1;
         self.pipes.insert(PipeId(self.pipes_opened), pipe);
         PipeId(self.pipes_opened)
@@ -88,6 +120,7 @@ impl<P, S> Fabric<P, S> {
         let round_trip_ns = 2000 * (self.config.delay_us + self.config.jitter_us);
         let window =
             pace.bytes_in(round_trip_ns + WINDOW_SLACK_NS).clamp(4 * mtu, WINDOW_BYTES_MAX);
+        let window = pipe.reno.as_ref().map_or(window, |reno| reno.window);
         let host = &mut self.topology.hosts[pipe.from];
         while pipe.sent < pipe.written && pipe.sent - pipe.delivered < window {
             let bytes = segment_max.min(pipe.written - pipe.sent);
@@ -108,24 +141,31 @@ impl<P, S> Fabric<P, S> {
     }
 
     pub(super) fn forward_segment(&mut self, at_switch: SwitchIndex, segment: Segment) {
-        let Segment { to, class, wire_bytes, .. } = segment;
+        let Segment { pipe: PipeId(flow), to, wire_bytes, .. } = segment;
+        let (class, mtu) = (self.queue_for(segment.class), self.config.mtu.into());
         let host = &self.topology.hosts[to];
         let (port, next) = match at_switch {
             switch if switch == host.switch => (host.port, None),
-            SPINE => (self.topology.spine_ports[host.switch], Some(host.switch)),
-            _ => (UPLINK, Some(SPINE)),
+            SPINE => (self.topology.port_down(host.switch, flow), Some(host.switch)),
+            rack => (self.topology.port_up(rack, flow), Some(SPINE)),
         };
         let switch = &mut self.topology.switches[at_switch];
-        // TCP halves its window at a full queue, so streams stop where the queue could still double.
         let queued = switch.ports[port].backlog(self.now, class);
-        let wanted = queued + wire_bytes;
+        // A pipe with a fixed window stops where the queue could still double, as TCP would on average.
+        // A greedy one takes any room, and so do the few bytes of a voter's that have lost their priority.
+        let takes_any_room =
+            class != segment.class || (class == Class::Bulk && self.config.greedy_streams);
+        let wanted = if takes_any_room { wire_bytes } else { queued + wire_bytes };
         if queued > 0 && switch.room(self.now, port, class, wanted) < wanted {
-            if self.pipes.contains_key(&segment.pipe) {
+            if let Some(pipe) = self.pipes.get_mut(&segment.pipe) {
+                if let Some(reno) = &mut pipe.reno {
+                    reno.on_loss(pipe.received, pipe.sent, mtu);
+                }
                 self.agenda.schedule(self.now + RETRY, Event::SegmentAtSwitch(at_switch, segment));
             }
             return;
         }
-        let at = switch.transmit(self.now, port, class, wire_bytes, self.config.mtu.into());
+        let at = switch.transmit(self.now, port, class, wire_bytes, mtu);
         match next {
             Some(switch) => self.agenda.schedule(at, Event::SegmentAtSwitch(switch, segment)),
             None => {
@@ -137,6 +177,10 @@ impl<P, S> Fabric<P, S> {
 
     pub(super) fn receive_segment(&mut self, segment: Segment) {
         if let Some(pipe) = self.pipes.get_mut(&segment.pipe) {
+            // A window that is not in use does not grow (RFC 7661).
+            if let Some(reno) = pipe.reno.as_mut().filter(|_| pipe.sent < pipe.written) {
+                reno.on_arrived(segment.bytes, self.config.mtu.into());
+            }
             pipe.received += segment.bytes;
             self.deliver_received(segment.pipe);
         }

@@ -8,7 +8,7 @@ use chunkcast_wire::{Addr, Burst, DATA_OVERHEAD_BYTES, TransferId};
 
 use super::pipe::PipeId;
 use super::port::Class;
-use super::topology::{HostIndex, Listener};
+use super::topology::{HostIndex, Listener, hash};
 
 /// All that a switch can see of one datagram, or of several sent back to back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +49,12 @@ impl Run {
 
     pub fn packets(&self) -> u32 {
         self.bytes.div_ceil(self.packet_bytes.max(1))
+    }
+
+    /// What a switch chooses among parallel links by.
+    pub(super) fn flow(&self) -> u64 {
+        let number = |addr: Addr| u64::from(addr.ip().to_bits()) << 16 | u64::from(addr.port());
+        hash(number(self.from), number(self.to))
     }
 
     pub(super) fn class(&self) -> Class {
@@ -93,6 +99,8 @@ pub struct Delivery<P> {
     pub packets: Range<u32>,
     /// Set on a single damaged packet: flip this bit, modulo its length.
     pub flipped_bit: Option<u32>,
+    /// Whether a switch marked these packets as having met a long queue.
+    pub marked: bool,
     pub(super) flight: Arc<Flight<P>>,
 }
 
@@ -101,6 +109,7 @@ impl<P> Delivery<P> {
     pub(crate) fn absorb(&mut self, next: &Delivery<P>) -> bool {
         let follows = Arc::ptr_eq(&self.flight, &next.flight)
             && (self.to, self.packets.end) == (next.to, next.packets.start)
+            && self.marked == next.marked
             && self.flipped_bit.or(next.flipped_bit).is_none();
         if follows {
             self.packets.end = next.packets.end;
@@ -118,6 +127,7 @@ impl<P> Delivery<P> {
     }
 
     pub(super) fn part(&self, packets: Range<u32>) -> Delivery<P> {
-        Delivery { to: self.to, packets, flipped_bit: None, flight: self.flight.clone() }
+        let (to, marked) = (self.to, self.marked);
+        Delivery { to, packets, flipped_bit: None, marked, flight: self.flight.clone() }
     }
 }

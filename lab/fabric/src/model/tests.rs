@@ -40,6 +40,7 @@ struct Heard {
     node: u16,
     index: u32,
     corrupt: bool,
+    marked: bool,
 }
 
 struct Bench {
@@ -77,6 +78,7 @@ impl Bench {
                     node: got.to.port(),
                     index: got.run().first_index + n,
                     corrupt: got.flipped_bit.is_some(),
+                    marked: got.marked,
                 })),
                 Some(Arrival::Written(_, item)) => self.written.push((now.0 / 1000, item)),
                 None => {}
@@ -295,4 +297,58 @@ fn a_stream_stalls_across_a_cut_and_resumes_in_order() {
     bench.finish();
     assert!(bench.written.iter().map(|&(_, item)| item).eq(0..50));
     assert_eq!(bench.fabric.pipe_backlog(pipe), 0);
+}
+
+#[test]
+fn a_flow_keeps_to_one_of_the_parallel_uplinks_and_many_flows_use_them_all() {
+    let parallel = || Bench::new(FabricConfig { uplink_mbit: 2 * MBIT, uplinks: 2, ..unlimited() });
+    let mut bench = parallel();
+    (0..100).for_each(|n| bench.send(0, WRITER, addr(0), Kind::Data, n..n + 1));
+    assert_eq!(last_us(&bench.finish()), 10_000);
+
+    let mut bench = parallel();
+    for writer in WRITER..WRITER + 100 {
+        bench.fabric.plug(addr(writer), place(writer), &[]);
+        bench.send(0, writer, addr(0), Kind::Data, 0..1);
+    }
+    let last = last_us(&bench.finish());
+    assert!((5000..6500).contains(&last), "{last}");
+}
+
+#[test]
+fn data_is_marked_only_where_it_joins_a_long_queue() {
+    let mut bench = Bench::new(FabricConfig { ecn_kib: 20, ..links() });
+    bench.send(0, WRITER, GROUP, Kind::Data, 0..100);
+    bench.send(0, WRITER + 1, addr(0), Kind::Data, 0..100);
+    let heard = bench.finish();
+    assert!(heard.iter().all(|heard| !heard.marked || heard.node == 0));
+    // The queue grows by one packet for every two that join it.
+    let first = at_node(&heard, 0).iter().position(|heard| heard.marked).unwrap();
+    assert!((38..=44).contains(&first), "{first}");
+}
+
+#[test]
+fn loss_of_data_spares_control_packets() {
+    let mut bench = Bench::new(FabricConfig { data_loss: 1.0, ..links() });
+    bench.send(0, WRITER, addr(0), Kind::Data, 0..10);
+    assert!(bench.finish().is_empty() && bench.reaches(WRITER, 0));
+}
+
+#[test]
+fn a_greedy_stream_builds_a_long_queue_that_only_priority_passes() {
+    let wait_us = |greedy_streams, priority, kind| {
+        let config =
+            FabricConfig { server_link_mbit: MBIT, buffer_kib: 400, mtu: PACKET, ..unlimited() };
+        let mut bench = Bench::new(FabricConfig { greedy_streams, priority, ..config });
+        let pipe = bench.fabric.open_pipe(place(WRITER + 1), place(0), Class::Bulk);
+        bench.fabric.write(us(0), pipe, 9_480_000, 0);
+        bench.send(500_000, WRITER, addr(0), kind, 0..1);
+        let heard = bench.finish();
+        assert!((1_000_000..1_050_000).contains(&bench.written[0].0), "{:?}", bench.written);
+        last_us(&heard) - 500_000
+    };
+    assert!(wait_us(false, true, Kind::Data) < 3000);
+    assert!(wait_us(true, true, Kind::Data) > 9000);
+    assert!(wait_us(true, true, Kind::Control) < 300);
+    assert!(wait_us(true, false, Kind::Control) > 9000);
 }

@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::port::{Pace, Port, Stretch, Switch};
 use crate::{FabricConfig, NOMINAL_LINK_MBIT};
@@ -14,8 +16,6 @@ use crate::{FabricConfig, NOMINAL_LINK_MBIT};
 pub type HostIndex = usize;
 pub type SwitchIndex = usize;
 pub const SPINE: SwitchIndex = 0;
-/// The port by which a rack's switch reaches the spine.
-pub const UPLINK: usize = 0;
 
 pub struct Host {
     pub place: Place,
@@ -46,13 +46,18 @@ pub struct Topology {
     shares: u64,
     pub hosts: Vec<Host>,
     pub switches: Vec<Switch>,
-    /// For each rack's switch, the spine's port toward it.
-    pub spine_ports: Vec<usize>,
+    /// For each rack's switch, the first of the spine's ports toward it. Its own first ports lead back.
+    spine_ports: Vec<usize>,
     places: BTreeMap<Place, HostIndex>,
     racks: BTreeMap<u16, SwitchIndex>,
     nodes: HashMap<Addr, Node>,
     /// Sorted listeners, for unicast and multicast addresses alike.
     routes: HashMap<Addr, Arc<[Listener]>>,
+}
+
+/// The same in every run, so that a seed replays.
+pub fn hash(a: u64, b: u64) -> u64 {
+    SmallRng::seed_from_u64(a ^ b.wrapping_mul(0x9e37_79b9_7f4a_7c15)).random()
 }
 
 impl Topology {
@@ -81,13 +86,28 @@ impl Topology {
         if let Some(&switch) = self.racks.get(&rack) {
             return switch;
         }
-        let pace = Pace::of_mbit(self.config.uplink_mbit as f64 / self.shares as f64);
+        let parts = self.shares * u64::from(self.config.uplinks);
+        let pace = Pace::of_mbit(self.config.uplink_mbit as f64 / parts as f64);
         let mut switch = self.new_switch();
-        switch.add_port(pace);
-        self.spine_ports.push(self.switches[SPINE].add_port(pace));
+        self.spine_ports.push(self.switches[SPINE].ports.len());
+        for _ in 0..self.config.uplinks {
+            switch.add_port(pace);
+            self.switches[SPINE].add_port(pace);
+        }
         self.racks.insert(rack, self.switches.len());
         self.switches.push(switch);
         self.switches.len() - 1
+    }
+
+    /// The port by which a flow leaves a rack's switch for the spine.
+    pub fn port_up(&self, rack: SwitchIndex, flow: u64) -> usize {
+        // Each rack hashes differently, or flows that share one link would share them all.
+        (hash(flow, rack as u64) % u64::from(self.config.uplinks)) as usize
+    }
+
+    /// The port by which a flow leaves the spine for a rack's switch.
+    pub fn port_down(&self, rack: SwitchIndex, flow: u64) -> usize {
+        self.spine_ports[rack] + self.port_up(rack, flow)
     }
 
     /// Cables the place in, if this is the first that is heard of it.
@@ -137,7 +157,7 @@ impl Topology {
         if from.switch == to.switch {
             return ends;
         }
-        ends.slower(self.switches[from.switch.max(to.switch)].ports[UPLINK].pace)
+        ends.slower(self.switches[from.switch.max(to.switch)].ports[0].pace)
     }
 
     pub fn host_at(&self, addr: Addr) -> Option<HostIndex> {
