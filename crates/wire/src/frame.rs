@@ -10,9 +10,9 @@
 
 use std::net::Ipv4Addr;
 
-use crate::{Addr, Control, KeyId, Stamp, TransferId};
+use crate::{Addr, KeyId, Stamp, TransferId};
 
-/// Covers the header and the encoding of [`Control`].
+/// Covers the header and the encoding of [`Control`](crate::Control).
 pub const VERSION: u8 = 6;
 pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
@@ -25,9 +25,9 @@ pub enum Kind {
     Data = 0,
     /// A piece of a chunk, sent again.
     Repair = 1,
-    /// A [`Control`] that asks for repairs.
+    /// A [`Control`](crate::Control) that asks for repairs.
     Nack = 2,
-    /// Any other [`Control`].
+    /// Any other [`Control`](crate::Control).
     Control = 3,
     /// Between drivers: asks a sender for its clock, to tell its replays from its new datagrams.
     ClockQuery = 4,
@@ -37,10 +37,6 @@ pub enum Kind {
 impl Kind {
     const ALL: [Kind; 6] =
         [Kind::Data, Kind::Repair, Kind::Nack, Kind::Control, Kind::ClockQuery, Kind::ClockAnswer];
-
-    pub fn of_control(control: &Control) -> Kind {
-        if matches!(control, Control::Nack(_)) { Kind::Nack } else { Kind::Control }
-    }
 
     pub fn of_data(repair: bool) -> Kind {
         if repair { Kind::Repair } else { Kind::Data }

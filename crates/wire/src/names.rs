@@ -57,3 +57,24 @@ impl Role {
         matches!(self, Role::Writer | Role::Admin)
     }
 }
+
+/// One attempt to send a chunk or a batch to one address. Writers count up from a random start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransferId(pub u64);
+
+/// Names the client key that seals an exchange of datagrams. Servers can derive every such key; a
+/// client has only its own, so it cannot speak to, or for, another client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyId(pub u32);
+
+impl KeyId {
+    const MAY_WRITE: u32 = 1 << 31;
+
+    pub fn new(number: u32, may_write: bool) -> KeyId {
+        KeyId(number & !Self::MAY_WRITE | if may_write { Self::MAY_WRITE } else { 0 })
+    }
+
+    pub fn may_write(self) -> bool {
+        self.0 & Self::MAY_WRITE != 0
+    }
+}

@@ -1,10 +1,12 @@
 //! The contract between a protocol core and whatever drives it.
 
+pub mod send_lanes;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Addr, Burst, Control, Data, Message, Role, Time, TransferId};
+use crate::{Addr, Burst, Control, Data, KeyId, Message, Role, Time, TransferId};
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
 ///
@@ -46,23 +48,6 @@ pub trait Core {
     /// cost. The time that `poll` returned comes first.
     fn gather_for(&self) -> Duration {
         Duration::ZERO
-    }
-}
-
-/// Names the client key that seals an exchange of datagrams. Servers can derive every such key; a
-/// client has only its own, so it cannot speak to, or for, another client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct KeyId(pub u32);
-
-impl KeyId {
-    const MAY_WRITE: u32 = 1 << 31;
-
-    pub fn new(number: u32, may_write: bool) -> KeyId {
-        KeyId(number & !Self::MAY_WRITE | if may_write { Self::MAY_WRITE } else { 0 })
-    }
-
-    pub fn may_write(self) -> bool {
-        self.0 & Self::MAY_WRITE != 0
     }
 }
 

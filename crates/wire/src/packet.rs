@@ -3,18 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::frame::Kind;
 use crate::{
-    Addr, Chunk, ChunkId, Digest, GroupId, Nack, Offer, PieceSet, Placement, Poll, Record,
-    ServerId, Stamp, Status, Vitals,
+    Addr, Chunk, ChunkId, Digest, GroupId, Nack, Offer, PieceSet, Poll, Record, ServerId, Stamp,
+    Status, TransferId, Vitals,
 };
-
-/// What IP, UDP, our header and the seal add to a data packet's payload.
-pub const DATA_OVERHEAD_BYTES: usize =
-    crate::frame::IP_UDP_BYTES + crate::frame::HEADER_BYTES + crate::frame::SEAL_BYTES;
-
-/// One attempt of one writer to send one chunk. Writers count up from a random start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct TransferId(pub u64);
 
 /// One piece of a chunk, as it arrives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +107,12 @@ pub enum Control {
     },
 }
 
+impl Control {
+    pub fn kind(&self) -> Kind {
+        if matches!(self, Control::Nack(_)) { Kind::Nack } else { Kind::Control }
+    }
+}
+
 /// What a server knows of an ID without asking anybody.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
@@ -128,22 +127,4 @@ pub enum Holding {
     /// It has just read a copy with this digest from its disk, the copy is good, and it has
     /// durably noted that the chunk is committed.
     Verified(Digest),
-}
-
-/// The log's decision on a write, as a server passes it to the writer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    /// This transfer's claim helped to commit the chunk, and the speaker has durably noted that it
-    /// is one of the three holders.
-    Placed(Placement),
-    /// These bytes are committed, but need more copies before a write is acknowledged.
-    Short(Placement),
-    /// The ID is committed with other bytes.
-    Conflict,
-    /// The ID's run is retired.
-    Retired,
-    /// These bytes were committed already, and the log knows of nothing wrong with the holders. That
-    /// may be out of date, so the writer must hear from each. If the speaker is one of them, it has
-    /// verified its copy and durably noted so.
-    Found(Placement),
 }

@@ -61,3 +61,29 @@ impl Sub for Time {
         Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(pub u32);
+
+impl Stamp {
+    pub fn of(now: Time) -> Stamp {
+        Stamp((now.0 / 1000) as u32)
+    }
+
+    /// Microseconds from `earlier` to this; negative if `earlier` is in fact later.
+    pub fn since(self, earlier: Stamp) -> i32 {
+        self.0.wrapping_sub(earlier.0) as i32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stamps_compare_across_the_wrap() {
+        assert_eq!(Stamp(2).since(Stamp(u32::MAX)), 3);
+        assert_eq!(Stamp(u32::MAX).since(Stamp(2)), -3);
+    }
+}

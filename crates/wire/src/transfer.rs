@@ -2,29 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Refusal, ServerId, Suspects, Time, TransferId, Verdict};
+use crate::frame::{HEADER_BYTES, IP_UDP_BYTES, SEAL_BYTES};
+use crate::{Chunk, Placement, Refusal, ServerId, Stamp, Suspects, TransferId};
 
+/// What IP, UDP, our header and the seal add to a data packet's payload.
+pub const DATA_OVERHEAD_BYTES: usize = IP_UDP_BYTES + HEADER_BYTES + SEAL_BYTES;
 /// The most chunks that share one transfer. Each has a bit in a [`ChunkSet`].
 pub const MAX_BATCH_CHUNKS: usize = 32;
 /// What a control packet may carry so that, with its headers, it fits an MTU of 1,500 bytes.
-pub const MAX_CONTROL_BYTES: usize = 1500 - crate::DATA_OVERHEAD_BYTES;
+pub const MAX_CONTROL_BYTES: usize = 1500 - DATA_OVERHEAD_BYTES;
 /// The most transfers that one [`Poll`] asks about.
 pub const MAX_POLLED_TRANSFERS: usize = 128;
-
-/// A writer's clock in microseconds, modulo 2^32. Receivers use only differences of stamps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp(pub u32);
-
-impl Stamp {
-    pub fn of(now: Time) -> Stamp {
-        Stamp((now.0 / 1000) as u32)
-    }
-
-    /// Microseconds from `earlier` to this; negative if `earlier` is in fact later.
-    pub fn since(self, earlier: Stamp) -> i32 {
-        self.0.wrapping_sub(earlier.0) as i32
-    }
-}
 
 /// All that a writer has to say about a transfer. It is sent first and again on every change, so
 /// any one copy announces the transfer, names keepers, marks the end of data and polls for status.
@@ -142,6 +130,24 @@ pub enum Stage {
     Failed(Refusal),
 }
 
+/// The log's decision on a write, as a server passes it to the writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// This transfer's claim helped to commit the chunk, and the speaker has durably noted that it
+    /// is one of the three holders.
+    Placed(Placement),
+    /// These bytes are committed, but need more copies before a write is acknowledged.
+    Short(Placement),
+    /// The ID is committed with other bytes.
+    Conflict,
+    /// The ID's run is retired.
+    Retired,
+    /// These bytes were committed already, and the log knows of nothing wrong with the holders. That
+    /// may be out of date, so the writer must hear from each. If the speaker is one of them, it has
+    /// verified its copy and durably noted so.
+    Found(Placement),
+}
+
 /// A server's condition, which holds for all of a writer's transfers and outlives them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -213,11 +219,5 @@ mod tests {
         let set = PieceSet::of([5, 6, 70, 8196, 8197]);
         assert_eq!(set.iter().collect::<Vec<_>>(), [5, 6, 70, 8196]);
         assert_eq!(PieceSet { first: u32::MAX, bits: vec![3] }.iter().count(), 1);
-    }
-
-    #[test]
-    fn stamps_compare_across_the_wrap() {
-        assert_eq!(Stamp(2).since(Stamp(u32::MAX)), 3);
-        assert_eq!(Stamp(u32::MAX).since(Stamp(2)), -3);
     }
 }

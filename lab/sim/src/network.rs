@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use chunkcast_fabric::{Arrival, Class, Delivery, Fabric, FabricConfig, PipeId, Run};
-use chunkcast_wire::frame::Kind;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{
     Addr, Body, KeyId, Message, NetOut, Reply, Role, StreamEvent, StreamId, StreamOp, Time,
@@ -196,7 +195,7 @@ impl Network {
                     self.messages += 1;
                     self.scratch.clear();
                     codec::encode_into(control, &mut self.scratch);
-                    let kind = Kind::of_control(control);
+                    let kind = control.kind();
                     Run::control(socket.addr, transmit.to, kind, self.scratch.len())
                 }
             };

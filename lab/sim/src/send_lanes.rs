@@ -7,17 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chunkcast_wire::send_lanes::{
+    FULL_BYTES, MAX_LAG, MAX_LANES, MIN_HANDED_BYTES, REFILL_INTERVAL,
+};
 use chunkcast_wire::{Body, Control, NetOut, Time, TransferId, Transmit};
 
 use crate::costs::Bill;
 use crate::process::{Due, Pid};
 use crate::world::World;
-
-const MAX_LANES: usize = 4;
-const MIN_HANDED_BYTES: usize = 256 << 10;
-const FULL_BYTES: usize = 1 << 20;
-const REFILL_INTERVAL: Duration = Duration::from_micros(250);
-const MAX_LAG: Duration = chunkcast_wire::timeouts::MEMBER_SILENCE_MIN;
 
 pub struct SendLanes(Vec<Lane>);
 

@@ -21,30 +21,16 @@ use std::collections::VecDeque;
 use std::net::UdpSocket;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 use std::{io, mem};
 
+use chunkcast_wire::send_lanes::{
+    FULL_BYTES, MAX_LAG, MAX_LANES, MIN_HANDED_BYTES, REFILL_INTERVAL,
+};
 use chunkcast_wire::{Body, Control, Time, TransferId, Transmit};
 
 use super::outflow::Outflow;
 use super::packets::Packets;
 use crate::{NetCounters, now};
-
-/// A core sends at most this many large transfers at once.
-const MAX_LANES: usize = 4;
-/// A transfer moves to a lane when one turn brings this much of it, which shows that its pace is
-/// above what the event loop can send. Less is not worth waking a thread for. A rate limit
-/// releases this much at once only if its margin covers the backlog of every lane. `TokenBucket` in the
-/// transfer crate works that out from [`MAX_LANES`] and [`FULL_BYTES`], and must change with them.
-const MIN_HANDED_BYTES: usize = 256 << 10;
-/// A lane that holds this much is full. It takes no new transfer, and the core holds back those that
-/// it has. So a lane holds at most this and one turn's data.
-const FULL_BYTES: usize = 1 << 20;
-/// How often the event loop refills lanes that are busy. A full lane lasts several times as long.
-const REFILL_INTERVAL: Duration = Duration::from_micros(250);
-/// The longest that a packet waits in a lane while the core goes on. It is the least silence after
-/// which a core gives up on a server.
-const MAX_LAG: Duration = chunkcast_wire::timeouts::MEMBER_SILENCE_MIN;
 
 /// The lanes of one endpoint. Each starts when it is first needed, and sleeps while it has no work.
 pub struct Lanes {

@@ -32,7 +32,7 @@ impl Packets {
     pub fn new(transmit: Transmit, from: Addr, hop: Addr, sealer: &mut Sealer) -> Packets {
         let Transmit { to, key, body } = transmit;
         let (kind, datagrams) = match &body {
-            Body::Control(control) => (Kind::of_control(control), 1),
+            Body::Control(control) => (control.kind(), 1),
             Body::Burst(burst) => (Kind::of_data(burst.repair), piece_count(burst)),
         };
         let stamp = clock::stamp(clock::now());

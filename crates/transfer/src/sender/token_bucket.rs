@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use chunkcast_wire::send_lanes::{FULL_BYTES, MAX_LANES};
 use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, codec,
 };
@@ -13,8 +14,6 @@ use crate::{LEAST_BURST_BYTES, MOST_STAMP_LEAD};
 const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
 /// The rate bound is promised over windows of this length.
 const WINDOW_SECONDS: f64 = 0.1;
-/// A driver has this many sending threads at most. Each may hold this many bytes and one bucketful.
-const SENDING_THREADS: (f64, f64) = (4.0, 1024.0 * 1024.0);
 /// Control packets borrow this much, so that they do not wait behind data.
 const MOST_DEBT_BYTES: f64 = 16.0 * 1024.0;
 /// The bucket makes up for a process that wakes this late.
@@ -42,13 +41,14 @@ pub struct TokenBucket {
 }
 
 /// At 100 Gb/s the usual bucket lasts 15 µs, which is less than a turn of the event loop, and too
-/// little to be handed to a sending thread. But at such rates the margin that [`PART_OF_BOUND`]
+/// little to be handed to a sending lane. But at such rates the margin that [`PART_OF_BOUND`]
 /// leaves in each window is megabytes. Half of it pays for a deeper bucket, and for all that the
-/// sending threads could let go at once. Below about 55 Gb/s this gives less than the usual depth.
+/// lanes could let go at once. Below about 55 Gb/s this gives less than the usual depth.
 fn depth_within_margin(rate: f64) -> f64 {
     let margin = rate * (1.0 - PART_OF_BOUND) * WINDOW_SECONDS;
-    let (threads, held_by_each) = SENDING_THREADS;
-    (margin / 2.0 - threads * held_by_each) / (threads + 1.0)
+    // A full lane may be given one more bucketful.
+    let lanes = MAX_LANES as f64;
+    (margin / 2.0 - lanes * FULL_BYTES as f64) / (lanes + 1.0)
 }
 
 impl TokenBucket {
@@ -118,8 +118,8 @@ impl TokenBucket {
         Stamp::of(self.link_free_at.clamp(now, now + MOST_STAMP_LEAD))
     }
 
-    /// Drops the tokens that gathered before `due`, when there was nothing to send. They would only
-    /// buy a queue.
+    /// Drops the tokens that gathered before `due`, when there was nothing to send. Spending them
+    /// at once would only build a queue.
     pub fn forgo_idle_time(&mut self, now: Time, due: Time, wire_bytes: usize) {
         if self.rate.is_finite() {
             self.holds_at(now, 0.0);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_fabric::{Arrival, Delivery, Fabric, Fault, FaultId, Run};
 use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Ticket};
-use chunkcast_wire::frame::Kind;
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::*;
 use rand::rngs::SmallRng;
@@ -368,7 +367,7 @@ impl World {
                     let bytes = codec::encode(control).len();
                     assert!(bytes + DATA_OVERHEAD_BYTES <= 1500);
                     self.outcome.control_packets += 1;
-                    Run::control(addr(node), to, Kind::of_control(control), bytes)
+                    Run::control(addr(node), to, control.kind(), bytes)
                 }
             };
             self.fabric.send(now, run, body);
