@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import json
 import math
+import operator
 import re
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import suppress
@@ -36,7 +37,7 @@ def open_array(
     dtype: DTypeLike | None = None,
     encoding: Literal["raw", "bslz4"] = "raw",
     channel: str | None = None,
-    frames: int | None = None,
+    frames: int | range | None = None,
     missing: Literal["raise", "fill"] = "raise",
 ) -> zarr.Array[Any]:
     """Opens the frames `run/INDEX` as one array, whose first axis is the index. None is read yet.
@@ -47,7 +48,8 @@ def open_array(
         shape, dtype, encoding: Of one frame. Leave them out for a detector's series, whose
             messages describe themselves.
         channel: For a detector's series that has several.
-        frames: The array's length. By default, the highest index so far plus one.
+        frames: The array's length, or the range of its indices if they do not begin at 0. By
+            default, the highest index so far plus one.
         missing: Reading a frame that is not there raises `MissingFrames`. With "fill" it gives the
             type's largest value, or NaN. A frame that exists but cannot be read is always an error.
 
@@ -74,7 +76,7 @@ class RunStore(Store):
         dtype: DTypeLike | None,
         encoding: str,
         channel: str | None,
-        frames: int | None,
+        frames: int | range | None,
         missing: str,
     ) -> None:
         super().__init__(read_only=True)
@@ -84,7 +86,12 @@ class RunStore(Store):
             raise BadInput("give both shape and dtype, or neither for a detector's series")
         self._client, self._run = client, run.removesuffix("/")
         self._encoding, self._channel = encoding, channel
+        if frames is not None and not isinstance(frames, range):
+            frames = range(frames)
+        if frames is not None and (frames.step != 1 or not 0 <= frames.start <= frames.stop):
+            raise BadInput("give frames as a count, or as a range with no step")
         self._frames, self._missing = frames, missing
+        self._first = 0 if frames is None else frames.start
         self._is_series = shape is None
         # The lengths of the frames' names, which tell how an index is padded.
         self._widths: set[int] = set()
@@ -101,7 +108,7 @@ class RunStore(Store):
             id = f"{self._run}/{last}"
             image = image_of(id, client.get(id), channel)
             shape, dtype = image.shape, image.dtype
-        self._shape, self._dtype = tuple(shape), np.dtype(dtype)
+        self._shape, self._dtype = tuple(map(operator.index, shape)), np.dtype(dtype)
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -133,7 +140,8 @@ class RunStore(Store):
         yield "zarr.json"
         yield "data/zarr.json"
         for name in await asyncio.to_thread(lambda: tuple(self._names())):
-            yield f"data/c/{int(name)}" + "/0" * len(self._shape)
+            if self._frames is None or int(name) in self._frames:
+                yield f"data/c/{int(name) - self._first}" + "/0" * len(self._shape)
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
         async for key in self.list():
@@ -173,10 +181,10 @@ class RunStore(Store):
         if key == "data/zarr.json":
             return json.dumps(self._metadata()).encode()
         frame = _FRAME_KEY.fullmatch(key)
-        return self._frame(int(frame[1])) if frame else None
+        return self._frame(self._first + int(frame[1])) if frame else None
 
     def _metadata(self) -> dict[str, Any]:
-        frames = int(self._find_last() or -1) + 1 if self._frames is None else self._frames
+        frames = int(self._find_last() or -1) + 1 if self._frames is None else len(self._frames)
         endian = "big" if self._dtype.str[0] == ">" else "little"
         is_float = self._dtype.kind == "f"
         axes = ["y", "x"] if len(self._shape) == 2 else [f"x{n}" for n in range(len(self._shape))]

@@ -27,6 +27,8 @@ __all__ = ["Exported", "export"]
 
 _READS_IN_FLIGHT = 8
 _GAPS_NAMED = 5
+# Each frame has a row in several tables in memory, even if it is missing.
+_MAX_MARKED_FRAMES = 10_000_000
 # The uncompressed sizes of the frame and of one block, in bytes.
 _BSLZ4_HEADER = struct.Struct(">QI")
 _FILTERS: dict[str, Any] = {
@@ -88,15 +90,43 @@ def export(
     if encoding not in ("raw", "bslz4"):
         raise BadInput(f'set encoding to "raw" or "bslz4", not {encoding!r}')
     form = _Form(tuple(shape), np.dtype(dtype), encoding)
-    plan = _plan(client, run.removesuffix("/"), Path(path), indices, missing, overwrite)
+    listing = _list(client, run.removesuffix("/"))
+    plan = _plan(
+        listing, Path(path), indices, missing, overwrite, 'write them, or pass missing="mark"'
+    )
     with _write(client, plan, form, lambda id, frame: frame):
         pass
     return plan.outcome()
 
 
 @dataclass(frozen=True)
+class _Listing:
+    """A run's frames as (index, ID) in order, and the IDs of its other chunks."""
+
+    run: str
+    frames: list[tuple[int, str]]
+    others: list[str]
+
+
+def _list(client: Client, run: str) -> _Listing:
+    frames, others = [], []
+    for record in client.list(f"{run}/"):
+        name = record.id[len(run) + 1 :]
+        if name.isascii() and name.isdigit():
+            frames.append((int(name), record.id))
+        else:
+            others.append(record.id)
+    if not frames:
+        # Only `locate` tells a retired run from one that never was.
+        with suppress(NotFound):
+            client.locate(f"{run}/")
+        raise NotFound(f"{run} has no frames; check its name")
+    return _Listing(run, sorted(frames), others)
+
+
+@dataclass(frozen=True)
 class _Plan:
-    """Which frames go into which file. `conflicts` are messages that `ingest` kept aside."""
+    """Which frames go into which file."""
 
     run: str
     path: Path
@@ -104,47 +134,51 @@ class _Plan:
     ids: dict[int, str]
     gaps: list[range]
     left_out: int
-    conflicts: list[str]
 
     def outcome(self) -> Exported:
         return Exported(len(self.ids), self.gaps, self.left_out)
 
 
 def _plan(
-    client: Client, run: str, path: Path, indices: range, missing: str, overwrite: bool
+    listing: _Listing, path: Path, indices: range, missing: str, overwrite: bool, advice: str
 ) -> _Plan:
+    """`advice` says what to do about missing frames."""
     if not indices or indices.step != 1:
         raise BadInput("give frames as a count above 0, or as a range with no step")
     if missing not in ("raise", "mark"):
         raise BadInput(f'set missing to "raise" or "mark", not {missing!r}')
     if path.exists() and not overwrite:
         raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
-    ids, others = _find(client, run, indices)
+    run = listing.run
+    ids: dict[int, str] = {}
+    for index, id in listing.frames:
+        if index in indices and (first := ids.setdefault(index, id)) != id:
+            raise BadInput(f"{first} and {id} are both frame {index}; get them by ID")
     if not ids:
-        # Only `locate` tells a retired run from one that never was.
-        with suppress(NotFound):
-            client.locate(f"{run}/")
         raise NotFound(f"{run} has none of these frames; check its name")
     gaps = _gaps(ids, indices)
     if gaps and missing == "raise":
-        raise MissingFrames(_describe(run, gaps), gaps)
-    conflicts = [id for id in others if ".conflict-" in id]
-    return _Plan(run, path, indices, ids, gaps, len(others), conflicts)
+        raise MissingFrames(f"{_describe(run, gaps)}; {advice}", gaps)
+    if _count(gaps) > _MAX_MARKED_FRAMES:
+        limit = f"at most {_MAX_MARKED_FRAMES:,} can be marked, so ask for fewer frames"
+        raise MissingFrames(f"{_describe(run, gaps)}; {limit}", gaps)
+    left_out = len(listing.frames) + len(listing.others) - len(ids)
+    return _Plan(run, path, indices, ids, gaps, left_out)
 
 
 @contextmanager
 def _write(
     client: Client, plan: _Plan, form: _Form, unwrap: Callable[[str, bytes], bytes]
 ) -> Iterator[h5py.Group]:
-    """Gives the entry for the caller to add to, and then copies the frames."""
+    """Copies the frames, and then gives the entry for the caller to add to."""
     with draft_of(plan.path) as draft, h5py.File(draft, "x") as file:
         data = _lay_out(file, plan.run, form, plan.indices, plan.gaps)
-        yield file["entry"]
         stored = _read(client, plan.ids.values())
         for (index, id), chunk in zip(plan.ids.items(), stored, strict=True):
             frame = unwrap(id, chunk)
             form.check(id, frame)
             data.id.write_direct_chunk((index - plan.indices.start, *[0] * len(form.shape)), frame)
+        yield file["entry"]
 
 
 @dataclass(frozen=True)
@@ -189,30 +223,20 @@ class _Form:
         return size if at + left_over == len(frame) else None
 
 
-def _find(client: Client, run: str, indices: range) -> tuple[dict[int, str], list[str]]:
-    """The frames' IDs in order of index, and the IDs of the other chunks."""
-    ids: dict[int, str] = {}
-    others = []
-    for record in client.list(f"{run}/"):
-        name = record.id[len(run) + 1 :]
-        if not (name.isascii() and name.isdigit() and int(name) in indices):
-            others.append(record.id)
-        elif (first := ids.setdefault(int(name), record.id)) != record.id:
-            raise BadInput(f"{first} and {record.id} are both frame {int(name)}; get them by ID")
-    return dict(sorted(ids.items())), others
-
-
 def _gaps(present: Iterable[int], indices: range) -> list[range]:
     posts = pairwise([indices.start - 1, *present, indices.stop])
     return [range(before + 1, after) for before, after in posts if after > before + 1]
 
 
+def _count(gaps: list[range]) -> int:
+    """`len` fails on a range of 2**63, which a detector may announce."""
+    return sum(gap.stop - gap.start for gap in gaps)
+
+
 def _describe(run: str, gaps: list[range]) -> str:
-    names = [f"{gap[0]}-{gap[-1]}" if len(gap) > 1 else str(gap[0]) for gap in gaps[:_GAPS_NAMED]]
+    names = [f"{gap[0]}-{gap[-1]}" if gap[1:] else str(gap[0]) for gap in gaps[:_GAPS_NAMED]]
     listed = ", ".join(names) + (", ..." if len(gaps) > _GAPS_NAMED else "")
-    return (
-        f'{run} lacks {sum(map(len, gaps))} frames ({listed}); write them, or pass missing="mark"'
-    )
+    return f"{run} lacks {_count(gaps)} frames ({listed})"
 
 
 def _read(client: Client, ids: Iterable[str]) -> Iterator[bytes]:

@@ -39,7 +39,7 @@ def put(port, path, value=None):
             sys.exit(f"the simulator refused {path}: {response.read().decode()}")
 
 
-def take_series(port, images):
+def take_series(port, images, format):
     deadline = time.monotonic() + START_PATIENCE_S
     while True:
         try:
@@ -49,7 +49,7 @@ def take_series(port, images):
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
-    put(port, "stream/config/format", "cbor")
+    put(port, "stream/config/format", format)
     put(port, "stream/config/mode", "enabled")
     put(port, "detector/config/trigger_mode", "ints")
     put(port, "detector/config/frame_time", 0.01)
@@ -63,6 +63,7 @@ def take_series(port, images):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--images", type=int, default=100)
+    parser.add_argument("--format", choices=["cbor", "legacy"], default="cbor")
     parser.add_argument("--ports", type=int, nargs=3, default=[31001, 8081, 9999], metavar="PORT")
     given = parser.parse_args()
     stream, control, legacy = given.ports
@@ -72,7 +73,7 @@ def main():
         line = [sys.executable, "-m", "tickit", "--log-level", "ERROR", "all", config.name]
         with subprocess.Popen(line) as simulator:
             try:
-                take_series(control, given.images)
+                take_series(control, given.images, given.format)
             finally:
                 simulator.terminate()
     print(f"The simulated detector sent {given.images} images.")

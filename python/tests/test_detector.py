@@ -12,6 +12,7 @@ import time
 import urllib.request
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 import cbor2
 import dask.array
@@ -21,6 +22,7 @@ import numpy as np
 import pytest
 import xarray
 import zmq
+from conftest import Cluster
 from dectris.compression import decompress
 
 import chunkcast
@@ -162,6 +164,36 @@ def test_a_series_with_a_gap_or_a_conflict_is_not_complete(
     assert found == [(False, 1, 2, 0), (False, 1, 1, 1)]
     [kept] = client.list(f"{run}/2-X/000000.conflict-")
     assert client.get(kept.id) == image(0, series=2)
+
+
+@pytest.mark.parametrize(("extra", "is_complete"), [([2, 3], True), ([2, 4], False)])
+def test_the_verdict_counts_images_beyond_the_announced_number(
+    cluster: Cluster, run: str, detector: Any, tmp_path: Path, extra: list[int], is_complete: bool
+) -> None:
+    push, port = detector
+    with receiving(cluster, port, run, tmp_path) as receiver:
+        sent = [message("start", number_of_images=2), *map(image, [0, 1, *extra]), message("end")]
+        for it in sent:
+            push.send(it)
+        receiver.await_metric("acknowledged_total", len(sent))
+        assert receiver.stop() == (0 if is_complete else 3)
+        verdict = receiver.verdict()
+    assert (verdict["complete"], verdict["images"], verdict["extra"]) == (is_complete, 2, 2)
+
+
+def test_the_start_of_a_series_that_was_stopped_early_is_read_once(
+    cluster: Cluster, run: str, detector: Any, tmp_path: Path
+) -> None:
+    (push, port), size = detector, 4_000_000
+    with receiving(cluster, port, run, tmp_path) as receiver:
+        for it in [message("start", number_of_images=9, user_data=bytes(size)), message("end")]:
+            push.send(it)
+        # It looks at the series more than ten times before it calls it incomplete.
+        assert not receiver.verdict()["complete"]
+        line = ["ss", "-Htinp", "--oneline", "not", "dport", f":{port}"]
+        sockets = subprocess.check_output(line, text=True)
+        own = re.findall(rf"pid={receiver.process.pid},.*bytes_received:(\d+)", sockets)
+    assert size < sum(map(int, own)) < 3 * size
 
 
 def test_every_frame_arrives_after_an_outage_and_a_crash(own_cluster, detector, tmp_path):

@@ -25,7 +25,7 @@ const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Ingest {
-    /// Store a DECTRIS detector's Stream V2, and say of each series whether it is complete
+    /// Store a DECTRIS detector's stream, and say of each series whether it is complete
     Dectris(Dectris),
 }
 
@@ -34,11 +34,15 @@ pub enum Ingest {
 It runs until SIGTERM or Ctrl-C. It exits with 4 if messages remain in the spool, which the next
 receiver sends, and with 3 if a series is incomplete. Several receivers can share one detector.")]
 pub struct Dectris {
-    /// Such as tcp://eiger:31001
+    /// Such as tcp://eiger:31001 for Stream V2, or tcp://eiger:9999 for Stream V1
     address: String,
     /// Each series is stored as the run PREFIX/SERIES
     #[arg(long, value_name = "PREFIX")]
     run: Run,
+    /// Other receivers read the same Stream V1 detector. Series are then named by their numbers
+    /// alone, so give a new --run whenever the detector restarts. Stream V2 does not need this
+    #[arg(long)]
+    shared: bool,
     /// Where messages wait while the cluster cannot take them [default:
     /// ~/.local/state/chunkcast/spool]
     #[arg(long, value_name = "DIR")]
@@ -113,6 +117,12 @@ impl Ingest {
             let names = output::list(&report.incomplete);
             return Err(Error::NotFound).context(format!("incomplete: {names}"));
         }
+        if progress.malformed > 0 && progress.malformed == progress.received {
+            let (address, run) = (&arguments.address, &arguments.run);
+            return Err(bad_input(format!(
+                "nothing from {address} was Stream V1 or V2; it is all kept in {run}/malformed"
+            )));
+        }
         if progress.retired > 0 {
             return Err(Error::Retired)
                 .context(format!("{} messages were refused", progress.retired));
@@ -151,7 +161,8 @@ impl Dectris {
             output::note(format_args!("Metrics are at http://{}/metrics", metrics.local_addr()?));
         }
         let spool_bytes = (self.spool_gb * 1e9) as u64;
-        let config = Config { run: self.run.clone(), spool, spool_bytes, metrics };
+        let config =
+            Config { run: self.run.clone(), is_shared: self.shared, spool, spool_bytes, metrics };
         Receiver::start(stream, client, config).map_err(bad_input)
     }
 

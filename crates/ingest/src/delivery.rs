@@ -21,9 +21,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::counters::Counters;
 use crate::disk::{Disk, Job};
 use crate::message::short_hash;
-use crate::metrics::Counters;
 use crate::note::Note;
 use crate::series::{CONFLICT_MARK, Pending, Source, Tracker};
 use crate::spool::{Entry, Spool};

@@ -1,16 +1,20 @@
-//! Stores a DECTRIS detector's Stream V2 as it comes, on top of the client's public calls.
+//! Stores a DECTRIS detector's Stream V1 or V2 as it comes, on top of the client's public calls.
 //!
 //! Each message becomes the file `RUN/SERIES/start`, `RUN/SERIES/000017` or `RUN/SERIES/end`.
 //! `docs/guide/detector.md` is the guide.
 
+mod counters;
 mod delivery;
 mod disk;
+mod header;
 mod message;
 mod metrics;
+mod naming;
 mod note;
 mod series;
 mod spool;
 mod stream;
+mod stream_v1;
 
 use std::net::TcpListener;
 use std::ops::Deref;
@@ -20,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use chunkcast_client::{Bytes, ChunkId, Client, Run};
+use chunkcast_client::{Client, Run};
 use chunkcast_files::Files;
 use chunkcast_wire::MAX_ID_BYTES;
 use tokio::runtime::{Builder, Runtime};
@@ -29,10 +33,11 @@ use tokio::time::timeout;
 
 use self::delivery::{Delivery, LIVE_MEMORY_BYTES, RESEND_MEMORY_BYTES};
 use self::disk::{Disk, Job};
-use self::message::{Header, MAX_SERIES_NAME_BYTES, short_hash};
+use self::message::MAX_SERIES_NAME_BYTES;
 pub use self::metrics::Progress;
+use self::naming::Naming;
+use self::series::Tracker;
 pub use self::series::Verdict;
-use self::series::{MALFORMED_FOLDER, Tracker};
 use self::spool::Spool;
 use self::stream::Arrival;
 pub use self::stream::Stream;
@@ -67,6 +72,8 @@ pub enum IngestError {
 
 pub struct Config {
     pub run: Run,
+    /// Other receivers read the same detector, which matters only for Stream V1.
+    pub is_shared: bool,
     pub spool: PathBuf,
     pub spool_bytes: u64,
     pub metrics: Option<TcpListener>,
@@ -110,7 +117,7 @@ impl Drop for Threads {
 
 impl Receiver {
     pub fn start(stream: Stream, client: Client, config: Config) -> Result<Receiver, IngestError> {
-        let Config { run, spool: folder, spool_bytes, metrics } = config;
+        let Config { run, is_shared, spool: folder, spool_bytes, metrics } = config;
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
@@ -134,8 +141,8 @@ impl Receiver {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let reader = thread::Builder::new().name("detector".into()).spawn({
             let (handle, delivery) = (runtime.handle().clone(), delivery.clone());
-            let (run, is_stopping) = (run.clone(), is_stopping.clone());
-            move || handle.block_on(read(stream, &run, &delivery, &is_stopping))
+            let (naming, is_stopping) = (Naming::new(run.clone(), is_shared), is_stopping.clone());
+            move || handle.block_on(read(stream, naming, &delivery, &is_stopping))
         })?;
         let (reader, started_at) = (Some(reader), Instant::now());
         Ok(Receiver {
@@ -240,7 +247,7 @@ async fn await_spool(
 
 async fn read(
     mut stream: Stream,
-    run: &Run,
+    mut naming: Naming,
     delivery: &Arc<Delivery>,
     is_stopping: &AtomicBool,
 ) -> zmq::Result<()> {
@@ -251,9 +258,11 @@ async fn read(
             stop_at.get_or_insert_with(|| Instant::now() + READ_ON_FOR);
         }
         match stream.next(POLL_EVERY)? {
-            Arrival::Message(message) => {
-                counters.received.fetch_add(1, Relaxed);
-                delivery.accept(id_of(run, &message, delivery), message).await;
+            Arrival::Parts(parts) => {
+                for message in message::split(&parts) {
+                    counters.received.fetch_add(1, Relaxed);
+                    delivery.accept(naming.id_of(&message, delivery), message).await;
+                }
             }
             Arrival::Connected(true) => {
                 counters.is_connected.store(true, Relaxed);
@@ -278,17 +287,4 @@ async fn read(
     }
     tracing::warn!("stopped in mid-stream, so messages that were on their way here are lost");
     Ok(())
-}
-
-fn id_of(run: &Run, message: &Bytes, delivery: &Delivery) -> ChunkId {
-    let name = match Header::parse(message) {
-        Ok(header) => format!("{}/{}", header.series, header.name()),
-        Err(why) => {
-            let name = format!("{MALFORMED_FOLDER}/{}", short_hash(message));
-            tracing::warn!("a message is malformed, and is kept as {run}/{name}: {why}");
-            delivery.counters.malformed.fetch_add(1, Relaxed);
-            name
-        }
-    };
-    ChunkId::new(&format!("{run}/{name}")).expect("the run's name leaves room for it")
 }

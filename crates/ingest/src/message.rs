@@ -1,42 +1,19 @@
-//! The little that the receiver must know of a Stream V2 message: where it belongs.
+//! The little that the receiver must know of a message: where it belongs.
 //!
-//! Each message is one CBOR map. The format is described in the folder `stream_v2` of
+//! A Stream V2 message is one CBOR map. The format is described in the folder `stream_v2` of
 //! <https://github.com/dectris/documentation>. Messages are stored whole, exactly as they came.
 
+use chunkcast_client::Bytes;
 use chunkcast_wire::Digest;
 use minicbor::Decoder;
 use minicbor::data::Type;
 
+use crate::header::{Header, Kind, Malformed};
+use crate::stream_v1;
+
 /// The most that [`Header::series`] can have: a 64-bit number, a dash and a unique ID.
 pub const MAX_SERIES_NAME_BYTES: usize = 21 + MAX_UNIQUE_ID_BYTES;
 const MAX_UNIQUE_ID_BYTES: usize = 40;
-
-#[derive(Debug, PartialEq, Eq)]
-pub struct Header {
-    /// Both of the series' IDs. A detector counts from 1 again when it restarts, and a simulator
-    /// gives every series the same unique ID, so neither is enough alone.
-    pub series: String,
-    pub kind: Kind,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub enum Kind {
-    Start { images: Option<u64> },
-    Image { index: u64 },
-    End,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Malformed {
-    #[error("it is not a valid CBOR map: {0}")]
-    Cbor(#[from] minicbor::decode::Error),
-    #[error("it has no `{0}`")]
-    Lacks(&'static str),
-    #[error("its type is none of start, image and end")]
-    UnknownType,
-    #[error("more bytes follow its end")]
-    TrailingBytes,
-}
 
 #[derive(Default)]
 struct Fields<'a> {
@@ -51,6 +28,9 @@ struct Fields<'a> {
 impl Header {
     /// The pixels are stepped over, so this takes the same short time for an image of any size.
     pub fn parse(message: &[u8]) -> Result<Header, Malformed> {
+        if Decoder::new(message).datatype()? == Type::Array {
+            return stream_v1::parse(message);
+        }
         let fields = read_fields(message)?;
         let number = fields.series_id.ok_or(Malformed::Lacks("series_id"))?;
         let unique_id = fields.series_unique_id.ok_or(Malformed::Lacks("series_unique_id"))?;
@@ -64,7 +44,7 @@ impl Header {
         let is_plain = unique_id.len() <= MAX_UNIQUE_ID_BYTES
             && unique_id.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
         let unique_id = if is_plain { unique_id.into() } else { short_hash(unique_id.as_bytes()) };
-        Ok(Header { series: format!("{number}-{unique_id}"), kind })
+        Ok(Header { series: format!("{number}-{unique_id}"), is_unique: true, kind })
     }
 
     /// The message's name within its series. It follows from the message alone, because with
@@ -76,6 +56,21 @@ impl Header {
             Kind::End => "end".into(),
         }
     }
+}
+
+/// The messages among the parts of one ZeroMQ message, in the form in which they are stored.
+///
+/// A detector sends one at a time, but Diamond's simulator joins several. Parts that are not
+/// understood stay together, because one of them may say what the others are.
+pub fn split(parts: &[Bytes]) -> impl Iterator<Item = Bytes> {
+    let is_v2 = |part: &Bytes| read_fields(part).is_ok_and(|fields| fields.kind.is_some());
+    let belong_together = move |part: &Bytes, next: &Bytes| {
+        !is_v2(part) && !is_v2(next) && !stream_v1::is_first_part(next)
+    };
+    parts.chunk_by(belong_together).map(|parts| match parts {
+        [whole] if !stream_v1::is_first_part(whole) => whole.clone(),
+        _ => stream_v1::pack(parts),
+    })
 }
 
 fn read_fields(message: &[u8]) -> Result<Fields<'_>, Malformed> {
@@ -142,6 +137,8 @@ mod tests {
     fn fuzz_message() {
         bolero::check!().for_each(|bytes: &[u8]| {
             drop(Header::parse(bytes));
+            let parts = Vec::from_iter(bytes.split(|&it| it == 0).map(Bytes::copy_from_slice));
+            split(&parts).for_each(|message| drop(Header::parse(&message)));
             drop(Header::parse(&[b"\xa1\x64data", bytes].concat()));
         });
     }

@@ -7,7 +7,7 @@
 //! been given. So the next receiver inherits those that this one leaves without a verdict.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
@@ -16,7 +16,7 @@ use chunkcast_files::Files;
 use serde::Serialize;
 use tokio::sync::Notify;
 
-use crate::message::{Header, Kind};
+use crate::header::{Header, Kind};
 use crate::note::{self, Note};
 use crate::spool::Spool;
 
@@ -40,8 +40,10 @@ pub struct Verdict {
     pub complete: bool,
     /// Acknowledged images, of those that the `start` announced.
     pub images: u64,
-    /// Unknown if the `start` is missing.
+    /// Unknown if the `start` is missing, or announces no number.
     pub expected: Option<u64>,
+    /// Acknowledged images beyond those. A gap among them makes the series incomplete.
+    pub extra: u64,
     /// Messages whose IDs held other bytes, so that the series may be a mixture of two.
     pub conflicts: u64,
     /// It is given on behalf of an earlier receiver: no message of the series has come to this one
@@ -52,11 +54,14 @@ pub struct Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Verdict { series, images, conflicts, .. } = self;
+        let Verdict { series, images, extra, conflicts, .. } = self;
         match self.expected {
             _ if self.complete => write!(f, "{series} is complete: {images} images")?,
             Some(expected) => write!(f, "{series} is INCOMPLETE: {images} of {expected} images")?,
             None => write!(f, "{series} is INCOMPLETE: {images} images, and no start to count by")?,
+        }
+        if *extra > 0 {
+            write!(f, "; {extra} more came than were announced")?;
         }
         match conflicts {
             0 => Ok(()),
@@ -72,6 +77,9 @@ pub struct Tracker {
     /// When the detector last sent a message of any series, even one that is no longer watched. It is
     /// locked only while `all` is.
     last_heard_at: Mutex<Option<Instant>>,
+    /// A series under way whose messages do not name it. Its note outlasts a stop, because that is
+    /// how the next receiver learns the name.
+    resumable: Mutex<Option<String>>,
     /// The notes in the spool. Only the threads that wait for its disk lock this.
     spooled_notes: Mutex<BTreeMap<String, Weak<Note>>>,
     /// Says that [`Tracker::update_notes`] has work.
@@ -94,6 +102,10 @@ pub struct Pending {
     pub note: Option<Arc<Note>>,
 }
 
+/// The number of images in a series' `start`, once that has been read. It cannot change, and a
+/// `start` may have hundreds of megabytes.
+type Announced = Arc<OnceLock<Option<u64>>>;
+
 struct Watched {
     note: Arc<Note>,
     /// Those that earlier receivers left in the cluster.
@@ -106,12 +118,14 @@ struct Watched {
     /// When a message last came, or the stored series was last seen to have grown.
     changed_at: Instant,
     check_at: Instant,
+    announced: Announced,
     last_found: Option<Verdict>,
     last_reported: Option<Verdict>,
     source: Source,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
-    /// The receiver is stopping, and has called it incomplete while messages were on their way.
+    /// The receiver is stopping, and has called it incomplete while messages were on their way, or
+    /// while it was resumable.
     is_left: bool,
 }
 
@@ -126,6 +140,7 @@ impl Watched {
             heard_at: None,
             changed_at: now,
             check_at: now,
+            announced: Announced::default(),
             last_found: None,
             last_reported: None,
             source: Source::Note,
@@ -143,6 +158,7 @@ impl Watched {
 struct Due {
     series: String,
     source: Source,
+    announced: Announced,
     last_message_at: Instant,
     has_pending: bool,
     /// A series whose `end` was lost is over when the detector sends another.
@@ -152,8 +168,8 @@ struct Due {
 
 impl Tracker {
     pub fn new(run: Run) -> Tracker {
-        let (all, last_heard_at, spooled_notes, notes_changed) = Default::default();
-        Tracker { run, all, last_heard_at, spooled_notes, notes_changed }
+        let (all, last_heard_at, resumable, spooled_notes, notes_changed) = Default::default();
+        Tracker { run, all, last_heard_at, resumable, spooled_notes, notes_changed }
     }
 
     pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
@@ -173,6 +189,14 @@ impl Tracker {
             watched.check_at = now + FIRST_CHECK_AFTER;
             Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
         })
+    }
+
+    pub fn set_resumable(&self, series: Option<String>) {
+        *lock(&self.resumable) = series;
+    }
+
+    pub fn last_with_prefix(&self, prefix: &str) -> Option<String> {
+        self.lock().keys().rfind(|series| series.starts_with(prefix)).cloned()
     }
 
     fn watch<T>(&self, series: &str, change: impl FnOnce(&mut Watched) -> T) -> T {
@@ -240,8 +264,7 @@ impl Tracker {
     ) -> Result<(), Error> {
         for due in self.due(stopping) {
             let (series, source) = (due.series.clone(), due.source);
-            let is_over = due.is_last_look || due.is_followed;
-            let found = match look(files, &series, source, is_over).await {
+            let found = match look(files, &due).await {
                 Ok(found) => found,
                 Err(Error::Retired) => {
                     let is_inherited = source == Source::Note;
@@ -289,6 +312,7 @@ impl Tracker {
         Vec::from_iter(due.into_iter().map(|(rank, (series, it))| Due {
             series: series.clone(),
             source: it.source,
+            announced: it.announced.clone(),
             last_message_at: it.last_message_at,
             has_pending: it.has_pending(),
             is_followed: newest > it.heard_at,
@@ -320,7 +344,8 @@ impl Tracker {
             return None;
         }
         let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
-        watched.is_left = due.has_pending && !found.complete;
+        let is_resumable = is_final && lock(&self.resumable).as_ref() == Some(series);
+        watched.is_left = (due.has_pending || is_resumable) && !found.complete;
         let is_done = is_final && !watched.is_left;
         Some((is_new.then_some(found), is_done.then(|| all.remove(series)).flatten()))
     }
@@ -335,12 +360,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// `None` if the series is still going on, in which case it is not listed.
-async fn look(
-    files: &Files,
-    series: &str,
-    source: Source,
-    is_over: bool,
-) -> Result<Option<Verdict>, Error> {
+async fn look(files: &Files, due: &Due) -> Result<Option<Verdict>, Error> {
+    let (series, source, is_over) = (&due.series, due.source, due.is_last_look || due.is_followed);
     let id = |name: &str| ChunkId::new(&format!("{series}/{name}"));
     let has_ended = match files.client().locate(id("end")?).await {
         // The `end` may have died with an earlier receiver, so an inherited series is not waited for.
@@ -350,25 +371,38 @@ async fn look(
         Err(error) => return Err(error),
     };
     let is_inherited = source == Source::Note || (source == Source::Spool && !has_ended);
-    let expected = match files.get(id("start")?).await.map(|start| Header::parse(&start)) {
-        Ok(Ok(Header { kind: Kind::Start { images }, .. })) => images,
-        Ok(_) | Err(Error::NotFound) => None,
-        Err(error) => return Err(error),
+    let expected = match due.announced.get() {
+        Some(&announced) => announced,
+        None => match files.get(id("start")?).await {
+            Ok(start) => *due.announced.get_or_init(|| match Header::parse(&start) {
+                Ok(Header { kind: Kind::Start { images }, .. }) => images,
+                _ => None,
+            }),
+            Err(Error::NotFound) => None,
+            Err(error) => return Err(error),
+        },
     };
     let mut verdict =
         Verdict { series: series.into(), expected, is_inherited, ..Verdict::default() };
-    let (prefix, mut after) = (format!("{series}/"), None);
+    let (prefix, mut after, mut last) = (format!("{series}/"), None, None);
     loop {
         let page = files.list(&prefix, after).await?;
         for name in page.files.iter().map(|file| &file.id().as_str()[prefix.len()..]) {
             // Only one spelling of an index counts, so that no image is counted twice.
             let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
-            verdict.images += u64::from(index.is_some_and(|it| it < expected.unwrap_or(u64::MAX)));
+            match index {
+                Some(index) if expected.is_some_and(|it| index >= it) => verdict.extra += 1,
+                Some(_) => verdict.images += 1,
+                None => {}
+            }
+            last = last.max(index);
             verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
         }
         after = page.next;
         if after.is_none() {
-            verdict.complete = expected == Some(verdict.images) && verdict.conflicts == 0;
+            let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
+            verdict.complete =
+                expected == Some(verdict.images) && !has_gap && verdict.conflicts == 0;
             return Ok(Some(verdict));
         }
     }

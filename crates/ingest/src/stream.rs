@@ -33,7 +33,8 @@ pub struct Stream {
 }
 
 pub enum Arrival {
-    Message(Bytes),
+    /// The parts of one ZeroMQ message.
+    Parts(Vec<Bytes>),
     Connected(bool),
     /// The peer broke ZeroMQ's protocol, and a new connection has been begun.
     ProtocolError,
@@ -87,7 +88,7 @@ impl Stream {
                 self.broken_at = is(SocketEvent::DISCONNECTED).then(Instant::now);
                 Ok(Arrival::Connected(is(SocketEvent::HANDSHAKE_SUCCEEDED)))
             } else if has_message {
-                Ok(Arrival::Message(Bytes::from_owner(Owned(self.messages.recv_msg(0)?))))
+                self.receive_parts().map(Arrival::Parts)
             } else if self.broken_at.is_some_and(|it| it.elapsed() >= GIVEN_UP_AFTER) {
                 // There is no `disconnect` first. If ZeroMQ was only slow, that could throw
                 // messages away, whereas a second connection does no harm.
@@ -99,6 +100,22 @@ impl Stream {
             }
         });
         if matches!(arrival, Err(zmq::Error::EINTR)) { Ok(Arrival::Nothing) } else { arrival }
+    }
+
+    /// ZeroMQ shows a message only when it has all of its parts, so this does not wait.
+    fn receive_parts(&self) -> zmq::Result<Vec<Bytes>> {
+        let mut parts = Vec::new();
+        loop {
+            let part = match self.messages.recv_msg(0) {
+                Err(zmq::Error::EINTR) => continue,
+                part => part?,
+            };
+            let is_last = !part.get_more();
+            parts.push(Bytes::from_owner(Owned(part)));
+            if is_last {
+                return Ok(parts);
+            }
+        }
     }
 }
 

@@ -1,0 +1,59 @@
+//! What a receiver counts, and the log lines that follow from a count.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use chunkcast_client::Error;
+
+#[derive(Default)]
+pub struct Counters {
+    pub received: AtomicU64,
+    pub malformed: AtomicU64,
+    pub conflicts: AtomicU64,
+    pub spooled: AtomicU64,
+    pub spool_errors: AtomicU64,
+    pub set_aside: AtomicU64,
+    pub retired: AtomicU64,
+    pub complete_series: AtomicU64,
+    pub incomplete_series: AtomicU64,
+    pub is_connected: AtomicBool,
+    pub acknowledged: AtomicU64,
+    pub acknowledged_bytes: AtomicU64,
+    pub dropped: AtomicU64,
+    pub stalls: AtomicU64,
+    is_stalled: AtomicBool,
+    is_failing: AtomicBool,
+}
+
+impl Counters {
+    /// Also logs when the cluster begins to refuse writes, and when it takes them again.
+    pub fn count_write(&self, error: Option<&Error>, bytes: usize) {
+        match (self.is_failing.swap(error.is_some(), Relaxed), error) {
+            (false, Some(error)) => tracing::warn!("writes fail, so messages are spooled: {error}"),
+            (true, None) => tracing::info!("the cluster takes writes again"),
+            _ => {}
+        }
+        if error.is_none() {
+            self.acknowledged.fetch_add(1, Relaxed);
+            self.acknowledged_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    pub fn count_dropped(&self) {
+        let dropped = self.dropped.fetch_add(1, Relaxed) + 1;
+        if dropped.is_power_of_two() {
+            tracing::error!(dropped, "the spool is full, so messages of retired runs are dropped");
+        }
+    }
+
+    pub fn set_stalled(&self, is_stalled: bool) {
+        if !self.is_stalled.swap(is_stalled, Relaxed) && is_stalled {
+            let stalls = self.stalls.fetch_add(1, Relaxed) + 1;
+            if stalls.is_power_of_two() {
+                tracing::error!(
+                    stalls,
+                    "the spool is full or behind, so the detector waits and may drop frames"
+                );
+            }
+        }
+    }
+}
