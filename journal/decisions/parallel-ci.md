@@ -1,0 +1,38 @@
+# CI's stages run side by side
+
+## The problem
+
+CI took 29 minutes on 32 cores. Its stages ran in turn, as did the test binaries, and most tests of real clusters only wait.
+
+## The choice
+
+One small runner, `scripts/ci`, starts each stage when the builds that it needs are done. What only computes runs under `nice`.
+
+The first run, from a fresh clone on 32 cores that other builds shared (a load of 45 to 138), took 583 s and 141 minutes of CPU. Every test passed.
+
+| Stage | From | Took |
+|---|---|---|
+| `build`, `venv`, `release` | 0 s | 143, 128, 308 s |
+| `rust-real`, `rust-simulated`, `wheel` | 143 s | 258, 365, 69 s |
+| `python`, `clippy` | 212 s | 88, 154 s |
+| `repro` | 308 s | 137 s |
+| `product` | 365 s | 115 s |
+| `outside-check` | 508 s | 68 s |
+
+The longest path is `build`, `rust-simulated`, `outside-check`. So the simulator's tests now get three quarters of the cores, not half, and start first.
+Nothing was timed by itself.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Cores of its own for each lane | Not tried. A lane that waits would leave its cores idle, and two cores cannot be shared out. |
+| No release build; the scripts use the tests' binary | It would save about 23 minutes of CPU. But nothing would then run the binary that users get, and on 32 cores that build is off the longest path. |
+| A second target folder for Clippy | It would compile libzmq and aws-lc again. Clippy follows the tests' build instead, while nextest runs from a list of binaries and so needs no lock. |
+| One test binary for each crate | Not done. nextest runs tests of different binaries at once, so only linking would be saved. |
+| Advisories in every run | Their database is not to be had everywhere, and a new one would fail a change that has nothing to do with it. They are checked wherever the database has been fetched. |
+
+## What running at once would have broken
+
+- Two tests open one saved cluster, whose addresses are fixed. They are in a group of one.
+- Each script drew its loopback addresses from 49,000 networks. With twelve at once, two would meet in about one run of 200, by calculation. A script now reserves its network.

@@ -1,0 +1,39 @@
+"""Lints and type-checks the scripts, but for those in not-linted.txt, to which none is added."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+TOOLS = Path(sys.executable).parent
+EXEMPT = set(Path(__file__).with_name("not-linted.txt").read_text().split())
+CONFIG = "python/pyproject.toml"
+# A script may import the exempt modules, which have no types.
+MYPY = "--config-file", CONFIG, "--follow-imports=silent", "--ignore-missing-imports"
+MYPY_ALLOWS = "--allow-untyped-calls", "--no-warn-return-any"
+
+
+def written_in(language: str, suffix: str) -> list[Path]:
+    def is_one(path: Path) -> bool:
+        with path.open("rb") as file:
+            first = file.readline()
+        return path.suffix == suffix or (first.startswith(b"#!") and language.encode() in first)
+
+    paths = [it for top in (".ci", "deploy", "lab", "scripts") for it in Path(top).rglob("*")]
+    return sorted(it for it in paths if it.is_file() and str(it) not in EXEMPT and is_one(it))
+
+
+def main() -> int:
+    commands: list[list[str | Path]] = [["shellcheck", *written_in("sh", ".sh")]]
+    # One by one, since scripts share names, and each imports from its own folder.
+    for script in written_in("python", ".py"):
+        ruff = "--quiet", "--no-cache", "--config", CONFIG, f"--config=src=['{script.parent}']"
+        commands += [
+            [TOOLS / "ruff", "format", "--diff", *ruff, script],
+            [TOOLS / "ruff", "check", *ruff, script],
+            [TOOLS / "mypy", *MYPY, *MYPY_ALLOWS, f"--cache-dir={TOOLS.parent}/mypy", script],
+        ]
+    return int(any([subprocess.run(command).returncode for command in commands]))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
