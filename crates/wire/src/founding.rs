@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HistoryStatus, RecoveryStatus, ServerId};
-
 /// Names one placement log, from its first entry on.
 ///
 /// A cluster's ID is in its files, so it stays the same if `init` is run again on emptied voters.
@@ -46,27 +44,6 @@ impl fmt::Display for Founding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}.{}.{:04x}", self.lineage, self.recoveries, self.nonce)
     }
-}
-
-/// What the log knows about data that it cannot account for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CustodyStatus {
-    pub founding: Option<Founding>,
-    /// How many retirements the log has committed.
-    pub retirements: u64,
-    /// Servers whose disks belong to another founding. They keep their chunks and take no part.
-    pub foreign: Vec<ServerId>,
-    /// How many copies each server keeps although the log has no use for them.
-    pub unexplained: Vec<(ServerId, u64)>,
-    /// For a log that `recover` made.
-    pub recovery: Option<RecoveryStatus>,
-    /// For a log that `init` made: the servers of the cluster file that it has not heard from, for
-    /// as long as it refuses unknown IDs because of them.
-    pub unheard: Vec<ServerId>,
-    pub history: HistoryStatus,
-    /// Servers that have yet to register with this log, report to it or answer its roll call, whether
-    /// or not it still waits for them.
-    pub unaccounted: Vec<ServerId>,
 }
 
 #[cfg(test)]

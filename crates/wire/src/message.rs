@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
-    MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Registration,
-    Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, ServerSites, Session,
-    Site, Space, Suspects, Vitals,
+    MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal,
+    Registration, Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, ServerSites,
+    Session, Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -322,23 +322,6 @@ pub struct Commit {
     pub id: ChunkId,
     /// From [`Cursor::At`] this number, a follower goes on with the chunk after this one.
     pub cursor: u64,
-}
-
-/// Why a node will not do something now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Refusal {
-    /// A bound is reached. Try again soon.
-    Busy,
-    /// The node is not in touch with a majority of the voters.
-    NoMajority,
-    /// The node has no good copy, or is not ready.
-    Unavailable,
-    /// The disk is full or has failed.
-    NoSpace,
-    /// The key's role does not allow it.
-    Denied,
-    /// It names a server that the cluster does not have.
-    UnknownServer,
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -2,58 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, CommitTime, Location, REPLICAS, Receipt, ServerId, Site};
-
-/// Counts a server's registrations. Only claims of its newest session count.
-pub type Session = u32;
-
-/// Names one unbroken history of one of a server's disks. A wiped or rolled back disk starts a new
-/// incarnation, which holds nothing until it claims it.
-pub type Incarnation = u32;
-
-/// The most disks that one server can have.
-pub const MAX_DISKS: usize = 16;
-
-/// A disk's place in its server's configuration. It holds for one session.
-pub type DiskNumber = u8;
-
-/// The incarnation of each of a server's disks, by number. 0 is no disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Incarnations(pub [Incarnation; MAX_DISKS]);
-
-impl Incarnations {
-    /// Of a server with a single disk.
-    pub fn one(incarnation: Incarnation) -> Incarnations {
-        Incarnations(std::array::from_fn(|disk| if disk == 0 { incarnation } else { 0 }))
-    }
-
-    /// Of the first disk, which also holds the voter's folder.
-    pub fn first(&self) -> Incarnation {
-        self.0[0]
-    }
-
-    pub fn of(&self, disk: DiskNumber) -> Option<Incarnation> {
-        self.0.get(usize::from(disk)).copied().filter(|&incarnation| incarnation != 0)
-    }
-
-    pub fn contains(&self, incarnation: Incarnation) -> bool {
-        incarnation != 0 && self.0.contains(&incarnation)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        *self == Incarnations::default()
-    }
-}
-
-/// How far a disk's history has come. It only grows, and is durable before a claim carries it, so
-/// a disk that shows a lower mark than the log has seen is an old copy.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Mark {
-    pub session: Session,
-    pub writes: u64,
-}
+use crate::{
+    Chunk, CommitTime, DiskNumber, Incarnation, Incarnations, Location, Mark, REPLICAS, Receipt,
+    ServerId, Session, Site,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holder {

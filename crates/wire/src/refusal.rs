@@ -1,0 +1,18 @@
+use serde::{Deserialize, Serialize};
+
+/// Why a node will not do something now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// A bound is reached. Try again soon.
+    Busy,
+    /// The node is not in touch with a majority of the voters.
+    NoMajority,
+    /// The node has no good copy, or is not ready.
+    Unavailable,
+    /// The disk is full or has failed.
+    NoSpace,
+    /// The key's role does not allow it.
+    Denied,
+    /// It names a server that the cluster does not have.
+    UnknownServer,
+}
