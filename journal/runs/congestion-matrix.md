@@ -1,0 +1,69 @@
+# The congestion matrix
+
+`cargo run --release -p chunkcast-sim --example matrix` runs `workloads/congestion` in the simulator.
+[fabric.md](../../docs/internals/fabric.md#the-congestion-matrix) explains the columns. Figures are means of seeds 1 to 3, but the
+longest wait is the worst seed's and includes the cold start, and violations are summed. A plus sign means that some writes never settled.
+The 16 cases take ten CPU minutes with `fanout`, and the stress cases three without.
+
+## The rate controller, with the behaviour of f7c1d65
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-incast | 24.7 | 21.2 | 86 | 97 | 4.61 | 1.46 | 1.00 | 26 | 201 | 185 |
+| 02-full-ports | 197.7 | 180.1 | 91 | 96 | 2.62 | 1.07 | 1.00 | 6 | 166 | 0 |
+| 03-full-uplinks | 98.8 | 92.4 | 94 | 111 | 3.61 | 1.08 | 0.99 | 6 | 186 | 0 |
+| 04-buffer-12 | 24.7 | 18.1 | 73 | 86 | 5.22 | 1.49 | 1.00 | 4 | 219 | 0 |
+| 05-buffer-4000 | 98.8 | 96.6 | 98 | 102 | 2.61 | 1.05 | 1.00 | 8 | 202 | 0 |
+| 06-fast-shallow | 494.2 | 438.0 | 89 | 98 | 1.45 | 1.27 | 0.99 | 7 | 277 | 0 |
+| 07-no-priority | 7.4 | 5.3 | 71 | 216 | 1.93 | 1.83 | 1.00 | 8 | 230 | 962 |
+| 08-packet-queue | 7.4 | 1.2 | 16 | 179 | 13.98 | 29.93 | 0.94 | 99 | 1003 | 355 |
+| 09-loss-5 | 47.0 | 40.6 | 86 | 110 | 1.88 | 1.54 | 1.00 | 22 | 210 | 0 |
+| 10-data-loss-15 | 24.5 | 3.6 | 15 | 57 | 7.83 | 1.57 | 1.00 | 9 | 330 | 0 |
+| 11-slow-port | 210.0 | 184.3 | 88 | 145 | 6.87 | 1.76 | 1.00 | 21 | 171 | 0 |
+| 12-slow-writer | 1.0 | 1.0 | 97 | 294 | 1.84 | 1.03 | 1.00 | 100 | 655 | 0 |
+| 13-dead-server | 288.3 | 243.3 | 84 | 123 | 0.67 | 1.61 | 1.00 | 33 | 116 | 0 |
+| 14-mixed-sizes | 49.4 | 40.1 |  | 99 | 9.55 | 1.02 | 0.86 | 9 | 154 | 5 |
+| 15-pulses | 988.4 | 839.3 |  | 104 | 0.81 | 1.38 | 1.00 | 22 | 172 | 0 |
+| 16-larkspur-fifth | 16062.1 | 8095.2 |  | 155 | 0.03 | 1.01 | 1.00 | 100 | 83 | 0 |
+
+Flat out: 76% of the optimum on average, and 15% at worst.
+
+The stress cases, in `workloads/congestion/stress`:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-loss-and-jitter | 24.5 | 3.5 | 14 |  | 9.30 | 1.56 | 1.00 | 8 | 335 | 0 |
+| 02-loss-30 | 20.2 | 6.2 | 30 |  | 2.32 | 3.18 | 1.00 | 98 | 696 | 0 |
+| 03-reordering | 49.4 | 42.9 | 87 |  | 1.21 | 1.19 | 1.00 | 14 | 168 | 0 |
+| 04-256-writers | 7.4 | 0.1 | 2 |  | 40.00+ | 120.60 | 0.08 | 100 | 5045 | 772 |
+| 05-fast-flat-out | 9884.3 | 7243.3 | 73 |  | 0.11 | 1.08 | 1.00 | 24 | 124 | 0 |
+| 06-lone-writer | 1235.5 | 1123.8 | 91 |  | 0.04 | 1.01 | 1.00 | 100 | 82 | 0 |
+| 07-bursts | 16062.1 | 8133.3 |  |  | 0.04 | 1.03 | 1.00 | 100 | 85 | 0 |
+| 08-128-writers | 7.4 | 1.6 | 21 |  | 13.74 | 20.74 | 0.91 | 66 | 987 | 380 |
+| 09-parallel-uplinks | 98.8 | 70.6 | 71 |  | 4.06 | 1.14 | 0.99 | 9 | 200 | 0 |
+| 10-greedy-healing | 45.3 | 38.4 | 85 |  | 1.56 | 1.71 | 1.00 | 39 | 186 | 0 |
+| 11-greedy-reads | 49.4 | 41.1 | 83 |  | 1.30 | 1.10 | 1.00 | 6 | 165 | 0 |
+| 12-stalling-hosts | 24711.1 | 17473.3 | 71 |  | 0.09 | 1.01 | 1.00 | 30 | 64 | 0 |
+
+Flat out: 57% of the optimum on average, and 2% at worst.
+
+## The violations
+
+They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case 08. The others were not looked at.
+
+- **`majority-writes`**: a writer waited 4 s with no write settled. That is the transport's doing. It is the only kind in stress case 08
+  (125), and there are 11 in case 08. The first ones listed for case 01 are of this kind, in the cold start.
+- **`survives` and `reads-answered`**: the final read-back keeps 64 reads open, and over an uplink of 60 Mb/s some are answered `busy` after
+  their 5 s. They are all of case 07's and 118 of case 08's. Case 07 has them with priority too, and they come after the load has
+  ended, so no controller changes them.
+
+## What the model gained for these cases
+
+| Key | Why |
+|---|---|
+| `priority`, `rates_known` | Off is a deployment's default, and workloads could only show the kinder case. Without priority the voters' streams queue with the data too. |
+| `uplink_packets`, `data_loss` | The two paths on which the rate controller mistakes the cause of loss. |
+| `uplinks` | Real racks have parallel uplinks. Dividing each of case 03's into four takes its goodput from 94% to 71%. |
+| `greedy_streams` | The model's streams kept 2 ms queued, where CUBIC fills the buffer. A controller that aims at a short queue may starve beside them. |
+| `ecn_kib` | For trying marks as a signal. No node reads them yet, and a switch may not mark multicast at all. |
+| `stalled_share`, `stall_ms` | A window must cover the hosts' stalls. A stall starts no new work on any core of a machine; a slice that has begun, of 1 ms at most, finishes. |
