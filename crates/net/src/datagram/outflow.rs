@@ -18,14 +18,18 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// How long one turn may wait for room in the send buffer, before it drops what does not fit.
 const PATIENCE: Duration = Duration::from_millis(20);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+/// Longer, because some devices never take a run, and nothing is lost.
+const OFFLOAD_COMPLAINT_PAUSE: Duration = Duration::from_secs(600);
 
 pub struct Outflow {
     buffer: Vec<u8>,
     runs: Vec<Outgoing>,
-    /// Whether the kernel and the device take runs (GSO).
+    /// Whether the kernel takes runs (GSO). A route or a device may still refuse one, which then goes
+    /// as single datagrams. The next run is tried all the same, since such a fault comes and goes.
     offload: bool,
     patience: Duration,
     next_complaint: Time,
+    next_offload_complaint: Time,
 }
 
 impl Outflow {
@@ -33,7 +37,14 @@ impl Outflow {
         // A kernel without GSO would ignore the request, and send a run as one large datagram.
         let offload = sys::set_option(socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0).is_ok();
         let (buffer, runs) = (Vec::new(), Vec::new());
-        Outflow { buffer, runs, offload, patience: PATIENCE, next_complaint: Time::ZERO }
+        Outflow {
+            buffer,
+            runs,
+            offload,
+            patience: PATIENCE,
+            next_complaint: Time::ZERO,
+            next_offload_complaint: Time::ZERO,
+        }
     }
 
     /// Queues the datagram that `write` appends. If it `follows` the last one, to the same address
@@ -139,8 +150,10 @@ impl Outflow {
             Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE)
                 if self.runs[failed].datagrams() > 1 =>
             {
-                if std::mem::take(&mut self.offload) {
+                if now() >= self.next_offload_complaint {
+                    self.next_offload_complaint = now() + OFFLOAD_COMPLAINT_PAUSE;
                     tracing::warn!(
+                        to = %self.runs[failed].to,
                         %error,
                         "the network device refuses batches, so datagrams go one by one, slowly; \
                          check that the cluster's mtu is not above the device's"
@@ -190,18 +203,24 @@ mod tests {
 
     const DATAGRAMS: [&[u8]; 3] = [b"one", b"two", b"3"];
 
-    fn check_refused_run(send: impl FnOnce(&mut Outflow, Addr, &UdpSocket, &mut NetCounters)) {
+    fn check_refused_run(send: impl Fn(&mut Outflow, Addr, &UdpSocket, &mut NetCounters)) {
         let [sender, receiver] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         // The kernel refuses GSO on a socket that sends no checksums.
         sys::set_option(&sender, libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
         let to = receiver.local_addr().unwrap().to_string().parse().unwrap();
         let (mut outflow, mut counters) = (Outflow::new(&sender), NetCounters::default());
         send(&mut outflow, to, &sender, &mut counters);
-        assert_eq!((outflow.offload, counters.datagrams_sent), (false, 3));
+        assert_eq!(counters.datagrams_sent, 3);
         for datagram in DATAGRAMS {
             let mut buffer = [0; 16];
             let len = receiver.recv(&mut buffer).unwrap();
             assert_eq!(&buffer[..len], datagram);
         }
+
+        // Once the fault is over they go as a run again, which this receiver then gets in one piece.
+        sys::set_option(&sender, libc::SOL_SOCKET, libc::SO_NO_CHECK, 0).unwrap();
+        sys::set_option(&receiver, libc::SOL_UDP, libc::UDP_GRO, 1).unwrap();
+        send(&mut outflow, to, &sender, &mut counters);
+        assert_eq!(receiver.recv(&mut [0; 16]).unwrap(), DATAGRAMS.concat().len());
     }
 }
