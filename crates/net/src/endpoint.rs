@@ -1,11 +1,13 @@
 //! A node's sockets, bound and ready for a driver.
 
+use std::net::Ipv4Addr;
+
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, KeyId, Location, Role};
 use mio::{Poll, Token, Waker};
 
-use crate::address::address_toward;
 use crate::datagram::Datagrams;
+use crate::route::Hops;
 use crate::stream::{Streams, Urgent};
 use crate::{ClusterFile, Credential, Fabric, NetError};
 
@@ -59,11 +61,16 @@ impl Endpoint {
             Fabric::Relay { addresses } => Some(addresses.clone()),
             _ => None,
         };
-        let first_hop = relays.as_ref().map_or(cluster.servers[0].addr, |all| all[0]);
+        let hops = Hops::of(cluster);
         let ip = match (config.listen, listed) {
             (Some(listen), _) if !listen.ip().is_unspecified() => *listen.ip(),
             (Some(_), Some(listed)) => *listed.addr.ip(),
-            _ => address_toward(first_hop)?,
+            (Some(_), None) => hops.source(None)?,
+            // To a client, no route is an outage like any other. It takes an address when one comes.
+            (None, _) => hops.source(None).unwrap_or_else(|error| {
+                tracing::warn!("{error}");
+                Ipv4Addr::UNSPECIFIED
+            }),
         };
 
         let poll = Poll::new()?;
@@ -79,7 +86,7 @@ impl Endpoint {
             local.set_port(port);
         }
         let keys = &credential.datagrams;
-        let follows = config.listen.is_none().then_some(first_hop);
+        let follows = config.listen.is_none().then_some(hops);
         let bind = || Datagrams::bind(cluster, keys, (local, ip), follows, place, poll.registry());
         let endpoint = Endpoint {
             waker: Some(Waker::new(poll.registry(), WAKER)?),

@@ -3,7 +3,6 @@
 //! A node loads the [`ClusterFile`] and its [`Credential`], binds an [`Endpoint`], and hands its
 //! [`Core`](chunkcast_wire::Core) to a [`Driver`]. Other threads reach the core by a [`Handle`].
 
-mod address;
 mod clock;
 mod cluster;
 mod cluster_id_text;

@@ -10,7 +10,7 @@ The client chose its address and bound its datagram socket once.
 
 ## Fix
 
-At most once a second, before it sends, a client asks the kernel for the source of its route to the first server or relay. If that has changed, it binds a new socket there. Its keys, counts and
+At most once a second, before it sends, a client asks the kernel for the source of [its routes to the servers](bug-first-servers-route.md) or relays. If that has changed, it binds a new socket there. Its keys, counts and
 windows against replay stay. Transfers under way start again, as the servers know a transfer by its writer's address. With no route, the client stays where it is.
 
 A server does not move, since its address is in the map. It [ends](bug-server-gets-new-address.md) if that address stays away.

@@ -101,7 +101,7 @@ fn multicast_goes_on_through_a_device_that_is_made_anew() {
     for interface in [None, Some("near".to_string())] {
         make_device("198.18.0.1");
         let mut cluster = Cluster::new(Fabric::Multicast { interface, ttl: 1 });
-        cluster.file.servers[0].addr.set_ip([198, 18, 0, 1].into());
+        list_servers_beyond_the_device(&mut cluster);
         let group = |n: u8| Addr::new([239, 192, 0, n].into(), 7399);
         let (server, writer) = (cluster.server_at(0, "198.18.0.1:0"), cluster.client(Role::Writer));
         // More than one socket holds these.
@@ -123,7 +123,7 @@ fn a_client_follows_its_machine_to_another_address() {
     }
     make_device("198.18.0.1");
     let mut cluster = Cluster::new(Fabric::Unicast {});
-    cluster.file.servers[0].addr.set_ip([198, 18, 0, 9].into());
+    list_servers_beyond_the_device(&mut cluster);
     let (server, writer) = (cluster.server(0), cluster.client(Role::Writer));
     assert_eq!(send_until_heard(&writer, server.addr, &server, "before"), writer.addr);
 
@@ -132,4 +132,53 @@ fn a_client_follows_its_machine_to_another_address() {
     let moved = send_until_heard(&writer, server.addr, &server, "after");
     assert_eq!(moved.ip().octets(), [198, 18, 0, 2]);
     send_until_heard(&server, moved, &writer, "answer");
+}
+
+/// At 198.18.0.10 and the addresses after it.
+fn list_servers_beyond_the_device(cluster: &mut Cluster) {
+    for (server, last) in cluster.file.servers.iter_mut().zip(10..) {
+        server.addr.set_ip([198, 18, 0, last].into());
+    }
+}
+
+#[test]
+fn no_one_servers_route_decides_a_clients_address() {
+    if !is_inside_namespace("multicast::no_one_servers_route_decides_a_clients_address") {
+        return;
+    }
+    make_device("198.18.0.1");
+    ip("address add 192.0.2.9/24 dev near");
+    let mut cluster = Cluster::new(Fabric::Unicast {});
+    list_servers_beyond_the_device(&mut cluster);
+    let (server, running) = (cluster.server(0), cluster.client(Role::Writer));
+    for to in cluster.file.servers.iter().map(|it| it.addr.ip()) {
+        for route in [format!("unreachable {to}"), format!("{to} dev near src 192.0.2.9")] {
+            ip(&format!("route add {route}"));
+            assert_eq!(cluster.client(Role::Writer).addr.ip(), running.addr.ip(), "{route}");
+            let id = route.clone().leak();
+            // By then, the running client is due to look at its routes.
+            std::thread::sleep(Duration::from_millis(1100));
+            assert_eq!(send_until_heard(&running, server.addr, &server, id), running.addr);
+            ip(&format!("route del {route}"));
+        }
+    }
+}
+
+#[test]
+fn a_client_that_starts_with_no_route_goes_on_when_it_has_one() {
+    if !is_inside_namespace("multicast::a_client_that_starts_with_no_route_goes_on_when_it_has_one")
+    {
+        return;
+    }
+    let mut cluster = Cluster::new(Fabric::Multicast { interface: None, ttl: 1 });
+    list_servers_beyond_the_device(&mut cluster);
+    let (server, writer) = (cluster.server(0), cluster.client(Role::Writer));
+    make_device("198.18.0.1");
+    let group = Addr::new([239, 192, 0, 1].into(), 7399);
+    cluster.file.fabric = Fabric::Multicast { interface: Some("near".into()), ttl: 1 };
+    let member = cluster.server(1);
+    member.order(move |net| net.joins = Some(vec![group]));
+    let addr = send_until_heard(&writer, group, &member, "hello");
+    assert_eq!(addr.ip().octets(), [198, 18, 0, 1]);
+    send_until_heard(&server, addr, &writer, "answer");
 }
