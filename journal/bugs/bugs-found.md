@@ -605,7 +605,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](../decisions/file
 
 ## With unicast on separate machines, three of twelve servers took most of the copies
 
-- **Showed:** in the first [half-hour run](../../docs/many-machines.md#half-an-hour-on-small-disks), at commit 027c22b. In the median 10 s the three busiest servers took 78% of the copies
+- **Showed:** in the first [half-hour run](../../docs/internals/many-machines.md#half-an-hour-on-small-disks), at commit 027c22b. In the median 10 s the three busiest servers took 78% of the copies
   (46% at least and 96% at most; an even spread is 25%). Which three it was kept changing. One disk was full for 0.25 s. No frame was lost.
 - **Cause:** a writer called a server slow when its reported capacity was well under that of the best three of its twelve choices, and that
   outweighed the bound on load. Capacities are estimates. Where delays vary they differ widely, and a server that is avoided gets no traffic that would correct its estimate.
@@ -616,7 +616,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](../decisions/file
 
 ## A voter's memory went on rising after its log had stopped growing
 
-- **Showed:** in the [same run](../../docs/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
+- **Showed:** in the [same run](../../docs/internals/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
 - **Cause:** there were two, and neither is a leak. The 64 MiB of log that a voter keeps is in memory too, and took 16 minutes to fill. And its entries lay in one ring buffer,
   with 112 bytes for each, which is more than a quiet cluster's commands have. That buffer doubled as it grew and never shrank, and a ring touches all of its capacity as it turns.
   So memory went on rising after the first trim, and a lagging peer, for which up to 1 GiB is kept, could have left it hundreds of MiB higher for good.
@@ -686,7 +686,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](../decisions/file
 
 ## With large chunks, goodput fell above capacity, and some frames seemed to wait for most of the run
 
-- **Showed:** shift.toml on multicast, at commits 7d73cd5 and ba79b50 ([the probes](../../docs/performance.md#the-number)). On tmpfs, 841 chunks a second gave 2,838 MB/s,
+- **Showed:** shift.toml on multicast, at commits 7d73cd5 and ba79b50 ([the probes](../runs/performance.md#the-number)). On tmpfs, 841 chunks a second gave 2,838 MB/s,
   and 1,000 gave 2,269 with a p99 of 57 s. On disk, 174 gave 585 MB/s and 190 gave 473. In one run at 878, nothing was acknowledged for 3.5 s. The checker found no violation.
 - **Cause:** a writer that was behind stored every frame of a retired run on three disks before the log refused it, and so never caught up. The report counted those
   frames as waiting until the end. Deep queues at the disks made it worse ([the whole story](../decisions/disks-at-their-peak.md)).
@@ -832,7 +832,7 @@ Mended later, as [bug 81](transport/bug-81-room-left-unused.md).
 
 ## Open: two figures of the three failures are worse than at commit fcad07b
 
-- **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../../docs/three-failures.md)).
+- **Showed:** nack-burst.toml on the relay gives 156 to 165 MB/s against 169 to 173, and ports of unknown rate with 3% random loss gave 46 MB/s against 140 ([the figures](../runs/three-failures.md)).
 - **Cause:** in the first, the hosts' jitter makes brief outages pass for overflow and stalls for standing queues, so half-idle ports cut their limits to about 60% of their links
   ([the trace](../decisions/congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
 - **Not mended.** [One attempt](../decisions/congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed, which was mended later as [bug 78](transport/bug-78-random-loss-passes-for-overflow.md). One at the first restored the limits, but lowered goodput on a crowded host.
@@ -894,7 +894,7 @@ Mended later, as [bug 81](transport/bug-81-room-left-unused.md).
 
 ## Open: with 160 servers, goodput is under 90% in the first 2 s after an outage
 
-- **Showed:** in five of [six runs on 40 virtual machines](../../docs/scale.md#overload-and-an-outage-with-160-servers), at 52 to 87% of the load.
+- **Showed:** in five of [six runs on 40 virtual machines](../runs/scale.md#overload-and-an-outage-with-160-servers), at 52 to 87% of the load.
 - **Cause:** in the two logs that we read, a leader was elected 0.5 and 0.7 s after the three frozen voters woke. A voter does not count the time that it slept, so it
   waits a whole election timeout of 250 to 400 ms anew. We do not know where the rest goes. The writers' windows then start from their minimum.
 - **Not mended.**
@@ -916,7 +916,7 @@ Mended later, as [bug 81](transport/bug-81-room-left-unused.md).
 ## failure-at-peak.toml loses frames on a real disk
 
 - **Showed:** `scripts/overload failure-at-peak,multicast,disk,rate=73,writers.skew=1` at commit fefcfb5, in its only run. It lost 456 frames, never acknowledged 91 writes,
-  and had waits of up to 7.6 s ([the run](../../docs/overload.md#faults-near-the-disks-peak)). The checker found no violation.
+  and had waits of up to 7.6 s ([the run](../runs/overload.md#faults-near-the-disks-peak)). The checker found no violation.
 - **Cause:** [slow spells of the device](storage/bug-failure-at-peak-on-disk.md), which fio alone meets too.
 
 ## No hang: `every_write_ends_after_any_mix_of_faults` failed once on case 263

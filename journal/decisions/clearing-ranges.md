@@ -53,4 +53,4 @@ there are more tiers and their filters fall out of the processor's cache: on a q
 showed no fall up to 40 million on the busy machine. On the quiet one they fell by a third after 18 million, in the same seconds as a second process beside them, so we suspect the host.
 
 Hashing the pending claims instead of keeping them in a B-tree, and asking once instead of three times whether a chunk's run is retired, then took `bench-log` from 126,456 decisions a
-second to 142,819 (medians of three alternating runs on a busy machine). The figures for a whole shift are in [docs/log.md](../../docs/log.md).
+second to 142,819 (medians of three alternating runs on a busy machine). The figures for a whole shift are in [journal/runs/log.md](../runs/log.md).

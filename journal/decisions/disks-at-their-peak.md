@@ -6,7 +6,7 @@ With `shift.toml`, 4% more than the highest rate that held made goodput *fall* b
 acknowledged for 3.5 s. Below that rate, a slow disk held single writes for up to 5.8 s. We had blamed full disks, and then hedges. It was neither.
 
 Unless it says otherwise, a figure here is from the simulator, with disks of 100 MB/s and links of 10 Gb/s. The 18 disks of `shift.toml` then take 585 MB/s, or
-173 chunks a second, and the 24 of `failure-at-peak.toml` take 195 chunks a second. [docs/overload.md](../../docs/overload.md) has the figures from real processes.
+173 chunks a second, and the 24 of `failure-at-peak.toml` take 195 chunks a second. [journal/runs/overload.md](../runs/overload.md) has the figures from real processes.
 
 ## Frames of a run that is gone
 

@@ -2,7 +2,7 @@
 
 flat-out.toml on the multicast fabric, six wide unless said. *Busy* is a 32-core machine at a load of 70 to 160. *Quiet* is an idle one of
 the same size with an older processor (no AVX-512). Most steps were measured once, and several at a time, so which change
-brought which gain is a reading of the profiles. [docs/performance.md](../../docs/performance.md) has the final figures.
+brought which gain is a reading of the profiles. [journal/runs/performance.md](../runs/performance.md) has the final figures.
 
 | Commit | Quiet: tmpfs MB/s | by default | read-back | disk MB/s | disk CPU s/GB | one write, ms |
 |---|---|---|---|---|---|---|

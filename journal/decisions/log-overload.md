@@ -75,6 +75,6 @@ for polls, roll calls and probes together.
 ## One log or several (trade-off 6)
 
 Not built. A voter's thread spends 7 to 9 µs on a decision, nearly all in applying it, and every voter applies every
-decision. That bounds one log near ten times the planned load on a busy machine ([docs/log.md](../../docs/log.md)). Several
+decision. That bounds one log near ten times the planned load on a busy machine ([journal/runs/log.md](../runs/log.md)). Several
 logs would spread that over threads, but sessions, fences and the map would need an order across them. The flat profile
 has cheaper gains first: the allocator and the table of pending claims are about a third of it.

@@ -51,7 +51,7 @@ drained server and puts the other back, and makes the same demand after that.
 | The relay's meter keeps datagrams and streams apart (36cb3fe) | Yes. One window put late datagrams at a ping's time. | Nearly. Datagrams, which carry all data, are counted in full however late; `a_real_burst_shows_in_full_however_late_it_is_counted`. A late one can miss the writer's stream bytes that have left the window meanwhile: pings and requests. In the simulator nothing is late. |
 | `add_and_drain` wipes one drained server and puts the other back | Yes. [The promises](../../docs/reference/promises.md) say that a drained server keeps its copies. | Yes, for what is promised. No record may name a drained server, and the disks must still match the records exactly. It now also shows that a server put back frees its surplus. That a drain frees no space is a limit of the system. |
 
-The runs on separate machines are in [docs/many-machines.md](../../docs/many-machines.md).
+The runs on separate machines are in [docs/internals/many-machines.md](../../docs/internals/many-machines.md).
 
 ## Two excuses of the checker that were too wide
 
@@ -181,7 +181,7 @@ A reviewer who had made none of these changes read them, and ran nothing. The ex
 | A refused put excuses a missing copy only if the log had replaced the holder by then (73813a3) | It is stricter, as it only adds a condition to an excuse. The new test has the case that was let off. |
 | The operator comes only after two voters have lost their disks (3260860) | It is stricter, and still a little wide. A learner counts as a voter, and the two losses may lie so far apart that the first had healed. |
 | The limits of two tests are restored (2801b5e) | Both are stricter than just before. The full cluster's test has all its demands of 23c7720 again, but the patient put may take 60 s, so nothing here holds it to the intended 2 s. The search is still **looser than at 23c7720** when a failure misleads it, with 12 probes instead of 9. |
-| Goodput is also reported while the writers together are behind (7cc837f) | It is as strict as before 7c96110, with the same formula, and [scale.md](../../docs/scale.md) gives both figures. It is usually the lower one, but not always: one run has a mean of 95% against 94%. |
+| Goodput is also reported while the writers together are behind (7cc837f) | It is as strict as before 7c96110, with the same formula, and [scale.md](../runs/scale.md) gives both figures. It is usually the lower one, but not always: one run has a mean of 95% against 94%. |
 | `scripts/machines` and `overload-in-stages.toml` replace `scripts/rates` | They are stricter in most ways. Each fabric runs three times, the load follows the whole of the probe's rate, every stage is reported, and every run is read back. They are **slightly lighter** in total, with 110 s of capacity offered against 113.5 s, which scale.md does not say. The probe's own chunks are neither checked nor read back, and its "every chunk" does not mention that. |
 | The writers' machines have 4 cores, not 2 | This is **easier for the writers**, so the runs no longer show that writers with 2 cores cope. It is no easier for the servers, whose load is a multiple of the measured capacity, and the requirement names no number of cores. scale.md gives both sizes, but does not say that the gain in capacity cannot be divided between the cores and the code. |
 | One set of writers runs all stages | This meets the requirement, and each writer must now clear its own backlog under new load. It is **weaker in one way:** several sets used to write at once, each with its own windows, and now only 16 writers ever compete. **scale.md does not say so;** only [the journal](../runs/overload-on-many-machines.md#two-faults-of-the-experiment) tells of the change. |

@@ -47,9 +47,9 @@ The same run as above, once, with the first version of the window, batches and p
 
     95 96 96 96 96 | 0 0 0 | 35 398 143 96 96 96 96 96 96 96 96 96 96 96 96 96
 
-![Goodput against offered load](../../docs/plots/overload.svg)
+![Goodput against offered load](../runs/plots/overload.svg)
 
-[docs/overload.md](../../docs/overload.md) has the figures from a quiet machine. We did not measure the window without the polls. The window alone may well
+[journal/runs/overload.md](../runs/overload.md) has the figures from a quiet machine. We did not measure the window without the polls. The window alone may well
 be enough for this workload.
 
 ## Trade-off 7: oldest first, or newest first

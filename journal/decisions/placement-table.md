@@ -34,7 +34,7 @@ memtable. The overlay and the pending claims now compare 64-bit fingerprints fir
 5 million records that gave 33,867 a second for 28,830: no cure. The memtable has no filter; a smaller
 one would multiply compaction for all IDs, and a filter of our own needs saving or a scan at each start, so neither was built.
 
-288 million records and five real voters are in [docs/log.md](../../docs/log.md).
+288 million records and five real voters are in [journal/runs/log.md](../runs/log.md).
 
 ## The time of a commit
 

@@ -2,7 +2,7 @@
 
 [credit.md](credit.md) tuned the control law on one harness. This is what the whole simulator and real processes showed.
 Figures are single runs, of the simulator unless they say otherwise. The machine was badly overloaded for all relay runs.
-[../docs/three-failures.md](../../docs/three-failures.md) has the final figures.
+[../journal/runs/three-failures.md](../runs/three-failures.md) has the final figures.
 
 ## A slow port was forgotten
 

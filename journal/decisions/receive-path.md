@@ -94,4 +94,4 @@ from a thread that is half busy, and that has not been measured on real machines
 That workload's reads that find nothing are no fault. A reader asks for the frame that was due 200 ms ago. In a run with a long backlog, 8,410 of 10,000 found nothing: 6,898 came
 before the put had begun, 1,512 while it was open, and none after its acknowledgement.
 
-[docs/scale.md](../../docs/scale.md#larkspur-on-60-servers) has the result.
+[journal/runs/scale.md](../runs/scale.md#larkspur-on-60-servers) has the result.

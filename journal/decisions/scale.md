@@ -1,7 +1,7 @@
 # What 600 servers showed that the simulator did not
 
 The simulator charges nothing for a handshake or a wake-up, and its faults hit small clusters. Every finding here is a recovery
-step that is cheap at 24 servers and is a flood at 600. The figures are in [docs/scale.md](../../docs/scale.md).
+step that is cheap at 24 servers and is a flood at 600. The figures are in [journal/runs/scale.md](../runs/scale.md).
 
 ## A cold start that never ended
 
@@ -77,4 +77,4 @@ ended. It keeps 2,048 now: one client's 19,441 small reads took 9 s, where they 
 ## Not done
 
 Goodput at 192 machines is 72% of linear because writers narrow less there, and relays pay for each copy. We did not tune narrowing for it, as a switch does not have that cost.
-A later run with `--transport wide` at each size, which takes narrowing out of the comparison, [gave 94%](../../docs/scale.md#goodput-flat-out).
+A later run with `--transport wide` at each size, which takes narrowing out of the comparison, [gave 94%](../runs/scale.md#goodput-flat-out).

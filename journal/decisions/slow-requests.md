@@ -2,7 +2,7 @@
 
 **Method.** One kind of fault at a time, ten times in a run, at 300 chunks of 4 MB a second on 24 simulated servers
 with 10 Gb/s links; then the slowest calls of the history beside the faults. Real processes ran on a machine that
-others were using. Simulated figures are marked *sim*. [docs/tails.md](../../docs/tails.md) has the results.
+others were using. Simulated figures are marked *sim*. [journal/runs/tails.md](../runs/tails.md) has the results.
 
 ## A frozen voter or holder
 

@@ -49,4 +49,4 @@ large ones varied more between runs than between binaries (time cut off the last
 - `status` said `degraded` for ever once a drained server was switched off.
 - **Open:** with 600 servers on one relay, the p99 wait for verdicts leapt to about 1.9 and 1.0 s, in two runs of two, as a dead rack was fenced and some
   580 copies were rebuilt. Fsyncs were as quick as before, and the leader stayed. The cause is not known. It is the peak in
-  [the screenshot](../../docs/status.png).
+  [the screenshot](../../docs/guide/status.png).

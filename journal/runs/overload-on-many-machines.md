@@ -5,7 +5,7 @@
 With 160 servers on 40 virtual machines, goodput under a backlog was 80% of a short probe's by unicast, and 72% through relays, in the worst 2 s. Through relays the
 mean was only 84%, and the read-back had not ended after seven minutes. Nothing collapsed, and we did not know the cause. The first step was `scripts/machines`, which
 makes a run one command and samples every machine's processors, network and disk. It showed three faults of the system and two of the experiment.
-[docs/scale.md](../../docs/scale.md#overload-and-an-outage-with-160-servers) has the final figures. Those below are chunks of 8 kB a second, from probes of 8 to 40 s.
+[journal/runs/scale.md](scale.md#overload-and-an-outage-with-160-servers) has the final figures. Those below are chunks of 8 kB a second, from probes of 8 to 40 s.
 
 ## The capacity was that of the voters' machines
 

@@ -16,18 +16,18 @@ These are from the simulator at about commit 1c43595, on two or three seeds. The
 | writer-bound.toml | 237 | 77 | 744 to 752 | 1.01 |
 | nack-burst.toml | 187 to 192 | | 2,330 to 2,496 | 1.08 |
 
-Writers on crowded ports [spend spare room on their own links](../journal/decisions/narrowing.md#what-made-three-cheap) on unicasts. That entry also says how `fanout` could be made faster.
+Writers on crowded ports [spend spare room on their own links](../decisions/narrowing.md#what-made-three-cheap) on unicasts. That entry also says how `fanout` could be made faster.
 
 **Two figures are still worse than at commit fcad07b.** On the relay, on a busy machine and cut to 12 s, nack-burst.toml gave 156 and 165 MB/s against 169 and 173, with a p99 of
-2.7 to 2.8 s against 2.2 to 2.3. [Jitter in the hosts lowers the ports' limits](../journal/decisions/congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep) there. And 100 Mb/s ports with no `link_mbit` and 3% random loss carried 46 MB/s against 140, which is [now mended](../journal/bugs/transport/bug-78-random-loss-passes-for-overflow.md).
+2.7 to 2.8 s against 2.2 to 2.3. [Jitter in the hosts lowers the ports' limits](../decisions/congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep) there. And 100 Mb/s ports with no `link_mbit` and 3% random loss carried 46 MB/s against 140, which is [now mended](../bugs/transport/bug-78-random-loss-passes-for-overflow.md).
 
 ## Earlier figures
 
-The rest of this page is from before the window of writes and the [present congestion controller](../journal/decisions/congestion-control.md).
+The rest of this page is from before the window of writes and the [present congestion controller](../decisions/congestion-control.md).
 
 Every figure is one run. The next section has the relay on a quiet machine. All other relay runs were cut to 4 to 12 s, kept their data in memory, and shared 32 cores with other work (load
 55 to 80), so read them as floors. There were no violations unless a row says so. Some runs predate a last change to one
-threshold ([the journal](../journal/decisions/rate-control-under-noise.md) has it); the simulator's collapse and uplink rows do not.
+threshold ([the journal](../decisions/rate-control-under-noise.md) has it); the simulator's collapse and uplink rows do not.
 
 ```
 chunkcast bench workloads/collapse.toml --fabric sim                    # or --dir /dev/shm, for the relay
@@ -76,7 +76,7 @@ four writers six wide fill 24 of its 36 ports.
 
 ## NACK implosion
 
-Only keepers ask, after a random wait, and the writer's echo silences the rest ([transfer.md](internals/transfer.md#repair)).
+Only keepers ask, after a random wait, and the writer's echo silences the rest ([transfer.md](../../docs/internals/transfer.md#repair)).
 
 | | NACKs per lossy transfer | Repair ÷ lost bytes | Overflow drops | p99 |
 |---|---|---|---|---|
@@ -97,7 +97,7 @@ credit and the rate bound. `crates/transfer/tests/receiver.rs` holds one group o
 
 ## Congestion collapse
 
-Each server shares its port out among its writers ([transfer.md](internals/transfer.md#credit)). Goodput is in MB/s, and the percentages
+Each server shares its port out among its writers ([transfer.md](../../docs/internals/transfer.md#credit)). Goodput is in MB/s, and the percentages
 are repairs among the bytes sent.
 
 | | Target | Simulator | Relay |
@@ -134,7 +134,7 @@ election, and no server passed 36 MiB. The undefended writers ignore credit, but
 - With four writers on slow-receiver.toml, narrowing carries 237 MB/s in the simulator, and 183 to 186 with the slow server.
   That is 78%, where five ports of six allow 83%, and it takes about 1.5 writer bytes per byte.
 - Offered five times what 20 Mb/s links between voters were seen to carry, the log nearly stops
-  ([the journal](../journal/decisions/log-overload.md)).
+  ([the journal](../decisions/log-overload.md)).
 
 ## Placement log overload
 

@@ -1,16 +1,6 @@
-# Overload
+# Overload, as measured up to fcecef5
 
-When writers offer more than the cluster can take, the backlog waits in the writers. Each writer keeps a window of open transfers: as many as were
-decided in the last 50 ms, plus eight. The window grows while the cluster keeps up, stops growing when it is saturated, and falls to its minimum when
-nothing is decided. A write outside the window costs the cluster nothing, so a backlog does not make the work that would prolong it. Small chunks that
-wait together share a transfer, so they cost less as the load rises. The Rust client, the Python writer, the gateway and `load` all work this way.
-
-Large chunks wait in the writers too. A writer gives the disks about 150 ms of work, and more if its own queue is long. It also stops sending the chunks of a run
-once it has heard that the run is retired.
-
-What you see is longer waits, while the cluster goes on at about its capacity. A write that overload keeps from finishing in time is answered `busy`
-(exit code 6), and can be retried with the same ID. `no-majority` is meant for the loss of the voters' majority, though a majority that gives [no sign for 1.4 s](../journal/bugs/consensus/bug-slow-majority-or-none.md) looks the same. After an outage the backlog
-clears by itself, with whatever capacity the load leaves spare. [The journal](../journal/decisions/overload.md) has the reasons.
+[The manual](../../docs/operate/overload.md) says how it works.
 
 ## On one machine
 
@@ -85,11 +75,11 @@ Capacity itself differed by up to 10% between rounds. At commit b6a3944, two of 
 Goodput was 237 MB/s, and 82 in the worst 2 s. The median wait was 17 ms and the longest 7.6 s. The checker found no violation.
 
 The report's notes now give the device's throughput, discards and waits, second by second, from the kernel's counters. They count every user of the device.
-In ten more runs, at aabedd6 and its parent, seven lost frames, each [while the device had fallen to under two thirds of the load](../journal/bugs/storage/bug-failure-at-peak-on-disk.md). It does that under fio alone too.
+In ten more runs, at aabedd6 and its parent, seven lost frames, each [while the device had fallen to under two thirds of the load](../bugs/storage/bug-failure-at-peak-on-disk.md). It does that under fio alone too.
 
 ### Large chunks above capacity
 
-shift.toml on multicast with `--no-faults`, for 16 to 20 s, **one run each**, with the first version of the disk window ([the journal](../journal/decisions/disks-at-their-peak.md)).
+shift.toml on multicast with `--no-faults`, for 16 to 20 s, **one run each**, with the first version of the disk window ([the journal](../decisions/disks-at-their-peak.md)).
 A frame that is over 2 to 4 s late finds its run retired, so no wait is much longer than that.
 
 | Data on | Flat out while retiring, MB/s | Offered, of that | Goodput, MB/s | Longest wait, ms |
@@ -117,7 +107,7 @@ These ran once each at commit 7a54568, at full size and with simulated processor
 
 | Workload | Result | Aim |
 |---|---|---|
-| `larkspur-outage` | Every write acknowledged; `catch_up_s` 5.78, 5.81 and 5.90 on three seeds, [with more credit](../journal/decisions/congestion-control.md#credit-bounded-a-fast-writer) | 7 at most: met |
+| `larkspur-outage` | Every write acknowledged; `catch_up_s` 5.78, 5.81 and 5.90 on three seeds, [with more credit](../decisions/congestion-control.md#credit-bounded-a-fast-writer) | 7 at most: met |
 | `larkspur`, for 10 s | No frame lost; p99 36.5 ms | met |
 | `larkspur-failures` | No frame lost; p99 37.5 ms, longest 167 ms | met |
 | `larkspur-burst` | No frame lost; p99 37.4 ms; 1.15 NACKs for each transfer that lost data | met |
@@ -148,4 +138,4 @@ Commit fcad07b against 3db0d0e, with real processes on tmpfs, on one machine wit
 | `kernel-queues.toml` through the kernel's queues, against `fanout` | | 626 of 654 MB/s, or 96% |
 
 On the relay, an earlier comparison on a quiet machine found a lone write of 8 kB slower: a median of 2.64 ms against 2.22, with ranges that overlap
-([the runs](../journal/decisions/slow-is-not-dead.md)). The simulator shows no difference in the protocol's path, and a lone write has since come to need 30 messages instead of 50.
+([the runs](../decisions/slow-is-not-dead.md)). The simulator shows no difference in the protocol's path, and a lone write has since come to need 30 messages instead of 50.

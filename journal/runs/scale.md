@@ -2,7 +2,7 @@
 
 What was **measured** with real processes, what was **simulated**, and what is only **arithmetic**. Nothing here ran on a real
 multicast switch, or at 40 GB/s outside the simulator. [log.md](log.md) has the placement log at a shift's size, and
-[journal/decisions/scale.md](../journal/decisions/scale.md) what broke on the way.
+[journal/decisions/scale.md](../decisions/scale.md) what broke on the way.
 
 | Target | Result | |
 |---|---|---|
@@ -18,7 +18,7 @@ multicast switch, or at 40 GB/s outside the simulator. [log.md](log.md) has the 
 ## Measured: many machines
 
 Virtual machines of 2 cores, on a tunnelled network with no multicast, so relays copy the packets. The tunnels use the machines'
-own cores, and processors may differ by a factor of two between machines. [many-machines.md](many-machines.md) has the recipe.
+own cores, and processors may differ by a factor of two between machines. [many-machines.md](../../docs/internals/many-machines.md) has the recipe.
 
 ### Goodput flat out
 
@@ -50,7 +50,7 @@ Earlier, on 48 machines with nothing else running and at commit 938ccb5, twelve 
 better baseline, the runs at 192 come to 84.7%. With the default transport, an older version had reached 92% at 48 and 72% at 192, because it narrowed fewer writes in the larger cluster.
 
 Every chunk was read back. 62 of the 63 runs had no violation. In one at 48, two readers were so slow that reads were refused as `busy`, which the checker counted as 102
-violations. [That has been mended](../journal/runs/overload-on-many-machines.md#every-reader-used-the-first-relay), and nine more runs at 48 had none. Their read-backs took 4 s, where they had taken 11 to 37.
+violations. [That has been mended](overload-on-many-machines.md#every-reader-used-the-first-relay), and nine more runs at 48 had none. Their read-backs took 4 s, where they had taken 11 to 37.
 A switch copies packets for nothing and needs no tunnel, so these rates say little about a real network.
 
 ### 600 servers under faults
@@ -120,8 +120,8 @@ Those runs also offered a little more in all (113.5 s of capacity, against 110),
 - **The third run by unicast misses it throughout.** The leader's machine had no processor time to spare, and its voter got through a quarter less with the same time as in the probe. We do not know whether that was its host's doing.
   In that run nothing was acknowledged for one second, 30 s after the outage.
 
-Both are open in [the list of bugs](../journal/bugs/bugs-found.md). [The journal](../journal/runs/overload-on-many-machines.md) tells what was found and mended on the way. An earlier version's run found
-[a loop of our own making](../journal/decisions/overload.md#what-failed-and-wrong-guesses).
+Both are open in [the list of bugs](../bugs/bugs-found.md). [The journal](overload-on-many-machines.md) tells what was found and mended on the way. An earlier version's run found
+[a loop of our own making](../decisions/overload.md#what-failed-and-wrong-guesses).
 
 ## Measured: one machine
 
@@ -133,7 +133,7 @@ Both are open in [the list of bugs](../journal/bugs/bugs-found.md). [The journal
 | 1,000 | 3.8 s | 17.5 MiB | 1.37 + 0.31 + 0.44 |
 
 `six-hundred.toml` used to collapse on one machine at 4,000 writes a second and more. It now loses no frame at its 10,000. [overload.md](overload.md) has the
-figures, and [the journal](../journal/decisions/overload.md) the story.
+figures, and [the journal](../decisions/overload.md) the story.
 
 ## Simulated
 
@@ -150,27 +150,7 @@ With no majority, a writer probes about 1,000 servers a second at most, and a cl
 
 `larkspur.toml`, at 40 GB/s, loses no frame, with p99 at 30 ms: see [three-failures.md](three-failures.md).
 
-## Arithmetic: sizing Larkspur
-
-For 10,000 chunks of 4 MB a second, 64 writers, and 600 servers in 30 racks. [deploy.md](operate/deploy.md) has the settings.
-
-| | Needs | Provide |
-|---|---|---|
-| A writer's link | 625 MB/s, 5.1 Gb/s with headers | 10 Gb/s, which clears a backlog about as fast as it built up |
-| A server's link | Six copies: 400 MB/s, 3.2 Gb/s | 10 Gb/s |
-| A rack's uplink | 20 servers: 65 Gb/s | 200 Gb/s was simulated |
-| A server's disks, speed | 200 MB/s, in 50 synced writes a second | Add readers, and up to 100 MB/s of rebuilding. 1,500 MB/s was simulated |
-| A server's disks, space | 5.8 TB a shift; 3.5 PB in all | That for each shift kept, and room for a dead rack's copies: 3.4% |
-| A server's memory | 256 MiB for chunks in flight, 32 MiB of index for each disk | 1 GiB |
-| A writer's memory | 1.25 GB to hold 2 s of frames | |
-| A voter's disk | 288 million records of 50 bytes: 15 GB a shift | Twice that, for a snapshot, and best not a disk that takes chunks |
-| A voter's memory | 599 MiB was measured with a shift's records | 4 GiB |
-| Switch buffers | Credit keeps a port's queue near 20 kB + 200 µs, 270 kB at 10 Gb/s: 5.4 MB if all 20 ports queue at once | 4 MiB a switch or more, and two priority classes. See below |
-| Multicast entries, core | 300 groups of 3 addresses: 900 | 1,500 for 1,000 servers |
-| Multicast entries, a rack's switch | 20 servers that each join about 6: 120 | 900 if the switch learns the whole VLAN's |
-| Streams at a voter | up to 664, of which about 130 are in use | |
-
-Rebuilding a dead server's shift of 5.8 TB takes 6.4 minutes if the other 599 each fetch 25 MB/s.
+## Switch buffers
 
 Switch buffers were also **simulated**, with 0.7 s of `larkspur.toml`. No size lost a frame in so short a run.
 
@@ -182,8 +162,8 @@ Switch buffers were also **simulated**, with 0.7 s of `larkspur.toml`. No size l
 
 ## Larkspur on 60 servers
 
-[larkspur-dense.toml](../workloads/larkspur-dense.toml) puts the same 40 GB/s on 60 servers and 16 writers, with 100 Gb/s links and 16 cores each. A rack of six loses power after 3 s,
-and the leader after 6 s. It is **simulated**, with [processors fitted to the real code](../journal/decisions/simulated-processors.md), and takes about two minutes.
+[larkspur-dense.toml](../../workloads/larkspur-dense.toml) puts the same 40 GB/s on 60 servers and 16 writers, with 100 Gb/s links and 16 cores each. A rack of six loses power after 3 s,
+and the leader after 6 s. It is **simulated**, with [processors fitted to the real code](../decisions/simulated-processors.md), and takes about two minutes.
 
 ```sh
 chunkcast bench workloads/larkspur-dense.toml --fabric sim --set seed=1
@@ -195,14 +175,5 @@ chunkcast bench workloads/larkspur-dense.toml --fabric sim --set seed=1
 | 2 | 0 | 56 | 449 | 572 | 75% |
 | 3 | 0 | 57 | 326 | 454 | 73% |
 
-| | Needs | Provide |
-|---|---|---|
-| A server's cores | About 3 on average: 1.3 to receive, and 1.6 to hash and write | 8. One run with 8 on every machine, on slightly earlier code, lost no frame either |
-| A writer's cores | About 2.5, of which 1 makes and hashes the bytes | 8 |
-| A server's disks | 2.0 GB/s, and 2.3 with seven servers down | Three that each sustain 1.5 GB/s. The runs had 4.5 GB/s in all, and one with 3 GB/s lost no frame either |
-| A server's space | 58 TB a shift | That for each shift kept, and a tenth more for a dead rack's copies |
-| A server's link | 2 GB/s narrowed, and 4 GB/s six wide | 100 Gb/s, with 400 for a rack's uplink |
-| Socket buffers | A small one makes writers spend their thread on renewing credit | 16 MiB, as `deploy/90-chunkcast.conf` sets |
-
-The cores are arithmetic from the simulator's costs. The bottleneck is a server's receiving thread, so three transfers in four go to three servers and have no spare.
+[Sizing](../../docs/operate/sizing.md) has what such a cluster needs. The bottleneck is a server's receiving thread, so three transfers in four go to three servers and have no spare.
 A real writer has sent 2.3 GB/s on one machine, and a real server has received as much, which is a little under what this needs. Neither has run on a 100 Gb/s card.

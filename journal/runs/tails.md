@@ -1,6 +1,6 @@
 # When a server fails
 
-What writers and readers notice, and how to measure it. [journal/decisions/slow-requests.md](../journal/decisions/slow-requests.md) has the causes.
+What writers and readers notice, and how to measure it. [journal/decisions/slow-requests.md](../decisions/slow-requests.md) has the causes.
 Waits are in milliseconds. Every run had 0 violations.
 
 Figures marked *quiet* are from the relay on otherwise idle virtual machines with 32 AMD EPYC cores and one disk, whose hosts had

@@ -1,6 +1,6 @@
 # What the placement log can take
 
-Larkspur needs 10,000 decisions a second, and 288 million records a shift. [placement.md](internals/placement.md) says how the
+Larkspur needs 10,000 decisions a second, and 288 million records a shift. [placement.md](../../docs/internals/placement.md) says how the
 log works.
 
 All figures are single runs on a virtual machine with 32 AMD EPYC cores and one disk. Those marked *quiet* are from an otherwise idle one,
@@ -25,7 +25,7 @@ In the quiet run the longest wait was 267 ms, and the one election was for the k
 
 It takes about 18 cores, 5 of them the relay's. Two earlier runs on disk failed. In one, at a load average of 245, the
 conductor itself stood still for 13 s; 179,830 frames were lost, and 15 writers waited longer than is promised. The other
-kept up for 18 s and then filled the disk. [The journal](../journal/decisions/small-writes.md) has the profile.
+kept up for 18 s and then filled the disk. [The journal](../decisions/small-writes.md) has the profile.
 
 ## As the tables grow
 
@@ -58,14 +58,14 @@ chunks, then 200 records. A wait ends when all three holders have heard.
 | 15 s, `--records 30000000` | 149,973 | 26, 47 ms | 1.0, 129 MiB |
 | 30 s, `--random-ids` | 93,161 | 43, 75 ms | 1.0, 130 MiB |
 
-These and the quiet runs below are from after [the table](internals/table.md) was replaced. None had a violation or an election. The bound is the voter's one thread.
+These and the quiet runs below are from after [the table](../../docs/internals/table.md) was replaced. None had a violation or an election. The bound is the voter's one thread.
 With the old table, 60 s on a disk gave 130,996 a second, and 8 s of random IDs on a busy machine gave 78,061.
 
 IDs in no order get slower as the table grows. The rule alone makes 89,000 a second at 12 million records
-([why](../journal/decisions/clearing-ranges.md)). Name chunks `run/index`, with leading zeros.
+([why](../decisions/clearing-ranges.md)). Name chunks `run/index`, with leading zeros.
 
 Offered too much, the log keeps its rate and servers say `busy`. That holds on starved links between voters too: `log-starved.toml` leaves
-them 20 Mbit/s, and in the simulator the log keeps its leader and makes about 3,900 decisions a second. [The journal](../journal/decisions/slow-is-not-dead.md) tells how.
+them 20 Mbit/s, and in the simulator the log keeps its leader and makes about 3,900 decisions a second. [The journal](../decisions/slow-is-not-dead.md) tells how.
 
 ## A shift of records, retired
 
@@ -88,7 +88,7 @@ Each of five voters begins with a shift's records in 64 runs, and eighteen serve
 | A server's peak memory | 141 MiB |
 
 On ext4 with `discard`, removing the table's files used to hold up every sync, and one run stalled for 131 ms. They are now
-[freed a little at a time](../journal/decisions/freeing-files.md). With 20 million records, five voters on one disk and a busy machine, the longest stalls of three runs were 19, 41 and 50 ms.
+[freed a little at a time](../decisions/freeing-files.md). With 20 million records, five voters on one disk and a busy machine, the longest stalls of three runs were 19, 41 and 50 ms.
 
 ## A dead voter that holds 100 million records
 
@@ -104,7 +104,7 @@ scripts/old-log replace 100000000 --seconds 130 --dir /dev/shm     # 35 GB
 | The largest log on any voter meanwhile | 86 MB, as in a calm cluster |
 | A server's peak memory | 328 MiB |
 
-The [snapshot needs no more log](../journal/decisions/live-snapshots.md) for a larger table, only more time: about two minutes a shift, by arithmetic. A change of leader starts it over.
+The [snapshot needs no more log](../decisions/live-snapshots.md) for a larger table, only more time: about two minutes a shift, by arithmetic. A change of leader starts it over.
 The search for what the dead server held reads 3 to 4 million records a second, in order of ID.
 
 ## The rule and its table alone

@@ -2,7 +2,7 @@
 
 ## The number
 
-The highest rate at which [shift.toml](../workloads/shift.toml) lost no frame for 60 s is **622 MB/s on one disk and 3,474 MB/s on tmpfs**.
+The highest rate at which [shift.toml](../../workloads/shift.toml) lost no frame for 60 s is **622 MB/s on one disk and 3,474 MB/s on tmpfs**.
 Eighteen servers keep three copies, old runs are retired to make room, and servers are killed, paused and slowed, the leader last.
 
 ```sh
@@ -85,14 +85,14 @@ on the command, after their load and before their report.
 | CPU s/GB | 6.9 / 7.3 / 7.0 | 6.3 / 7.1 / 6.8 | 9.8 / 9.7 |
 
 That is 1.68 times fcad07b in the median pair and 1.58 in the worst. It is 1.9 times Ceph, so the aim of 2.5 is **missed** here too. Up to 0.25 s/GB of the CPU saved is the load generator's.
-Two runs of peak-with-faults.toml on each commit were again ended by a limit, of 45 s, before their reports. [The journal](../journal/decisions/receive-path.md#what-bounds-it-now) says where the time goes.
+Two runs of peak-with-faults.toml on each commit were again ended by a limit, of 45 s, before their reports. [The journal](../decisions/receive-path.md#what-bounds-it-now) says where the time goes.
 
 The sections below are older.
 
 ## Side by side with Ceph
 
 Six servers on one machine, real multicast over a Linux bridge, three copies, chunks of 4 MiB, 16 in flight
-([flat-out.toml](../workloads/flat-out.toml)). Keys, checksums and fsyncs are on. Ceph RADOS 16.2 has six OSDs and no
+([flat-out.toml](../../workloads/flat-out.toml)). Keys, checksums and fsyncs are on. Ceph RADOS 16.2 has six OSDs and no
 authentication or encryption.
 
 ```sh
@@ -176,7 +176,7 @@ The default transport notices, and sends to three.
 
 **One writer.** In the runs above, its one network thread was saturated. It now sends from up to four more. With six servers, one writer process reached
 2413 / 2338 / 2287 MB/s at MTU 9000, as much as four writers, and 1983 / 1949 / 1784 at MTU 1500. Commit fcad07b, in turn with it, gave 1356 / 1476 / 1211 and 1188 / 1063 / 987.
-A writer with a rate limit still has one thread. [The journal](../journal/decisions/sending-lanes.md) has the rest.
+A writer with a rate limit still has one thread. [The journal](../decisions/sending-lanes.md) has the rest.
 
 **One write at a time.** The steps follow one another: making and hashing (2.6 ms), sending (4), hashing again (1.8), and three writes to
 one shared disk (4), then the journal, the log and the note. These are arithmetic from the rates above. Hashing and writing while the chunk still arrives would overlap them.
@@ -191,4 +191,4 @@ one shared disk (4), then the journal, the log and the note. These are arithmeti
 | Narrowing when servers' processors are the bottleneck | Narrowed transfers have no spares, just as when ports are full. |
 | AEGIS seals | A second cryptographic library, in C, and an algorithm that is not FIPS-approved. |
 
-[The journal](../journal/decisions/ingest-bottlenecks.md) has the steps and the wrong guesses.
+[The journal](../decisions/ingest-bottlenecks.md) has the steps and the wrong guesses.
