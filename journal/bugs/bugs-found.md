@@ -605,7 +605,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](../decisions/file
 
 ## With unicast on separate machines, three of twelve servers took most of the copies
 
-- **Showed:** in the first [half-hour run](../../docs/internals/many-machines.md#half-an-hour-on-small-disks), at commit 027c22b. In the median 10 s the three busiest servers took 78% of the copies
+- **Showed:** in the first [half-hour run](../runs/many-machines.md#half-an-hour-on-small-disks), at commit 027c22b. In the median 10 s the three busiest servers took 78% of the copies
   (46% at least and 96% at most; an even spread is 25%). Which three it was kept changing. One disk was full for 0.25 s. No frame was lost.
 - **Cause:** a writer called a server slow when its reported capacity was well under that of the best three of its twelve choices, and that
   outweighed the bound on load. Capacities are estimates. Where delays vary they differ widely, and a server that is avoided gets no traffic that would correct its estimate.
@@ -616,7 +616,7 @@ Each has a test in `python/tests/test_s3.py`. [Files in parts](../decisions/file
 
 ## A voter's memory went on rising after its log had stopped growing
 
-- **Showed:** in the [same run](../../docs/internals/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
+- **Showed:** in the [same run](../runs/many-machines.md#half-an-hour-on-small-disks), voters grew by about 7 MiB a minute, to 253 MiB at most.
 - **Cause:** there were two, and neither is a leak. The 64 MiB of log that a voter keeps is in memory too, and took 16 minutes to fill. And its entries lay in one ring buffer,
   with 112 bytes for each, which is more than a quiet cluster's commands have. That buffer doubled as it grew and never shrank, and a ring touches all of its capacity as it turns.
   So memory went on rising after the first trim, and a lagging peer, for which up to 1 GiB is kept, could have left it hundreds of MiB higher for good.
