@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -260,3 +261,76 @@ def test_a_stream_of_another_kind_is_kept_with_its_parts_together_and_is_an_erro
         assert receiver.stop() == 2
         assert re.search("nothing from .* was Stream V1 or V2", receiver.process.stderr.read())
     assert [cbor2.loads(client.get(it.id)) for it in client.list(f"{run}/malformed/")] == [sent]
+
+
+@pytest.mark.parametrize("taken", [2, 4], ids=["in mid-series", "before the end"])
+def test_a_series_outlasts_a_receiver_that_got_none_of_it(
+    cluster: Cluster,
+    client: chunkcast.Client,
+    run: str,
+    detector: Detector,  # noqa: F811
+    tmp_path: Path,
+    taken: int,
+) -> None:
+    push, port = detector
+    sent = [header(), *map(image, range(4)), END]
+    for share in (sent[: 1 + taken], [], sent[1 + taken :]):
+        with receiving(cluster, port, run, tmp_path) as receiver:
+            receiver.await_log("connected")
+            for parts in share:
+                push.send_multipart(parts)
+            receiver.await_metric("acknowledged_total", len(share))
+            status = receiver.stop()
+    [series] = {it.id.rpartition("/")[0] for it in client.list(f"{run}/1-v1-")}
+    assert (status, list(open_array(client, series)[:, 0, 0])) == (0, PIXELS)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_images_never_join_a_series_that_has_ended(
+    cluster: Cluster,
+    client: chunkcast.Client,
+    run: str,
+    detector: Detector,  # noqa: F811
+    tmp_path: Path,
+    is_restarted: bool,
+) -> None:
+    """The detector is armed and disarmed, counts from 1 again, and that header is lost."""
+    push, port = detector
+    with ExitStack() as stack:
+        receiver = stack.enter_context(receiving(cluster, port, run, tmp_path))
+        for parts in [header(), END]:
+            push.send_multipart(parts)
+        receiver.await_metric("acknowledged_total", 2)
+        if is_restarted:
+            stack.close()
+            receiver = stack.enter_context(receiving(cluster, port, run, tmp_path))
+            assert receiver.verdict()["images"] == 0
+        for parts in [*map(image, range(4)), END]:
+            push.send_multipart(parts)
+        receiver.await_metric("received_total", 5 if is_restarted else 7)
+        assert receiver.stop() == 3
+    [start] = [it.id for it in client.list(f"{run}/1-v1-") if it.id.endswith("/start")]
+    assert len(list(client.list(start.removesuffix("start")))) == 2
+
+
+def test_the_parts_of_a_series_are_joined_as_the_guide_says(
+    cluster: Cluster,
+    client: chunkcast.Client,
+    run: str,
+    detector: Detector,  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    push, port = detector
+    sent, folder = [header("all"), *map(image, range(4)), END], tmp_path / "joined"
+    for spool, share in enumerate((sent[:3], sent[3:])):
+        with receiving(cluster, port, run, tmp_path / str(spool)) as receiver:
+            receiver.await_log("connected")
+            for parts in share:
+                push.send_multipart(parts)
+            receiver.await_metric("acknowledged_total", 3)
+            assert receiver.stop() == 3
+            cluster.command("get", "-r", receiver.verdict()["series"], "-o", folder)
+    cluster.command("put", f"{run}/joined", folder)
+    nxmx.export(client, f"{run}/joined", tmp_path / "series.nxs")
+    with h5py.File(tmp_path / "series.nxs") as file:
+        assert list(file["entry/data/data"][:, -1, -1]) == PIXELS

@@ -19,11 +19,12 @@ pub struct Naming {
     is_shared: bool,
     /// The run of the last series that was given an ID.
     current: Option<String>,
+    has_ended: bool,
 }
 
 impl Naming {
     pub fn new(run: Run, is_shared: bool) -> Naming {
-        Naming { run, is_shared, current: None }
+        Naming { run, is_shared, current: None, has_ended: false }
     }
 
     pub fn id_of(&mut self, message: &[u8], delivery: &Delivery) -> ChunkId {
@@ -56,6 +57,8 @@ impl Naming {
         let prefix = format!("{stated}-");
         let series = match header.kind {
             Kind::Start { .. } => None,
+            // The detector counts from 1 again, and the new header was lost.
+            Kind::Image { .. } if self.has_ended => None,
             // An earlier receiver may have left in the middle of this series.
             _ => self.current.take().or_else(|| tracker.last_with_prefix(&prefix)),
         };
@@ -69,7 +72,7 @@ impl Naming {
             }
             series
         });
-        tracker.set_resumable((header.kind != Kind::End).then(|| series.clone()));
+        self.has_ended = header.kind == Kind::End;
         self.current.insert(series).clone()
     }
 }

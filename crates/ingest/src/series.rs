@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use crate::header::{Header, Kind};
 use crate::note::{self, Note};
 use crate::spool::Spool;
+use crate::stream_v1::has_made_up_id;
 
 /// Follows the name of a message whose own ID held other bytes.
 pub const CONFLICT_MARK: &str = ".conflict-";
@@ -77,9 +78,6 @@ pub struct Tracker {
     /// When the detector last sent a message of any series, even one that is no longer watched. It is
     /// locked only while `all` is.
     last_heard_at: Mutex<Option<Instant>>,
-    /// A series under way whose messages do not name it. Its note outlasts a stop, because that is
-    /// how the next receiver learns the name.
-    resumable: Mutex<Option<String>>,
     /// The notes in the spool. Only the threads that wait for its disk lock this.
     spooled_notes: Mutex<BTreeMap<String, Weak<Note>>>,
     /// Says that [`Tracker::update_notes`] has work.
@@ -124,8 +122,7 @@ struct Watched {
     source: Source,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
-    /// The receiver is stopping, and has called it incomplete while messages were on their way, or
-    /// while it was resumable.
+    /// It has had this receiver's last verdict, and keeps its note because more of it may come.
     is_left: bool,
 }
 
@@ -166,10 +163,15 @@ struct Due {
     is_last_look: bool,
 }
 
+struct Found {
+    verdict: Verdict,
+    has_ended: bool,
+}
+
 impl Tracker {
     pub fn new(run: Run) -> Tracker {
-        let (all, last_heard_at, resumable, spooled_notes, notes_changed) = Default::default();
-        Tracker { run, all, last_heard_at, resumable, spooled_notes, notes_changed }
+        let (all, last_heard_at, spooled_notes, notes_changed) = Default::default();
+        Tracker { run, all, last_heard_at, spooled_notes, notes_changed }
     }
 
     pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
@@ -189,10 +191,6 @@ impl Tracker {
             watched.check_at = now + FIRST_CHECK_AFTER;
             Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
         })
-    }
-
-    pub fn set_resumable(&self, series: Option<String>) {
-        *lock(&self.resumable) = series;
     }
 
     pub fn last_with_prefix(&self, prefix: &str) -> Option<String> {
@@ -268,7 +266,9 @@ impl Tracker {
                 Ok(found) => found,
                 Err(Error::Retired) => {
                     let is_inherited = source == Source::Note;
-                    Some(Verdict { series: series.clone(), is_inherited, ..Verdict::default() })
+                    let verdict =
+                        Verdict { series: series.clone(), is_inherited, ..Verdict::default() };
+                    Some(Found { verdict, has_ended: true })
                 }
                 Err(error) => {
                     self.lock().entry(series).and_modify(|watched| watched.failures += 1);
@@ -321,16 +321,14 @@ impl Tracker {
     }
 
     /// Gives the verdict if it is new, and the series if that is its last.
-    fn judge(
-        &self,
-        due: &Due,
-        found: Option<Verdict>,
-    ) -> Option<(Option<Verdict>, Option<Watched>)> {
+    fn judge(&self, due: &Due, found: Option<Found>) -> Option<(Option<Verdict>, Option<Watched>)> {
         let (now, series) = (Instant::now(), &due.series);
         let mut all = self.lock();
         // A message that came during the look makes it out of date.
         let watched = all.get_mut(series).filter(|it| it.last_message_at == due.last_message_at)?;
         watched.failures = 0;
+        let is_over = due.is_followed || found.as_ref().is_some_and(|it| it.has_ended);
+        let found = found.map(|it| it.verdict);
         if watched.last_found != found {
             watched.changed_at = now;
             watched.last_found = found.clone();
@@ -344,8 +342,11 @@ impl Tracker {
             return None;
         }
         let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
-        let is_resumable = is_final && lock(&self.resumable).as_ref() == Some(series);
-        watched.is_left = (due.has_pending || is_resumable) && !found.complete;
+        // A made-up ID is kept until its series is over, and no longer, or it would take the images of
+        // a later series with the same number.
+        let is_final = is_final || (has_made_up_id(series) && is_over);
+        let is_resumable = is_final && has_made_up_id(series) && !is_over;
+        watched.is_left = is_resumable || (due.has_pending && !found.complete);
         let is_done = is_final && !watched.is_left;
         Some((is_new.then_some(found), is_done.then(|| all.remove(series)).flatten()))
     }
@@ -360,7 +361,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// `None` if the series is still going on, in which case it is not listed.
-async fn look(files: &Files, due: &Due) -> Result<Option<Verdict>, Error> {
+async fn look(files: &Files, due: &Due) -> Result<Option<Found>, Error> {
     let (series, source, is_over) = (&due.series, due.source, due.is_last_look || due.is_followed);
     let id = |name: &str| ChunkId::new(&format!("{series}/{name}"));
     let has_ended = match files.client().locate(id("end")?).await {
@@ -403,7 +404,7 @@ async fn look(files: &Files, due: &Due) -> Result<Option<Verdict>, Error> {
             let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
             verdict.complete =
                 expected == Some(verdict.images) && !has_gap && verdict.conflicts == 0;
-            return Ok(Some(verdict));
+            return Ok(Some(Found { verdict, has_ended }));
         }
     }
 }
