@@ -144,7 +144,8 @@ fn parents(name: &str) -> impl Iterator<Item = &str> {
 fn check_own_name(name: &str, resolve: impl Fn(&str) -> Answer) -> S3Result<()> {
     let wildcard = || in_doubt(name, "every name beside it resolves too");
     let silent = || {
-        let remedy = format!("try again, or start the gateway with --domain {name}");
+        let remedy =
+            "try again, or start the gateway with --domain and its own name, less any bucket";
         s3_error!(ServiceUnavailable, "the DNS did not say what {name} is; {remedy}")
     };
     // RFC 6761 lets clients resolve these by themselves.
@@ -260,5 +261,8 @@ mod tests {
             assert_eq!(status(name), Some(http::StatusCode::BAD_REQUEST), "{name}");
         }
         assert_eq!(status("s3.flaky.example"), Some(http::StatusCode::SERVICE_UNAVAILABLE));
+        // Given as a domain, a name that begins with a bucket would bind wrong IDs.
+        let error = check_own_name("run.s3.flaky.example", dns).unwrap_err();
+        assert!(!error.message().unwrap().contains("--domain run."));
     }
 }

@@ -6,4 +6,6 @@
 
 **Fix.** `--domain` serves such requests. Without it, a name that may hold a bucket is refused before any operation runs. [The decision](../../decisions/s3-host-names.md) says how the gateway tells, and what it cannot.
 
+No error offers the request's own host as the `--domain`. If that name begins with a bucket, such advice brings the bug back.
+
 **Test.** `python/tests/test_s3_hosts.py`, seen to fail before the fix, and the tests in `crates/s3/src/hosts.rs`.
