@@ -39,6 +39,7 @@ class Site:
             sample. "two_theta" may be among them, or alone.
         detector_orientation: The direction in which a row of pixels runs, and then a column.
             By default (-1, 0, 0, 0, -1, 0), unless Stream V1 says otherwise.
+        beam_center: Where the beam hits, as x and y in pixels. By default, as the stream says.
     """
 
     sample: str = "unknown"
@@ -48,6 +49,7 @@ class Site:
     distance: float | None = None
     axes: Mapping[str, Sequence[float]] = field(default_factory=dict, hash=False)
     detector_orientation: Sequence[float] | None = None
+    beam_center: Sequence[float] | None = None
 
 
 @dataclass(frozen=True)
@@ -85,7 +87,7 @@ def geometry_of(start: Mapping[str, Any], site: Site) -> Geometry:
             )
         two_theta = _rotation(_DETECTOR_AXIS, site.axes[_DETECTOR_AXIS], swing)
     fast, slow = _orientation(start, site)
-    distance, corner = _distance(start, site), _corner(start, fast, slow)
+    distance, corner = _distance(start, site), _corner(start, site, fast, slow)
     return Geometry(_sample_axes(angles, site), two_theta, distance, corner, fast, slow)
 
 
@@ -166,16 +168,20 @@ def _distance(start: Mapping[str, Any], site: Site) -> float:
     return float(stated[0])
 
 
-def _corner(start: Mapping[str, Any], fast: Vector, slow: Vector) -> Vector:
+def _corner(start: Mapping[str, Any], site: Site, fast: Vector, slow: Vector) -> Vector:
     steps = np.array([fast * start["pixel_size_x"], slow * start["pixel_size_y"]])
-    translation = start.get("detector_translation", ())
-    # A translation of nothing but zeros was never set.
-    corner = np.array([*translation[:2], 0.0]) if any(translation) else None
-    if not {"beam_center_x", "beam_center_y"} <= start.keys():
+    if site.beam_center is not None:
+        if len(site.beam_center) != 2 or not all(map(math.isfinite, site.beam_center)):
+            raise BadInput("give the beam centre as two numbers, in pixels")
+        return np.array(-np.array(site.beam_center, float) @ steps)
+    # Either is (0, 0) until it is set, and some firmware never puts the centre in the translation.
+    across = start.get("detector_translation", ())[:2]
+    corner = np.array([*across, 0.0]) if any(across) else None
+    centre = np.array([start.get(it, math.nan) for it in ("beam_center_x", "beam_center_y")], float)
+    if np.isnan(centre).any() or (corner is None and not centre.any()):
         if corner is None:
-            raise BadInput("the series has neither a beam centre nor a detector_translation")
+            raise BadInput("the detector was not told its beam centre; pass --beam-center X Y")
         return corner
-    centre = np.array([start["beam_center_x"], start["beam_center_y"]], float)
     if corner is not None:
         implied = -(steps @ corner) / (steps**2).sum(axis=1)
         if np.abs(implied - centre).max() > _PIXEL_TOLERANCE:

@@ -11,7 +11,10 @@ from . import BadInput
 
 # Planck's constant times the speed of light, in eV and angstroms.
 _HC = 12398.42
+_ELECTRON_REST_EV = 510998.95
 _WAVELENGTH_TOLERANCE = 1e-3
+# Electron microscopists often state only two or three digits.
+_ELECTRON_TOLERANCE = 1e-2
 
 
 def _is_number(value: Any) -> bool:
@@ -92,6 +95,10 @@ FIELDS: dict[str, Callable[[Any], bool]] = {
     "type": lambda it: it == "start",
     "user_data": lambda it: True,
     "virtual_pixel_interpolation_enabled": _is_flag,
+    # Early firmware has these.
+    "images_per_trigger": _is_count,
+    "number_of_triggers": _is_count,
+    "roi_mode": _is_text,
     # Only Stream V1 has these.
     "detector_distance": _is_number,
     "detector_orientation": _list_of(_is_number, 6),
@@ -106,6 +113,12 @@ _REQUIRED = [
     "sensor_material",
     "sensor_thickness",
 ]
+
+
+def _can_have(wavelength: float, energy: float) -> bool:
+    electron = _HC / math.sqrt(energy * (energy + 2 * _ELECTRON_REST_EV))
+    is_x_ray = math.isclose(wavelength * energy, _HC, rel_tol=_WAVELENGTH_TOLERANCE)
+    return is_x_ray or math.isclose(wavelength, electron, rel_tol=_ELECTRON_TOLERANCE)
 
 
 def checked(id: str, sent: Mapping[str, Any], ignore: Collection[str]) -> dict[str, Any]:
@@ -130,9 +143,10 @@ def checked(id: str, sent: Mapping[str, Any], ignore: Collection[str]) -> dict[s
     if lacking := [name for name in _REQUIRED if name not in start]:
         raise BadInput(f"{id} lacks {', '.join(lacking)}, which NXmx needs")
     wavelength, energy = start["incident_wavelength"], start.get("incident_energy")
-    if energy and not math.isclose(wavelength * energy, _HC, rel_tol=_WAVELENGTH_TOLERANCE):
+    if energy and not _can_have(wavelength, energy):
         raise BadInput(
-            f"{id} contradicts itself: X-rays of {energy:g} eV do not have a wavelength of "
-            f"{wavelength:g} angstroms; if the wavelength is right, pass --ignore incident_energy"
+            f"{id} contradicts itself: neither X-rays nor electrons of {energy:g} eV have a "
+            f"wavelength of {wavelength:g} angstroms; if the wavelength is right, pass --ignore "
+            "incident_energy"
         )
     return start

@@ -77,6 +77,8 @@ def export(
     sent = start_of(client, series)
     start = checked(f"{series}/start", sent, ignore)
     geometry = geometry_of(start, site)
+    if site.beam_center is not None:
+        start["beam_center_x"], start["beam_center_y"] = site.beam_center
     plan = _plan_series(client, series, Path(path), start, frames, missing, overwrite)
 
     if channel is None and len(announced := start.get("channels", [])) > 1:
@@ -345,6 +347,13 @@ def _parser() -> argparse.ArgumentParser:
         metavar=("NAME", "X", "Y", "Z"),
         help="the direction of two_theta, or of each of the sample's axes from the base upwards",
     )
+    add(
+        "--beam-center",
+        type=float,
+        nargs=2,
+        metavar=("X", "Y"),
+        help="in pixels [default: the detector's word]",
+    )
     add("--distance", type=float, help="in metres [default: the detector's word]")
     add(
         "--detector-orientation",
@@ -373,7 +382,8 @@ def main() -> None:
     except ValueError:
         parser.error("give --axis a name and three numbers")
     names = (given.sample, given.instrument, given.source)
-    site = Site(*names, given.rotation_axis, given.distance, axes, given.detector_orientation)
+    detector = (given.detector_orientation, given.beam_center)
+    site = Site(*names, given.rotation_axis, given.distance, axes, *detector)
     options = {
         it: vars(given)[it] for it in ("channel", "frames", "ignore", "missing", "overwrite")
     }

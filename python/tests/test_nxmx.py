@@ -274,3 +274,28 @@ def test_an_array_takes_numpy_integers_and_a_range(client: chunkcast.Client, run
     form: dict[str, Any] = {"shape": np.array(SHAPE), "dtype": "<u2"}
     assert list(open_array(client, run, **form, frames=range(1, 4))[:, 0, 0]) == [1, 2, 3]
     assert open_array(client, run, **form, frames=np.int64(2)).shape == (2, *SHAPE)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"images_per_trigger": 3, "number_of_triggers": 1, "roi_mode": "4M"},
+        {"incident_energy": 200e3, "incident_wavelength": 0.0251},
+        {"detector_translation": [0.0, 0.0, -DISTANCE]},
+    ],
+    ids=["early firmware", "electrons", "translation with only a distance"],
+)
+def test_what_detectors_send_needs_no_option(series: Series, fields: dict[str, Any]) -> None:
+    series.store(**fields)
+    with series.export() as file:
+        assert beam_pixel(file) == pytest.approx([0, 0, DISTANCE])
+
+
+@pytest.mark.parametrize("distance", [0, DISTANCE])
+def test_a_beam_centre_that_was_never_set_is_refused(series: Series, distance: float) -> None:
+    series.store(beam_center_x=0.0, beam_center_y=0.0, detector_translation=[0, 0, -distance])
+    series.refuses("pass --beam-center", f"--distance {DISTANCE}")
+    series.refuses("two numbers", f"--distance {DISTANCE} --beam-center nan 1")
+    with series.export(f"--distance {DISTANCE} --beam-center {BEAM_X} {BEAM_Y}") as file:
+        assert beam_pixel(file) == pytest.approx([0, 0, DISTANCE])
+        assert file[DETECTOR]["beam_center_x"][()] == BEAM_X

@@ -17,6 +17,9 @@ The export had been checked against one captured series. It used the fields that
 Every field of `start` is in a table with a test of its value, and any other is refused. The geometry is settled before the file is begun.
 The listing, and not only the announcement, decides the number of images.
 
+Headers in facilities' public code then showed four more cases. A beam centre that was never set, (0, 0), was exported; it now needs `--beam-center`.
+Three sound ones were refused: an EIGER2's translation with only a distance, an electron's wavelength, and three fields of early Stream V2.
+
 ## Cost
 
 Series with unknown fields or unusual axes need an option that they did not need before.
