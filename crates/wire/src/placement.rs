@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, CommitTime, DiskNumber, Incarnation, Incarnations, Location, Mark, REPLICAS, Receipt,
-    ServerId, Session, Site,
+    Chunk, CommitTime, DiskNumber, Founding, Incarnation, Incarnations, Location, Mark, REPLICAS,
+    Receipt, ServerId, Session, Site,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +27,14 @@ impl Placement {
 
     pub fn names(&self, server: ServerId) -> bool {
         self.servers().contains(&server)
+    }
+
+    /// As a user is given it without an open log's confirmation. A successor's generation becomes 0,
+    /// which stands for none: that successor may never open, while the old log goes on with lower ones.
+    pub fn unconfirmed(self) -> Placement {
+        let successors_from = Founding { recoveries: 1, ..Founding::LEGACY }.counter_base();
+        let generation = if self.generation < successors_from { self.generation } else { 0 };
+        Placement { generation, ..self }
     }
 }
 

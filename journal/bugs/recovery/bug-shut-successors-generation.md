@@ -1,19 +1,13 @@
-# Open: a shut successor gives generations above those of a log that is still live
-
-## How it showed
-
-In `recover-beside-the-log` of [the outside check](../../runs/outside-check-runs.md), on e674347, once in 16,968 cases. An admin had begun `recover` in a minority. A client there was told generation 1,128,498, unconfirmed.
-Two seconds later the live log confirmed generation 2, with other holders. No bytes were wrong, and no confirmed answer went back.
-
-## Cause
-
-A successor's generations start beyond the old log's, and it gives placements while it is still shut. If the old log was only cut off, that log goes on with its own low numbers.
-So an unconfirmed answer can be of a later generation than a confirmed one that follows it, where [the promise](../../../docs/reference/promises.md) allows only an earlier one.
-
 ## Fix
 
-None was tried. A shut successor could give its placements with no generation until it has opened.
+The first idea was for a shut successor to give no generation. That mends one path of three: its holders note the high generation too, and so do its voters' tables, and a reader with no majority asks both.
+Neither can tell the reader that the successor never opened. So the client, where all three meet, gives generation 0 with any unconfirmed placement whose generation is a successor's. Inside the client the real number still orders the leads.
+
+## Cost
+
+In a cluster that has ever been recovered, every unconfirmed answer has generation 0, even after the successor has opened. Its holders are given as before.
+The checker's *one-placement* now takes 0 for no generation, as the outside check's judge always has.
 
 ## Test
 
-`a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live` in crates/voter/src/tests/late_mounts.rs, which CI expects to fail. It shows the shut successor's answer, with no live log beside it.
+`a_successors_generation_is_given_only_if_it_is_confirmed` has the three paths. `a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live` takes a real successor's answer through the same rule.

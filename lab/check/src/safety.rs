@@ -52,7 +52,9 @@ fn placements_agree(story: &Story, found: &mut Findings) {
         found.add(Rule::ThreeHolders, story.id, || format!("{placement:?}"));
     }
     for pair in story.placements.windows(2) {
-        if pair[0].generation == pair[1].generation && set(pair[0]) != set(pair[1]) {
+        // An unconfirmed answer may give 0, which is no generation.
+        let generation = pair[0].generation;
+        if generation > 0 && generation == pair[1].generation && set(pair[0]) != set(pair[1]) {
             found.add(Rule::OnePlacement, story.id, || format!("{:?} and {:?}", pair[0], pair[1]));
         }
     }

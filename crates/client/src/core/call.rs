@@ -62,8 +62,16 @@ pub enum Answer {
 pub struct Located {
     pub record: Record,
     /// False if this is one holder's word, given with no majority in reach. The chunk is committed
-    /// all the same, but its placement may have a later generation.
+    /// all the same, but its placement may have a later generation. After a `recover`, the generation
+    /// is then given as 0.
     pub confirmed: bool,
+}
+
+impl Located {
+    pub(crate) fn unconfirmed(record: Record) -> Located {
+        let placement = record.placement.unconfirmed();
+        Located { record: Record { placement, ..record }, confirmed: false }
+    }
 }
 
 /// Bytes from a holder. Hashing is left to the caller's thread, so that it delays no packet.

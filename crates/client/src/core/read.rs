@@ -222,8 +222,10 @@ impl Read {
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if !self.wants_bytes => {
-                let confirmed = !context.attachment.status().shut;
-                Ending::Now(Ok(Answer::Located(Located { record, confirmed })))
+                Ending::Now(Ok(Answer::Located(match context.attachment.status().shut {
+                    true => Located::unconfirmed(record),
+                    false => Located { record, confirmed: true },
+                })))
             }
             state if turn.now >= turn.deadline => {
                 let log_is_slow = matches!(state, State::Locating) && has_majority;
@@ -381,7 +383,7 @@ impl Read {
 
     fn give_up(&mut self, error: Error) -> Ending {
         let newest = self.unconfirmed.pop_last().filter(|_| !self.wants_bytes);
-        let located = newest.map(|(_, (record, _))| Located { record, confirmed: false });
+        let located = newest.map(|(_, (record, _))| Located::unconfirmed(record));
         Ending::Now(located.map(Answer::Located).ok_or(error))
     }
 }
@@ -448,6 +450,19 @@ mod tests {
         timeout: Duration,
         verifier: RetirementVerifier,
         status: LeaderStatus,
+        answer: impl FnMut(Request, u16) -> Option<Reply>,
+    ) -> Option<Result<Answer, Error>> {
+        let call = Call::Get(ChunkId::new("run/1").unwrap());
+        run(call, handshake, millis, timeout, verifier, status, answer)
+    }
+
+    fn run(
+        call: Call,
+        handshake: impl Fn(u16) -> Duration,
+        millis: impl Iterator<Item = u64>,
+        timeout: Duration,
+        verifier: RetirementVerifier,
+        status: LeaderStatus,
         mut answer: impl FnMut(Request, u16) -> Option<Reply>,
     ) -> Option<Result<Answer, Error>> {
         let addr = |n| Addr::new([127, 0, 0, 1].into(), 7000 + 2 * n);
@@ -464,7 +479,6 @@ mod tests {
         let mut core = ClientCore::new(ClientConfig { sender, may_write: false }, map, Time::ZERO)
             .with_verifier(verifier);
         let (out, mut streams) = (&mut Outbox::default(), BTreeMap::new());
-        let call = Call::Get(ChunkId::new("run/1").unwrap());
         core.on_input(
             Time::ZERO,
             Command::Start { token: 1, call, waited: Duration::ZERO, timeout },
@@ -872,6 +886,34 @@ mod tests {
             let result = get_with(SimulatedAdmin.verifier(CLUSTER), 5100, status, answer);
             assert_eq!(matches!(result, Some(Ok(Answer::Fetched(_)))), in_minority, "{result:?}");
         }
+    }
+
+    /// The old log may be live beyond a cut, and confirm generation 2 a moment later.
+    #[test]
+    fn a_successors_generation_is_given_only_if_it_is_confirmed() {
+        let high = Founding::LEGACY.successor(9).unwrap().first_generation();
+        let locate = |generation, leader_term: Option<u64>, shut, teller| {
+            let told = record(generation, [2, 3, 4]);
+            let answer = |request, server| match request {
+                Request::Locate(_) => leader_term.and(Some(Reply::Located(Some(told.clone())))),
+                _ => Some(Reply::Unconfirmed(Vec::from_iter(
+                    (server == teller).then(|| told.clone()),
+                ))),
+            };
+            let (call, verifier) =
+                (Call::Locate(told.chunk.id.clone()), SimulatedAdmin.verifier(CLUSTER));
+            let status = LeaderStatus { leader_term, shut, ..Default::default() };
+            let timeout = Duration::from_secs(5);
+            match run(call, |_| Duration::ZERO, 0..5100, timeout, verifier, status, answer) {
+                Some(Ok(Answer::Located(it))) => (it.record.placement.generation, it.confirmed),
+                other => panic!("{other:?}"),
+            }
+        };
+        assert_eq!(locate(high, Some(1), true, VOTER), (0, false), "from a shut successor");
+        assert_eq!(locate(high, None, false, VOTER), (0, false), "from a voter's table");
+        assert_eq!(locate(high, None, false, 2), (0, false), "from a holder's note");
+        assert_eq!(locate(high, Some(1), false, VOTER), (high, true));
+        assert_eq!(locate(7, None, false, 2), (7, false));
     }
 
     // Known issue: until a reader is told that every copy has a receipt, a lie looks like an old copy.

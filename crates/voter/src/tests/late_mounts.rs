@@ -86,9 +86,8 @@ fn no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers()
     mount_late(true);
 }
 
-// Known issue: see journal/bugs/recovery/bug-shut-successors-generation.md.
+/// A client gives out whatever a shut log tells it as unconfirmed.
 #[test]
-#[should_panic(expected = "above the old log's")]
 fn a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live() {
     let mut cluster = successor();
     let holders = [0, WITNESS, RIVAL];
@@ -96,8 +95,8 @@ fn a_shut_successor_gives_no_generation_above_those_of_a_log_that_may_be_live() 
     holders.iter().for_each(|&holder| cluster.connection(holder).claim(chunk(0), kind));
     cluster.run(3 * SECOND);
     assert!(!cluster.voters[&0].core.state_machine().knows_every_chunk(), "the log has opened");
-    if let Reply::Located(Some(record)) = cluster.ask(0, Request::Locate(chunk(0).id)) {
-        let generation = record.placement.generation;
-        assert!(generation <= 1, "generation {generation} is above the old log's");
-    }
+    let answer = cluster.ask(0, Request::Locate(chunk(0).id));
+    let Reply::Located(Some(record)) = answer else { panic!("{answer:?}") };
+    let generation = record.placement.unconfirmed().generation;
+    assert!(generation <= 1, "generation {generation} is above the old log's");
 }
