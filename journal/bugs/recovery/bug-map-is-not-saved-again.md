@@ -1,4 +1,4 @@
-# Open: a map that could not be saved is not saved again
+# A map that could not be saved was not saved again
 
 ## How it showed
 
@@ -13,8 +13,8 @@ or [mounts](bug-04-late-mount.md). That matters only if nobody else can. These c
 
 ## Fix
 
-None was tried. A failure should make the save due again after a pause, as it does for a disk's standing.
+A save that no disk took is due again after 5 s. One disk is enough, since a start reads the maps of all.
 
 ## Test
 
-`a_map_that_a_full_disk_refused_is_saved_once_there_is_room`, which is expected to fail.
+`a_map_that_a_full_disk_refused_is_saved_once_there_is_room`.

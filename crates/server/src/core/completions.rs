@@ -100,7 +100,7 @@ impl ServerCore {
             (Purpose::Position, result) => {
                 self.custody.high_water_mark.on_saved(now, result.is_ok())
             }
-            (Purpose::Map, _) => self.map_saver.on_saved(),
+            (Purpose::Map, result) => self.map_saver.on_saved(now, result.is_ok()),
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Keeping the cluster's map on the disks, so that a restart finds voters that no file names.
 
+use std::time::Duration;
+
 use chunkcast_store::{Job, Recovered};
 use chunkcast_wire::{
     ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Run, Seat, ServerId, ServerSites,
-    VoterCertificate, codec,
+    Time, VoterCertificate, codec,
 };
 
 use super::ServerCore;
@@ -15,6 +17,8 @@ const MAP_FORMAT: u8 = 3;
 const MAP_WITH_SITES_FORMAT: u8 = 4;
 /// It lacks the voter certificates and the fields after them.
 const SECOND_MAP_FORMAT: u8 = 2;
+/// A save that no disk took, as when all are full, is repeated after this long.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
     match sites {
@@ -24,15 +28,17 @@ pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
 }
 
 pub struct MapSaver {
-    /// `None` if the sites that are saved with it have changed.
+    /// `None` if the sites that are saved with it have changed, or a failed save is due again.
     saved_version: Option<(Option<Founding>, u64)>,
     is_saving: bool,
+    retry_at: Option<Time>,
 }
 
 impl MapSaver {
     /// `map` needs no saving.
     pub fn new(map: &ClusterMap) -> MapSaver {
-        MapSaver { saved_version: Some((map.founding, map.version)), is_saving: false }
+        let saved_version = Some((map.founding, map.version));
+        MapSaver { saved_version, is_saving: false, retry_at: None }
     }
 
     pub fn on_sites_changed(&mut self) {
@@ -43,8 +49,15 @@ impl MapSaver {
         self.saved_version.is_none()
     }
 
-    pub fn on_saved(&mut self) {
+    pub fn on_saved(&mut self, now: Time, ok: bool) {
         self.is_saving = false;
+        self.retry_at = (!ok).then_some(now + RETRY_AFTER);
+    }
+
+    pub fn on_tick(&mut self, now: Time) {
+        if self.retry_at.take_if(|at| now >= *at).is_some() {
+            self.saved_version = None;
+        }
     }
 }
 
@@ -57,7 +70,7 @@ impl ServerCore {
             // The old saved map is the only lasting record of servers that a successor lacks.
             && self.strangers().next().is_none()
         {
-            self.map_saver = MapSaver { saved_version, is_saving: true };
+            self.map_saver = MapSaver { saved_version, is_saving: true, retry_at: None };
             let bytes = encode_map(map, &self.reporting.sites());
             self.jobs.submit(Job::SaveMap(bytes.into()), Purpose::Map);
         }
