@@ -9,6 +9,8 @@ tests:
       - { series: 'chunkcast_cluster_short_chunks{copies="2"}', values: 9000-10x120 }
       - { series: chunkcast_cluster_rebuilt_copies_total, values: 0+10x120 }
       - { series: chunkcast_cluster_leaders_total, values: 3x120 }
+      - { series: chunkcast_cluster_free_bytes, values: 900-1x120 }
+      - { series: chunkcast_cluster_capacity_bytes, values: 1000x120 }
       - { series: chunkcast_ready, values: 1x60 0 1x59 }
       - { series: chunkcast_disks_working, values: 4x120 }
       - { series: chunkcast_disks_configured, values: 4x120 }
@@ -34,6 +36,8 @@ tests:
       - { series: chunkcast_cluster_network_faults, values: 1x120 }
       - { series: chunkcast_cluster_absent_voters, values: 2x120 }
       - { series: chunkcast_cluster_leaders_total, values: 0+1x120 }
+      - { series: chunkcast_cluster_free_bytes, values: 130-1x120 }
+      - { series: chunkcast_cluster_capacity_bytes, values: 1000x120 }
       - { series: chunkcast_ready, values: 0x120 }
       - { series: chunkcast_disks_working, values: 3x120 }
       - { series: chunkcast_disks_configured, values: 4x120 }

@@ -58,6 +58,15 @@ groups:
         annotations:
           summary: The log keeps changing its leader.
           runbook: Acknowledgements are slow
+      - alert: ChunkcastClusterFilling
+        expr: >
+          min(chunkcast_cluster_free_bytes / chunkcast_cluster_capacity_bytes) < 0.3
+          and min(predict_linear(chunkcast_cluster_free_bytes[30m], 2 * 3600)) <= 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: At this rate the cluster is full within two hours.
+          runbook: Disks are full
       - alert: ChunkcastUnwatched
         expr: absent(chunkcast_cluster_has_leader)
         for: 5m
@@ -86,15 +95,6 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is over 90% full."
-          runbook: Disks are full
-      - alert: ChunkcastClusterFilling
-        expr: >
-          sum(chunkcast_free_bytes) / sum(chunkcast_capacity_bytes) < 0.3
-          and sum(predict_linear(chunkcast_free_bytes[30m], 2 * 3600)) < 0
-        for: 5m
-        labels: { severity: page }
-        annotations:
-          summary: At this rate the cluster is full within two hours.
           runbook: Disks are full
       - alert: ChunkcastRot
         expr: increase(chunkcast_damaged_copies_total[1h]) > 0

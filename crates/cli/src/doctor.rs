@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-pub use self::presence::{Probed, confirm_servers};
+pub use self::presence::{Probed, ask_for_failed_disks, confirm_servers};
 use crate::connection::{Connection, Patience};
 use crate::examiner::Examiner;
 use crate::output;
@@ -91,6 +91,7 @@ impl Doctor {
             let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
             findings.push(presence::reads(&client, &servers, presence::STREAM_WITHIN).0);
         }
+        findings.extend(disks::failed(&vitals));
         findings.extend(disks::of_servers(&vitals));
         findings.extend(disks::space(&vitals));
         findings.extend(self.data.iter().map(|folder| disks::of_folder(folder)));

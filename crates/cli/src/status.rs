@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
+use chunkcast_net::ClusterFile;
 use chunkcast_wire::{Healing, ServerStatus, VOTERS};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -18,6 +19,7 @@ use serde_json::json;
 use self::receipts::Receipts;
 use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
+use crate::doctor::{Probed, ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
 use crate::output;
 
@@ -43,15 +45,12 @@ impl Status {
         }
         let client = connection.connect(self.patience.timeout)?;
         let deadline = Instant::now() + self.patience.timeout;
-        let (mut status, mut faults) = (block_on(client.status()), Vec::new());
-        if let Ok(status) = &mut status
-            && health(status, &[]) == "healthy"
-        {
+        let (mut status, mut probed) = (block_on(client.status()), Probed::default());
+        if let Ok(status) = &mut status {
             let file = connection.file()?;
             let tools = (&mut Examiner::connect(connection, &file)?, &client);
-            let probed = crate::doctor::confirm_servers(tools, &file, status, deadline);
+            probed = probe(tools, &file, status, deadline);
             probed.notes.iter().for_each(output::note);
-            faults = probed.network_faults;
         }
         // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
         let is_broken = status.as_ref().map_or_else(Error::is_transient, |it| it.leader.is_none());
@@ -61,16 +60,16 @@ impl Status {
         let status = status?;
         let receipts = Receipts::ask(&client, &connection.file()?, &status);
         let printed = if json {
-            let mut json = to_json(&status, &faults);
+            let mut json = to_json(&status, &probed);
             json["receipts"] = receipts.to_json();
             output::json(&json)
         } else {
             output::line(format_args!(
                 "{}\n{}{}\n{}",
-                summary(&status, &faults),
+                summary(&status, &probed),
                 custody::lines(&status),
                 receipts.line(),
-                server_table(&status, self.all)
+                server_table(&status, &probed, self.all)
             ))
         };
         match status.leader {
@@ -79,6 +78,19 @@ impl Status {
                 .context(format!("waiting for {}", output::list(&status.awaited_voters))),
             None => Err(Error::NoMajority).context("this is one voter's view, and may be old"),
         }
+    }
+}
+
+/// Asks the servers for what the leader cannot know.
+fn probe(
+    (examiner, client): (&mut Examiner, &Client),
+    file: &ClusterFile,
+    status: &mut ClusterStatus,
+    deadline: Instant,
+) -> Probed {
+    match health(status, &Probed::default()) {
+        "healthy" => confirm_servers((examiner, client), file, status, deadline),
+        _ => ask_for_failed_disks(examiner, status),
     }
 }
 
@@ -102,7 +114,7 @@ fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
     }
 }
 
-fn health(status: &ClusterStatus, network_faults: &[String]) -> &'static str {
+fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
     let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
@@ -118,7 +130,7 @@ fn health(status: &ClusterStatus, network_faults: &[String]) -> &'static str {
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
-        _ if !network_faults.is_empty() => "degraded",
+        _ if !probed.network_faults.is_empty() || probed.failed_disks.total() > 0 => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(VOTERS).count() => "degraded",
@@ -127,7 +139,7 @@ fn health(status: &ClusterStatus, network_faults: &[String]) -> &'static str {
     }
 }
 
-fn summary(status: &ClusterStatus, network_faults: &[String]) -> String {
+fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
     let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
     let counted = |counts: &[(u64, &str)]| {
@@ -149,18 +161,22 @@ fn summary(status: &ClusterStatus, network_faults: &[String]) -> String {
         servers => format!("; short of disk space: {}", output::list(servers)),
     };
     let waiting = waiting(status).map_or(String::new(), |it| format!("Waiting  {it}\n"));
-    let network = String::from_iter(network_faults.iter().map(|it| format!("Network  {it}\n")));
+    let disks =
+        probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
+    let network =
+        String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
     format!(
         "Health   {}\n\
          {waiting}\
          {network}\
+         {disks}\
          Servers  {states}; {groups} multicast groups\n\
          Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
          Copies   {short}\n\
          Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
-        health(status, network_faults),
+        health(status, probed),
         HumanCount(*chunks),
         DecimalBytes(*bytes),
         status.pending_claims,
@@ -183,7 +199,7 @@ fn short_so_far(short: &str) -> String {
     if short.is_empty() { String::new() } else { format!("; short so far: {short}") }
 }
 
-fn server_table(status: &ClusterStatus, all: bool) -> String {
+fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {
     let all = all || status.servers.len() <= SERVERS_SHOWN_MAX;
     let rows = status.servers.iter().filter_map(|server| {
         let at = server.member.location;
@@ -194,15 +210,20 @@ fn server_table(status: &ClusterStatus, all: bool) -> String {
             Some(space) if space.is_full() => "full".into(),
             space => space.map_or(String::new(), |it| DecimalBytes(it.free_bytes).to_string()),
         };
+        let state = match probed.failed_disks.of(at.server) {
+            0 => state.into(),
+            1 => format!("{state}, 1 disk failed"),
+            disks => format!("{state}, {disks} disks failed"),
+        };
         (all || state != "up" || free == "full" || !role.is_empty())
-            .then(|| [name, rack, address, state.into(), free, role.into()])
+            .then(|| [name, rack, address, state, free, role.into()])
     });
     let table =
         output::table(["SERVER", "RACK", "ADDRESS", "STATE", "FREE", "ROLE"], rows.collect());
     if all { table } else { table + "\nThe others are up; --all lists them." }
 }
 
-fn to_json(status: &ClusterStatus, network_faults: &[String]) -> serde_json::Value {
+fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
     let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
     let servers = status.servers.iter().map(|server| {
@@ -216,13 +237,15 @@ fn to_json(status: &ClusterStatus, network_faults: &[String]) -> serde_json::Val
             "space": server.space.map(space_json),
             "draining": server.member.draining,
             "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
+            "failed_disks": probed.failed_disks.of(at.server),
             "voter": voters.clone().any(|seat| seat.server == at.server),
             "leader": status.leader == Some(at.server),
         })
     });
     json!({
-        "health": health(status, network_faults),
-        "network_faults": network_faults,
+        "health": health(status, probed),
+        "network_faults": probed.network_faults,
+        "failed_disks": probed.failed_disks.total(),
         "leader": status.leader.map(|leader| leader.to_string()),
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),

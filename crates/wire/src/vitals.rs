@@ -23,6 +23,8 @@ pub struct Vitals {
     /// `None` in the moment before its disks are first measured.
     pub space: Option<Space>,
     pub working_disks: u64,
+    /// Those that its file names, and that are out of use.
+    pub failed_disks: u64,
     /// The receive buffer that its datagram socket really has.
     pub socket_bytes: u64,
     /// Memory taken by chunks that are arriving or waiting for the disk.

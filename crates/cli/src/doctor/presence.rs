@@ -12,6 +12,7 @@ use chunkcast_wire::{Location, Subgroup};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
+use super::disks::FailedDisks;
 use super::network::{self, BRISK};
 use super::{Finding, Grade, some_of};
 use crate::connection::run_tasks;
@@ -31,8 +32,17 @@ const MAX_STREAMS: usize = 32;
 pub struct Probed {
     /// Between servers that are up, or between them and this machine.
     pub network_faults: Vec<String>,
+    pub failed_disks: FailedDisks,
     /// All findings, with their remedies.
     pub notes: Vec<String>,
+}
+
+/// For a cluster that is not healthy anyway, so that nothing needs confirming.
+pub fn ask_for_failed_disks(examiner: &mut Examiner, status: &ClusterStatus) -> Probed {
+    let up = status.servers.iter().filter(|it| it.up);
+    let targets = Vec::from_iter(up.map(|it| Target::server(it.member.location)));
+    let failed_disks = FailedDisks::new(examiner.ask(&targets, 0, BRISK).vitals.values());
+    Probed { failed_disks, ..Probed::default() }
 }
 
 /// Takes a server for down unless it answers now, in the session that the log has registered. If all
@@ -65,6 +75,7 @@ pub fn confirm_servers(
     let findings = [network::servers(&direct), reads].into_iter().chain(fault.clone());
     Probed {
         network_faults: fault.into_iter().map(|it| it.found).collect(),
+        failed_disks: FailedDisks::new(direct.vitals.values()),
         notes: findings.filter(|it| it.grade == Grade::Failed).map(|it| it.to_string()).collect(),
     }
 }

@@ -17,9 +17,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::space::ClusterSpace;
-use super::{health, state, to_json};
+use super::{probe, state, to_json};
 use crate::connection::Connection;
-use crate::doctor::{Probed, confirm_servers};
+use crate::doctor::Probed;
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::exit::bad_input;
 use crate::output;
@@ -89,10 +89,7 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
         let now = Instant::now();
         let mut probed = Probed::default();
         if let Ok(status) = &mut status {
-            if health(status, &[]) == "healthy" {
-                probed =
-                    confirm_servers((&mut examiner, &client), &file, status, now + STATUS_PATIENCE);
-            }
+            probed = probe((&mut examiner, &client), &file, status, now + STATUS_PATIENCE);
             let all = status.servers.iter().map(|server| server.member.location);
             targets = all.map(Target::server).collect();
         }
@@ -190,7 +187,7 @@ impl View {
             (id.to_string(), described)
         };
         json!({
-            "status": self.status.as_ref().map(|it| to_json(it, &self.probed.network_faults)),
+            "status": self.status.as_ref().map(|it| to_json(it, &self.probed)),
             "trouble": self.trouble,
             "vitals": self.servers.iter().map(describe).collect::<serde_json::Map<_, _>>(),
             "history": self.history,
@@ -219,7 +216,18 @@ impl View {
         sheet.gauge("cluster_full", "Whether too few servers have room to write", space.is_full());
         sheet.gauge("cluster_full_servers", "Servers with no room", space.full.len() as u64);
         sheet.gauge("cluster_capacity_bytes", "Space for copies", space.total.capacity_bytes);
-        sheet.gauge("cluster_free_bytes", "The part of it that is free", space.total.free_bytes);
+        sheet.gauge(
+            "cluster_free_bytes",
+            "The part that writes are sure to get",
+            space.total.free_bytes,
+        );
+        sheet.gauge(
+            "cluster_uncertain_bytes",
+            "Free too, but may go unused",
+            space.uncertain_bytes,
+        );
+        let failed = self.probed.failed_disks.total();
+        sheet.gauge("cluster_failed_disks", "Disks out of use, on servers that run", failed);
         if let Some(left) = space.total.time_left() {
             let help = "At the present rate, if filling";
             sheet.gauge("cluster_seconds_until_full", help, left.as_secs());

@@ -29,7 +29,10 @@ pub enum Receipts {
 impl Receipts {
     pub fn ask(client: &Client, file: &ClusterFile, status: &ClusterStatus) -> Receipts {
         let Some(stamp) = client.missing_receipts_stamp(file) else { return Receipts::Demanded };
-        if !matches!(super::health(status, &[]), "healthy" | "degraded" | "unexplained-copies") {
+        if !matches!(
+            super::health(status, &Default::default()),
+            "healthy" | "degraded" | "unexplained-copies"
+        ) {
             return Receipts::Unknown;
         }
         // No chunk is short or left to move, so the others hold nothing that the log counts.

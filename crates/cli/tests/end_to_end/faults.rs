@@ -151,8 +151,15 @@ fn a_server_that_loses_one_of_its_disks_loses_only_the_copies_on_it() {
         fs::write(home.join("b"), "not a folder any more").unwrap();
     });
     lab.await_status("the lost copies were rebuilt", |status| {
-        status["servers"][1]["disks"] == 2 && status["health"] == "healthy"
+        let is_healed = status["healing"]["surveyed"] == true;
+        let is_healed = is_healed && status["healing"]["short_of_copies"] == 0;
+        status["servers"][1]["disks"] == 2
+            && is_healed
+            && status["health"] == "degraded"
+            && status["servers"][1]["failed_disks"] == 1
     });
+    assert!(lab.run("status").ok().text().contains("Disks    1 failed, on server:1"));
+    assert!(lab.run("doctor").exits(1).text().contains("1 failed, on server:1"));
     let generation =
         |n| lab.run(&format!("locate run/{n} --json")).ok().json()["generation"].clone();
     let untouched = (0..CHUNKS).filter(|&n| generation(n) == 1).count() as u64;

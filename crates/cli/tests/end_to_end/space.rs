@@ -29,6 +29,28 @@ fn a_full_cluster_says_so_reads_retires_and_takes_writes_again() {
 }
 
 #[test]
+fn status_counts_as_free_only_what_can_be_written() {
+    let lab = Lab::up("--servers 4 --disk-gb 0.3");
+    for server in ["server:2", "server:3"] {
+        lab.kill(server);
+        let file = lab.data(server).with_file_name("server.toml");
+        let small = fs::read_to_string(&file).unwrap();
+        fs::write(file, small.replace("disk_gb = 0.3", "disk_gb = 1.5")).unwrap();
+        lab.run(&format!("dev start . {server}")).ok();
+    }
+    lab.await_status("the larger disks count", |it| {
+        it["health"] == "healthy" && it["space"]["capacity_bytes"].as_f64() > Some(2.4e9)
+    });
+    let free = lab.run("status --json").json()["space"]["free_bytes"].as_f64().unwrap();
+
+    let put = |&n: &u64| lab.feed(&format!("put run/{n} - --timeout 3"), &frame(n, SIZE)).code == 0;
+    let copies = 3.0 * (0..400).take_while(put).count() as f64 * f64::from(SIZE);
+    // It is 4/3 if the writes happen to spread evenly.
+    assert!((0.95..1.5).contains(&(copies / free)), "{free} bytes were free, and {copies} fit");
+    lab.await_status("it is full", |it| it["health"] == "full" && it["space"]["free_bytes"] == 0);
+}
+
+#[test]
 fn a_drained_server_gives_its_space_back() {
     let lab = Lab::up("--servers 7");
     let holders = (0..6).map(|n| lab.put(&format!("run/{n}"), &frame(n, SIZE)));

@@ -32,6 +32,7 @@ impl ServerCore {
             knows_founding: self.custody.log_bindings.founding().is_some(),
             space: self.disks.space(),
             working_disks: self.disks.working() as u64,
+            failed_disks: (self.configured_disks - self.disks.working()) as u64,
             socket_bytes: self.config.socket_bytes as u64,
             held_bytes: self.data_path.held_bytes() as u64,
             copies_in_progress: self.copies.len() as u64,
