@@ -123,10 +123,8 @@ pub fn replace(target: &Path, draft: &Path) -> io::Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
         old => copy_access(target, &old?, &file)?,
     }
-    file.sync_all()?;
-    fs::rename(draft, target)?;
-    // The run may be retired next, and until its folder is synced a power cut can undo the rename.
-    File::open(folder_of(target))?.sync_all()
+    // Durably, since the run may be retired next.
+    chunkcast_sys::rename_durably(&file, draft, target)
 }
 
 fn copy_access(old_path: &Path, old: &Metadata, file: &File) -> io::Result<()> {

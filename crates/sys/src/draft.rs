@@ -45,11 +45,11 @@ impl Draft {
         Ok(())
     }
 
-    /// Replaces the target durably. Until the folder is synced, a power cut could undo the rename.
+    /// Replaces the target durably.
     pub fn commit(&mut self) -> io::Result<()> {
-        self.file().sync_all()?;
-        self.publish()?;
-        File::open(folder(&self.target))?.sync_all()
+        rename_durably(self.file.as_file(), self.file.path(), &self.target)?;
+        self.file.disable_cleanup(true);
+        Ok(())
     }
 
     /// Leaves the draft under its own name.
@@ -65,6 +65,14 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let mut draft = Draft::new(path, 0o666)?;
     draft.file().write_all(content)?;
     draft.commit()
+}
+
+/// Syncs `file`, which is at `draft`, and moves it to the absolute path `target`. The folder is
+/// synced too, or a power cut could undo the rename.
+pub fn rename_durably(file: &File, draft: &Path, target: &Path) -> io::Result<()> {
+    file.sync_all()?;
+    std::fs::rename(draft, target)?;
+    File::open(folder(target))?.sync_all()
 }
 
 fn folder(file: &Path) -> &Path {
