@@ -30,7 +30,7 @@ const FIRST_STREAM: usize = SOCKETS_MAX + 1;
 
 /// With this many streams, a node turns new ones away, or with fewer if it is short of descriptors.
 pub const STREAMS_MAX: usize = 16_384;
-/// With this many strangers in their handshakes, the oldest makes way for the newest.
+/// With this many accepted streams in their handshakes, the oldest makes way for the newest.
 const HANDSHAKES_MAX: usize = 2048;
 /// They never have more than this fraction of the streams.
 const HANDSHAKES_SHARE: usize = 4;
@@ -53,9 +53,9 @@ pub struct Streams {
     accepted: u64,
     streams_max: usize,
     streams: HashMap<StreamId, Stream>,
-    /// Those that are not up yet, oldest first within each kind, with their deadlines.
+    /// The streams that are not up yet, oldest first within each kind, with their deadlines.
     handshakes: [BTreeMap<StreamId, Time>; 2],
-    /// Those that have something to read, or to write. Each is in a line at most once.
+    /// The streams that have something to read, or to write. Each is queued at most once.
     to_read: ReadLine,
     to_write: VecDeque<StreamId>,
     scratch: Vec<u8>,
@@ -71,9 +71,9 @@ pub struct Streams {
 
 /// The streams that switches are asked to put first, so that the log never waits behind data.
 pub enum Urgent {
-    /// All: this is a voter.
+    /// Every stream, because this node is a voter.
     All,
-    /// Those to these addresses of voters.
+    /// The streams to these addresses, which are voters'.
     To(HashSet<Addr>),
 }
 
@@ -397,13 +397,13 @@ impl Streams {
             Break::Io(error) => tracing::debug!(?id, %error, "a stream ended"),
             reason => self.complain(&reason),
         }
-        // The core has not heard of a stranger that never finished its handshake.
+        // The core has not heard of an accepted stream that never finished its handshake.
         if was_up || matches!(id, StreamId::Opened(_)) {
             self.events.push_back((id, StreamEvent::Closed { denied }));
         }
     }
 
-    /// Strangers can cause these at will, so they must not fill the log.
+    /// Anyone can cause these without a key, so they must not fill the log.
     fn complain(&mut self, reason: &dyn std::fmt::Display) {
         if clock::now() >= self.next_complaint {
             self.next_complaint = clock::now() + COMPLAINT_PAUSE;

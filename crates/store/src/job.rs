@@ -55,7 +55,7 @@ pub enum Job {
     SaveMap(Bytes),
     /// Durably records the last copy that the server has verified. Ends in [`Done::Saved`].
     SaveScrubCursor(Chunk),
-    /// Durably archives `retirements`, which are numbered from `first`, and replaces the standing.
+    /// Durably archives `retirements`, which are numbered from `first`, and replaces the log binding.
     /// Ends in [`Done::Saved`].
     SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
     /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].

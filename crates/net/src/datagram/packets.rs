@@ -22,7 +22,7 @@ const PREFETCH_STEP: usize = 1536;
 pub struct Packets {
     /// Where the socket sends them, which is a relay or else their destination.
     hop: Addr,
-    /// The header of the first datagram. Those of the others count up from it.
+    /// The header of the first datagram. The others' headers count up from it.
     header: Header,
     subkey: Subkey,
     body: Body,

@@ -69,11 +69,11 @@ impl<C: Core<Effect: Send> + Send + 'static> Receiving<C> {
 
     fn call_second_thread(&mut self, reader: &Arc<Mutex<Reader>>) {
         if self.second.is_none() {
-            // Without it the node is slower, but right. We try again when it next falls behind.
+            // If it cannot start, the node is only slower. We try again when it next falls behind.
             self.second = SecondThread::start(reader.clone(), self.hosted.clone()).ok();
         }
         if let Some(second) = &self.second {
-            // One call that waits is as good as two.
+            // If a call is queued already, another adds nothing.
             let _ = second.calls.try_send(());
         }
     }

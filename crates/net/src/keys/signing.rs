@@ -1,4 +1,5 @@
-//! Signing retirements, voter certificates and receipts with the key of a certificate, and checking such signatures.
+//! Signing with a node's own key, and checking such signatures. They are on retirements, voter
+//! certificates and receipts.
 
 use std::time::Duration;
 

@@ -1,4 +1,6 @@
-//! The order in which streams are read, when a crowd may be knocking.
+//! The order in which streams are read, so that a flood of new ones starves no other.
+//!
+//! A *stranger* is an accepted stream that has not finished its handshake.
 //!
 //! A handshake costs a hundred times a small message. In one line with a thousand of them, a
 //! voter's heartbeats would wait so long that it lost its leader, which brings more handshakes.

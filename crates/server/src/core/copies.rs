@@ -34,7 +34,7 @@ pub const MAX_COPIES_IN_PROGRESS: usize = 16_384;
 /// Beyond this a damaged copy is forgotten once the log has flagged it, so that a ruined disk takes
 /// bounded memory. The log has it rebuilt all the same, and a later walk frees it.
 const MAX_DAMAGED_REMEMBERED: usize = 2048;
-/// Word of a replaced copy is ignored while this many copies are in progress, so that it never
+/// News of a replaced copy is ignored while this many copies are in progress, so that it never
 /// crowds out writes. A later walk over the disk frees that copy.
 const MAX_COPIES_TO_RELEASE: usize = 4096;
 /// Beyond this a reported copy is forgotten if the disk refuses its new note or its release. Its old
@@ -411,7 +411,8 @@ impl Copies {
                 self.on_refused(&mut copy, phase)
             }
             (Phase::Freeing, Err(Failure::Full)) => self.on_refused(&mut copy, Phase::Unfreed),
-            // A failed disk cannot record the end of a session expiry either, so the next start claims again.
+            // A failed disk cannot record that its copies were claimed again after an expiry
+            // either, so the next start claims them.
             _ => None,
         };
         if let Some(phase) = next {

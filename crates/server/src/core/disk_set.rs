@@ -31,7 +31,7 @@ pub struct DiskSet {
     pending_jobs: BTreeMap<u64, PendingJob>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
     open: BTreeMap<u64, (DiskNumber, u64)>,
-    /// The same of the jobs that met a shortage of descriptors or memory. They run again at the
+    /// Likewise, the jobs that met a shortage of descriptors or memory. They run again at the
     /// next tick, so to the server the disk is only slow.
     postponed: Vec<(DiskNumber, u64)>,
     complain_at: Time,
@@ -50,7 +50,7 @@ pub struct DiskSet {
 
 struct PendingJob {
     job: Job,
-    /// Asked from the back, one at a time, until one satisfies.
+    /// The disks left to ask, last first, one at a time until one gives a final answer.
     untried: Vec<DiskNumber>,
     awaited: usize,
     best: Option<(DiskNumber, Outcome)>,

@@ -1,4 +1,4 @@
-//! Judging the disk by what becomes of its jobs, and keeping track of its space.
+//! Judging a disk's health by the outcomes of its jobs, and keeping track of its space.
 
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ impl DiskHealth {
         self.has_refused = false;
     }
 
-    /// The disk is at a long job, and has said so in place of its measurement.
+    /// The disk has reported progress on a long job, in place of its measurement.
     pub fn on_advancing(&mut self) {
         self.is_measuring = false;
         self.oldest = None;
@@ -107,7 +107,7 @@ impl DiskHealth {
         self.hung = hung;
     }
 
-    /// Such a disk can neither vouch for its copies nor say which are lost. The log counts them for
+    /// A broken disk can neither confirm its copies nor say which are lost. The log counts them for
     /// as long as their server shows life, so the server must fall silent and be fenced.
     pub fn is_broken(&self) -> bool {
         self.failed || self.hung

@@ -21,7 +21,7 @@ pub struct Purge {
     open_jobs: usize,
     /// Runs that a disk could not record. They are tried again in turn.
     refused: VecDeque<Run>,
-    /// The open jobs are on the word of an earlier log.
+    /// The open jobs carry out an earlier log's retirements.
     is_outdated: bool,
 }
 

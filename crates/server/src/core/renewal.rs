@@ -25,7 +25,7 @@ pub struct Renewal {
     owed_walk: Option<u64>,
     retry_at: Time,
     pause: Duration,
-    /// Those of valid receipts. Voters are trusted, so the rest of a receipt need not be checked.
+    /// The vouchers of receipts that were found valid. Voters are trusted, so the rest of a receipt need not be checked.
     vouchers: VecDeque<Bytes>,
 }
 
@@ -97,7 +97,8 @@ impl ServerCore {
     }
 
     /// Call when any job on a copy ends. A disk may refuse a note, and after new keys a voter may sign
-    /// before it has a voter certificate again. No walk that has begun can be relied on to come back to that copy.
+    /// before it has a voter certificate again. No walk that has begun can be relied on to come
+    /// back to that copy.
     pub(super) fn check_note(&mut self, chunk: &Chunk, is_saved: bool) {
         let next_walk = Some(self.healing.scrubber.next_walk());
         if !self.trust().expects_receipts()

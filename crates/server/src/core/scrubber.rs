@@ -189,8 +189,8 @@ impl Scrubber {
             walk.wrapped = true;
             walk.listed_all = walk.origin.is_none();
         }
-        // A copy with no note has just been verified. After a session expiry it is claimed again all the same,
-        // because the verdict that it is about to note may be from before the session expiry.
+        // A copy with no note has just been verified. After a session expiry it is claimed again
+        // all the same, because the verdict that it is about to note may be of the old session.
         let reclaiming = matches!(walk.scrub_reason, ScrubReason::Reclaim { .. });
         let wanted = copies.into_iter().filter(|copy| reclaiming || copy.noted.is_some());
         walk.page.extend(wanted);
@@ -286,7 +286,7 @@ impl Scrubber {
                 ScrubReason::Routine
             });
         }
-        // A weightier reason starts over. Any other waits for the end of this walk.
+        // A stronger reason restarts the walk. Any other waits for the end of this walk.
         let under_way = self.scrub_reason();
         let Some(scrub_reason) = self.wanted.take_if(|&mut wanted| Some(wanted) > under_way) else {
             return;

@@ -215,8 +215,8 @@ impl ServerCore {
         net.send(read.from.stream, Message::Reply { number: read.number, reply });
     }
 
-    /// If the log sent the reader here, it must be told that the copy is gone. But a reader can name
-    /// any chunk, so its word alone never becomes a claim. The server looks the chunk up instead,
+    /// If the log sent the reader here, the log must learn that the copy is gone. But a reader can name
+    /// any chunk, so its request alone never becomes a claim. The server looks the chunk up instead,
     /// which adds nothing to the log, and does so at a bounded rate.
     fn ask_about_missing_copy(&mut self, now: Time, id: ChunkId, net: &mut NetOut) {
         // A voter takes any message for a sign of life, and a broken server must be fenced.

@@ -9,7 +9,7 @@ use chunkcast_wire::{
 
 use super::jobs::{Jobs, Purpose};
 
-/// The server's standing with the log.
+/// The server's session with the log, and each disk's identity in it.
 ///
 /// A server with an empty or old disk learns so here: the log gives that disk a new incarnation,
 /// under which it holds nothing. Until the server has a session, it takes no writes.
@@ -23,9 +23,9 @@ pub struct SessionManager {
     pub not_mounted: Option<(DiskNumber, Site)>,
 }
 
-/// One disk's part in it.
+/// One disk's identity with the log.
 struct DiskSession {
-    /// The latest word from the log, and what of it is on the disk.
+    /// The identity that the log gave last, and the one that is saved on the disk.
     identity: Identity,
     saved: Identity,
     saving: Option<Identity>,
@@ -93,7 +93,7 @@ impl SessionManager {
         self.session().and(Some(expiries))
     }
 
-    /// The count of session expiries, if the server has yet to claim its copies again after the last one.
+    /// The count of expiries, if the server has yet to claim its copies again after the last one.
     pub fn expiries_to_make_good(&self) -> Option<u32> {
         let State::Admitted { expiries, .. } = self.state else { return None };
         let owed = self.disks.iter().flatten().any(|it| it.identity.expiries_made_good != expiries);

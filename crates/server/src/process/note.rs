@@ -15,7 +15,7 @@ use super::private_file::read_private;
 
 const PREFIX: &str = "chunkcast-voter-";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// They end with the file's first page, so writing them takes no more memory, and cannot fail for want of it.
+/// The voter's counts end with the file's first page, so writing them needs no more memory.
 const COUNTS_AT: usize = 4096 - NOTED_COUNTS_BYTES;
 
 /// The note's bytes, then a line that says what they hold for: this boot of the kernel, and this very
