@@ -30,6 +30,7 @@ pub use job::*;
 pub use log_binding::LogBinding;
 #[cfg(feature = "faults")]
 pub use rot::rot;
+pub use segments::SEGMENT_PREFIX;
 pub use store::{PartialRecord, Store};
 pub use workers::Workers;
 

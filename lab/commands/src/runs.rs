@@ -77,6 +77,9 @@ pub struct Load {
 impl Load {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let (workload, file) = (self.workload.load()?, connection.file()?);
+        if workload.disk.discard || workload.readers.one_server {
+            return Err(bad_input("only bench can honour disk.discard and readers.one_server"));
+        }
         let mut hosts: Vec<Host> = workload.hosts().collect();
         if let Some(stranger) = self.hosts.iter().find(|host| !hosts.contains(host)) {
             return Err(bad_input(format_args!("the workload has no {stranger}; raise its count")));

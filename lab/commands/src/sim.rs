@@ -118,6 +118,10 @@ pub fn simulate(
     hazards: Hazards,
     history_file: Option<PathBuf>,
 ) -> Result<Outcome> {
+    if workload.disk.discard || workload.readers.one_server {
+        let why = "the simulator has no disk.discard or readers.one_server; use --fabric multicast";
+        return Err(chunkcast_console::BadInput(why.into()).into());
+    }
     let create = |path: PathBuf| {
         File::create(&path).with_context(|| format!("cannot create the history {}", path.display()))
     };

@@ -56,6 +56,7 @@ pub fn draw(seed: u64) -> Workload {
         disk: Disk {
             write_mb_s: dice.one_of(&[100.0, 1500.0]),
             fsync_us: dice.one_of(&[50, 500, 500, 8000]),
+            discard: false,
         },
         writers: dice.writers(duration_s),
         readers: Readers {

@@ -10,9 +10,10 @@ use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chunkcast_check::{Audit, Call, History};
 use chunkcast_client::Client;
+use chunkcast_wire::ServerId;
 use chunkcast_workload::{FaultKind, Report, Step, Workload};
 use serde::Serialize;
 
@@ -131,10 +132,14 @@ pub fn run(
 
     journal.phase("Undoing faults, and waiting for healing to end");
     let faults = conductor.heal(&cluster)?;
-    let mut history = History { faults, healed_ns: Some(clock.now()), ..History::default() };
+    let durable = !workload.disk.discard;
+    let healed_ns = durable.then(|| clock.now());
+    let mut history = History { faults, healed_ns, ..History::default() };
     history.header = workload.history_header();
     let efforts = clients.collect(&cluster, &mut history)?;
-    journal.survive(settle(&cluster, &admin, &history))?;
+    if durable {
+        journal.survive(settle(&cluster, &admin, &history))?;
+    }
     let mut measured = meter.finish(&admin, &efforts, settings, &mut history);
     let mut workload = workload.clone();
     if clients::stopped_at_loss(&cluster) {
@@ -143,7 +148,14 @@ pub fn run(
         workload.duration_s = Duration::from_nanos(last_due).as_secs_f64();
         measured.notes.push("The load was ended early, because a frame was lost.".into());
     }
-    examine(&cluster, &admin, clock, &mut history, &mut journal)?;
+    if workload.readers.one_server {
+        measured.notes.extend(journal.survive(meter::who_served(&cluster, &admin))?);
+    }
+    if durable {
+        examine(&cluster, &admin, clock, &mut history, &mut journal)?;
+    } else {
+        examine_log(&cluster, &admin, &mut history, &mut journal)?;
+    }
 
     journal.phase("Checking the history");
     history_file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
@@ -193,6 +205,34 @@ fn examine(
     });
     if let Some((records, copies)) = records.zip(journal.survive(copies)?) {
         history.audit = Some(Audit { servers, records, copies: copies.concat() });
+    }
+    Ok(())
+}
+
+/// With no bytes to read back or audit, all that can be checked is that the log has every record.
+fn examine_log(
+    cluster: &Cluster,
+    admin: &Client,
+    history: &mut History,
+    journal: &mut Journal<'_>,
+) -> Result<()> {
+    let records = journal.survive(aftermath::records(admin))?;
+    history.audit = records.map(|records| Audit { servers: vec![], records, copies: vec![] });
+    journal.survive(check_no_sink_was_read(cluster, admin))?;
+    journal.casualties(&cluster.slots());
+    cluster.down()
+}
+
+/// A writer that is short of answers asks for its copies to be verified. A server that has dropped
+/// them then finds damage, and sets about a healing that no real disk would have caused.
+fn check_no_sink_was_read(cluster: &Cluster, admin: &Client) -> Result<()> {
+    for server in cluster.servers() {
+        let vitals = chunkcast_console::block_on(admin.vitals(ServerId(server)))?;
+        ensure!(
+            vitals.damage_found == 0,
+            "server:{server} had to read bytes that it had discarded, so the figures are void; \
+             lower the load, or do without disk.discard"
+        );
     }
     Ok(())
 }

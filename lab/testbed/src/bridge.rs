@@ -38,6 +38,11 @@ pub fn address(place: Place) -> Ipv4Addr {
     Ipv4Addr::from_bits(first.to_bits() + u32::from(number))
 }
 
+/// Call within a place's namespace. From then on its connections to `others` fail at once.
+pub fn prohibit(others: impl Iterator<Item = Place>) -> Result<()> {
+    ip(&String::from_iter(others.map(|place| format!("route add prohibit {}\n", address(place)))))
+}
+
 /// The name of a place's port on the bridge.
 fn port(place: Place) -> String {
     place.to_string().replace(':', "-")

@@ -90,7 +90,7 @@ impl Invocation {
 fn serve(cluster: &Cluster, number: u16, trust_disk: bool, stop: mpsc::Receiver<()>) -> Result<()> {
     let host = Host::Server(number);
     cluster.enter(cluster.plan.place(host))?;
-    let disk = LabDisk::attach(&cluster.slot(host), cluster.plan.volatile_disks)?;
+    let disk = LabDisk::attach(&cluster.slot(host), &cluster.plan)?;
     let note_folder = cluster.note_folder(number);
     std::fs::create_dir_all(&note_folder)?;
     let file = ServerFile::load(cluster.server_file(number))?;

@@ -14,8 +14,9 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use signal_hook::iterator::Signals;
 
-use crate::json_file;
+use crate::discarding_disk::DiscardingDisk;
 use crate::process::Slot;
+use crate::{Plan, json_file};
 
 /// Tells a server to read its [`Condition`] again. One that is still starting ignores this signal,
 /// where SIGUSR1 would end it.
@@ -67,11 +68,13 @@ pub struct LabDisk {
     chunks: Arc<Knobs>,
     /// Apart, so that the log's bytes are not counted as chunks'.
     others: Arc<Knobs>,
+    discard: bool,
 }
 
 impl LabDisk {
-    pub fn attach(slot: &Slot, volatile: bool) -> Result<LabDisk> {
-        let disk = LabDisk { chunks: Arc::default(), others: Arc::default() };
+    pub fn attach(slot: &Slot, plan: &Plan) -> Result<LabDisk> {
+        let Plan { volatile_disks: volatile, discard, .. } = *plan;
+        let disk = LabDisk { chunks: Arc::default(), others: Arc::default(), discard };
         let (all, home) = ([disk.chunks.clone(), disk.others.clone()], slot.clone());
         let obey = move || {
             let condition = Condition::of(&home);
@@ -98,7 +101,8 @@ impl LabDisk {
         } else {
             &self.others
         };
-        Ok(Arc::new(FaultyDisk::new(RealDisk::open(path)?, knobs.clone())?))
+        let disk = FaultyDisk::new(RealDisk::open(path)?, knobs.clone())?;
+        Ok(if self.discard { Arc::new(DiscardingDisk::new(disk)) } else { Arc::new(disk) })
     }
 }
 

@@ -11,6 +11,7 @@ mod bridge;
 mod child;
 mod clock;
 mod cluster;
+mod discarding_disk;
 mod faults;
 mod filler;
 mod folder;

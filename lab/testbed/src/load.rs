@@ -5,28 +5,33 @@
 
 mod buffers;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use chunkcast_check::Outcome;
+use chunkcast_check::{Content, Outcome};
 use chunkcast_client::{Client, ClusterFile, Error, Options, SenderCounters};
 use chunkcast_wire::{ChunkId, Run};
-use chunkcast_workload::{self as lab, Action, Host, Load, Request, Workload};
+use chunkcast_workload::{self as lab, Action, Host, Load, Payload, Request, Workload};
 use rustix::process::Signal;
 use signal_hook::iterator::Signals;
 use tokio::runtime::Runtime;
 
 use self::buffers::Buffers;
-use crate::{Clock, block_on};
+use crate::{Clock, block_on, parallel};
 
 /// Kills a host's client, as a fault would. The process lives on, as it has the host's history.
 pub(crate) const CRASH: Signal = Signal::USR1;
 /// Gives such a host a new client.
 pub(crate) const REVIVE: Signal = Signal::USR2;
 
-const WORKERS_MAX: usize = 4;
+/// More workers than this only wake each other, unless each has [`BYTES_PER_WORKER`] in flight.
+const USUAL_WORKERS: usize = 4;
+const BYTES_PER_WORKER: f64 = 8e6;
+/// Each makes or checks, and hashes, about 4 GB/s.
+const WORKERS_MAX: usize = 12;
 /// Waking three threads for each call costs more than the call itself. So a writer with at least
 /// this many writes a second starts them in rounds, [`ROUND`] apart. Waits still count from when
 /// each write was due.
@@ -83,7 +88,7 @@ impl Runner {
             },
             load: Load::new(workload, host),
             drain_end: workload.drain_end_ns(),
-            workers: (cores / workload.clients().count()).clamp(1, WORKERS_MAX),
+            workers: (cores / workload.clients().count()).clamp(1, workers_wanted(workload, host)),
             works_in_rounds: writes
                 && workload.writers.chunks_per_s
                     >= ROUNDS_FROM_PER_S * f64::from(workload.writers.count),
@@ -186,6 +191,27 @@ impl Runner {
         self.load.abandon(clock.now());
         Ok((self.load, self.life.map(|life| life.client.counters()).unwrap_or_default()))
     }
+}
+
+fn workers_wanted(workload: &Workload, host: Host) -> usize {
+    let Workload { writers, readers, .. } = workload;
+    let in_flight = match host {
+        Host::Writer(_) if writers.chunks_per_s == 0.0 => writers.in_flight,
+        Host::Reader(_) => readers.in_flight,
+        _ => 0,
+    };
+    let largest = writers.sizes.iter().map(|&(size, _)| size).max().unwrap_or(0);
+    let bytes = f64::from(in_flight) * f64::from(largest);
+    ((bytes / BYTES_PER_WORKER) as usize).clamp(USUAL_WORKERS, WORKERS_MAX)
+}
+
+/// Makes and hashes the payloads again, on many threads: a load may have had a hundred gigabytes.
+pub(crate) fn contents(payloads: &[Payload]) -> Result<HashMap<Payload, Content>> {
+    let buffers = Buffers::default();
+    let shares = Vec::from_iter(payloads.chunks(payloads.len().div_ceil(WORKERS_MAX).max(1)));
+    let hash = |&payload: &Payload| (payload, lab::content_of(&buffers.fill(payload)));
+    let hashed = parallel::map(&shares, |share| Ok(Vec::from_iter(share.iter().map(hash))))?;
+    Ok(hashed.into_iter().flatten().collect())
 }
 
 async fn answer(

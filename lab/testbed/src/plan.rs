@@ -65,6 +65,9 @@ pub struct Plan {
     pub seed: u64,
     /// Servers hold unsynced writes in memory, so that killing one cuts its power. It costs a copy.
     pub volatile_disks: bool,
+    /// Servers drop chunks' bytes.
+    #[serde(default)]
+    pub discard: bool,
     pub lifetime: Lifetime,
 }
 
@@ -84,6 +87,7 @@ impl Plan {
             told_link_mbit: None,
             seed: 1,
             volatile_disks: true,
+            discard: false,
             lifetime: Lifetime::Detached,
         }
     }
@@ -96,6 +100,9 @@ impl Plan {
         if workload.processors != Processors::default() {
             let remedy = "only the simulator can honour [processors]; use --fabric sim, or taskset";
             return Err(BadInput(remedy.into()));
+        }
+        if workload.readers.one_server && fabric != FabricKind::Multicast {
+            return Err(BadInput("readers.one_server needs --fabric multicast".into()));
         }
         for fault in &workload.faults {
             fabric.check_fault(fault.kind, fault.one_way)?;
@@ -113,6 +120,7 @@ impl Plan {
             told_link_mbit: workload.server_link_bits().map(|bits| bits / 1_000_000),
             seed: workload.seed,
             volatile_disks: workload.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
+            discard: workload.disk.discard,
             lifetime: Lifetime::Tied,
         })
     }

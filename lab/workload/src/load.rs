@@ -6,7 +6,7 @@ mod reader;
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use chunkcast_check::{Call, Content, Op, Outcome};
@@ -185,13 +185,24 @@ impl Load {
         }
     }
 
+    /// Those whose content [`Load::finish_with`] will ask for.
+    pub fn payloads(&self) -> Vec<Payload> {
+        let open = self.open.values().map(|(task, _)| task);
+        let tasks = self.answered.iter().map(|it| &it.task).chain(open);
+        let payloads = tasks.filter_map(|task| match task {
+            Task::Write(write) => Some(write.payload),
+            _ => None,
+        });
+        BTreeSet::from_iter(payloads).into_iter().collect()
+    }
+
     /// The host's part of the history. Payloads are made and hashed again here, which keeps that
     /// work out of the measured time and owes nothing to the client's own hashing.
     pub fn finish(self, now: Nanos) -> Vec<Op> {
         self.finish_with(now, Payload::content)
     }
 
-    /// Like [`Load::finish`], for a run that stood in for the bytes.
+    /// Like [`Load::finish`], for a run that stood in for the bytes or has hashed them already.
     pub fn finish_with(mut self, now: Nanos, content: impl Fn(&Payload) -> Content) -> Vec<Op> {
         self.abandon(now);
         if let Role::Writer(writer) = self.role {

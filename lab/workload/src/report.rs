@@ -50,6 +50,7 @@ pub struct Measured {
     pub rebuilds: Rebuilds,
     /// Used by writers and servers during the load.
     pub cpu_s: Option<f64>,
+    pub cores_busy: Option<CoresBusy>,
     pub server_rss_mib_max: Option<f64>,
     /// The most that all servers' folders took at once during the load.
     pub disk_used_bytes_max: Option<u64>,
@@ -57,6 +58,16 @@ pub struct Measured {
     pub samples: Vec<Sample>,
     /// What a reader of the figures should know, such as that the real disk was used.
     pub notes: Vec<String>,
+}
+
+/// The mean number of cores in use during the load: by all clients and servers together, and by the
+/// busiest process of each kind. It shows whether the machine limited a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct CoresBusy {
+    pub all: f64,
+    pub server: f64,
+    pub writer: f64,
+    pub reader: f64,
 }
 
 /// In milliseconds.
@@ -76,6 +87,8 @@ pub struct Report {
     pub fabric: String,
     pub transport: String,
     pub seed: u64,
+    /// False with `disk.discard`, whose figures say nothing of durability.
+    pub durable: bool,
     /// How long the load lasted, warm-up included.
     pub load_s: f64,
     pub violations: u64,
@@ -97,6 +110,8 @@ pub struct Report {
     pub reads_not_found: u64,
     pub reads_refused: u64,
     pub read_ms: Option<Percentiles>,
+    /// What all readers got and checked between the warm-up and the end of the load.
+    pub read_mb_s: Option<f64>,
     pub longest_stall_ms: f64,
     /// From the end of the last fault, or the start of a load that had none, until no open write
     /// was ever again more than 500 ms overdue. `None` if the run ended with such a write open.
@@ -125,6 +140,7 @@ pub struct Report {
     pub cpu_s_per_gb: Option<f64>,
     /// Used by writers and servers, for each acknowledgement.
     pub cpu_us_per_write: Option<f64>,
+    pub cores_busy: Option<CoresBusy>,
     pub server_rss_mib_max: Option<f64>,
     /// The acknowledged payload of the runs that were retired.
     pub retired_gb: f64,
@@ -156,6 +172,7 @@ impl Report {
             fabric: measured.fabric.clone(),
             transport: measured.transport.clone(),
             seed: workload.seed,
+            durable: !workload.disk.discard,
             load_s: seconds(end),
             violations: violations.len() as u64,
             first_violations: violations.drain(..).take(MAX_VIOLATIONS_SHOWN).collect(),
@@ -172,6 +189,7 @@ impl Report {
             ack_ms: Percentiles::of(frames().filter(|frame| frame.due >= warm).map(Frame::wait)),
             reads: gets.clone().count() as u64,
             reads_not_found: count(gets.clone(), &[Outcome::NotFound]),
+            read_mb_s: read_mb_s(workload, gets.clone()),
             reads_refused: count(gets, &[Outcome::Unavailable, Outcome::NoMajority, Outcome::Busy]),
             read_ms: Percentiles::of(read_waits.map(|op| op.return_ns.saturating_sub(op.due_ns))),
             longest_stall_ms: milliseconds(writes.longest_stall),
@@ -199,6 +217,7 @@ impl Report {
             cpu_s_per_gb: measured.cpu_s.and_then(|cpu_s| ratio(cpu_s, acked_gb)),
             cpu_us_per_write: (measured.cpu_s)
                 .and_then(|cpu_s| ratio(cpu_s * 1e6, writes.acknowledgements as f64)),
+            cores_busy: measured.cores_busy,
             server_rss_mib_max: measured.server_rss_mib_max,
             retired_gb: bytes(frames().filter(|frame| frame.acked && frame.retired)) as f64 / 1e9,
             checked_before_retiring: checked_before_retiring(history),
@@ -255,6 +274,16 @@ fn checked_before_retiring(history: &History) -> u64 {
     let under_load = |op: &&Op| op.host == Host::Conductor && op.invoke_ns < healed;
     let reads = history.ops.iter().filter(under_load);
     reads.filter(|op| matches!(op.outcome, Outcome::Read(_))).count() as u64
+}
+
+/// Readers go on for the whole duration, even if the writers stop early.
+fn read_mb_s<'a>(workload: &Workload, gets: impl Iterator<Item = &'a Op>) -> Option<f64> {
+    let span = nanos(workload.warmup_s)..=workload.load_end_ns();
+    let sizes = gets.filter(|op| span.contains(&op.return_ns)).filter_map(|op| match op.outcome {
+        Outcome::Read(content) => Some(f64::from(content.size)),
+        _ => None,
+    });
+    ratio(sizes.reduce(|sum, size| sum + size)? / 1e6, workload.duration_s - workload.warmup_s)
 }
 
 fn readback_mb_s(history: &History) -> Option<f64> {

@@ -98,12 +98,15 @@ pub struct Fabric {
     pub rates_known: bool,
 }
 
-/// The simulator's disks.
+/// The speeds are the simulator's. The other fabrics use the real disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Disk {
     pub write_mb_s: f64,
     pub fsync_us: u64,
+    /// On a real fabric: verify, journal and commit, but drop the bytes. It shows the ceiling that
+    /// faster disks would have, and nothing of durability (`journal/decisions/timing-one-part.md`).
+    pub discard: bool,
 }
 
 /// The simulator's processors.
@@ -160,6 +163,10 @@ pub struct Readers {
     pub count: u16,
     /// All readers together.
     pub reads_per_s: f64,
+    /// Per reader, in place of `reads_per_s`: as fast as answered, with this many open.
+    pub in_flight: u32,
+    /// On the multicast fabric: readers have no route to any server but `server:0`.
+    pub one_server: bool,
     pub pick: Pick,
     pub zipf: f64,
     /// Reads of IDs in flight or never written.
@@ -252,7 +259,7 @@ impl Default for Fabric {
 
 impl Default for Disk {
     fn default() -> Disk {
-        Disk { write_mb_s: 1500.0, fsync_us: 500 }
+        Disk { write_mb_s: 1500.0, fsync_us: 500, discard: false }
     }
 }
 
@@ -292,7 +299,15 @@ impl Default for Writers {
 
 impl Default for Readers {
     fn default() -> Readers {
-        Readers { count: 0, reads_per_s: 0.0, pick: Pick::Latest, zipf: 1.1, absent_share: 0.0 }
+        Readers {
+            count: 0,
+            reads_per_s: 0.0,
+            in_flight: 0,
+            one_server: false,
+            pick: Pick::Latest,
+            zipf: 1.1,
+            absent_share: 0.0,
+        }
     }
 }
 

@@ -87,6 +87,37 @@ fn a_lossy_relay_breaks_no_promise_and_check_sees_a_forged_one() {
 }
 
 #[test]
+fn discarding_commits_every_chunk_keeps_no_bytes_and_says_so() {
+    let room = Room::take();
+    let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
+                    [writers]\ncount = 1\nchunks_per_s = 20\nsizes = [[4000000, 3], [5000, 1]]";
+    fs::write(room.dir().join("w.toml"), workload).unwrap();
+    let report = bench(&room, "");
+    assert_eq!((&report["durable"], &report["readback_mb_s"]), (&false.into(), &Value::Null));
+    let journal_only = report["disk_bytes_per_byte"].as_f64().unwrap();
+    assert!(0.0 < journal_only && journal_only < 0.1, "{journal_only}");
+    let text = run(room.dir(), "bench w.toml --set duration_s=0.2").ok().text();
+    assert!(text.starts_with("NOT DURABLE") && !text.contains("Every promise held"), "{text}");
+
+    for option in ["--fabric sim", "--set readers.count=1", "--set duration_s=60"] {
+        run(room.dir(), &format!("bench w.toml {option}")).fails(2, "disk.discard");
+    }
+}
+
+#[test]
+fn readers_can_be_confined_to_one_server() {
+    if !has_namespaces() {
+        return;
+    }
+    let room = room_with("");
+    let options = "--set cluster.servers=3 --set readers.one_server=true";
+    run(room.dir(), &format!("bench w.toml {options}")).fails(2, "--fabric multicast");
+    let report = bench(&room, &format!("{options} --fabric multicast"));
+    assert!(report["notes"].to_string().contains("server:0 served 100.0%"), "{}", report["notes"]);
+    assert!(report["durable"] == true && report["read_mb_s"].as_f64() > Some(0.0));
+}
+
+#[test]
 fn real_multicast_sends_each_byte_once_where_fanout_sends_it_thrice() {
     if !has_namespaces() {
         return;

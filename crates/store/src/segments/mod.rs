@@ -38,13 +38,16 @@ use crate::{BLOCK, Meter, StoreConfig, lock};
 /// are written together instead, and give up being freed without compaction.
 const MAX_SMALL_STREAMS: usize = 8;
 
+/// Starts the name of every file that holds chunks' bytes, and of no other.
+pub const SEGMENT_PREFIX: &str = "segment-";
+
 pub(crate) fn file_name(file: u32) -> String {
-    format!("segment-{file:010}")
+    format!("{SEGMENT_PREFIX}{file:010}")
 }
 
 pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<u32>> {
     let number = |name: &String| {
-        name.strip_prefix("segment-")?.parse().ok().filter(|&file| file_name(file) == *name)
+        name.strip_prefix(SEGMENT_PREFIX)?.parse().ok().filter(|&file| file_name(file) == *name)
     };
     Ok(disk.list()?.iter().filter_map(number).collect())
 }

@@ -20,7 +20,7 @@ use super::Settings;
 use crate::child::Child;
 use crate::load::Runner;
 use crate::process::Process;
-use crate::{Clock, Cluster, Slot, TransportKind, json_file, parallel};
+use crate::{Clock, Cluster, Slot, TransportKind, bridge, json_file, parallel};
 
 /// Time for every client to see that the start is set.
 const START_NOTICE: Duration = Duration::from_millis(200);
@@ -72,6 +72,10 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
         Host::Conductor => Role::Admin,
         _ => Role::Reader,
     };
+    if workload.readers.one_server && matches!(host, Host::Reader(_)) {
+        let others = cluster.servers().into_iter().skip(1);
+        bridge::prohibit(others.map(|number| cluster.plan.place(Host::Server(number))))?;
+    }
     let key = Some(keys::path(&cluster.file.keys, role));
     let options = Options { key, transport: transport.into(), ..Options::default() };
     let mut runner = Runner::attach(&cluster.file, &workload, host, options)?;
@@ -96,7 +100,10 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     let effort = Effort { host, cpu, transfers, narrowed, told_busy };
     json_file::save(&dir.join(EFFORT), &effort)?;
 
-    let history = History { ops: load.finish(clock.now()), ..History::default() };
+    let end = clock.now();
+    let contents = crate::load::contents(&load.payloads())?;
+    let ops = load.finish_with(end, |payload| contents[payload]);
+    let history = History { ops, ..History::default() };
     let mut draft = chunkcast_sys::Draft::new(&dir.join(HISTORY), 0o666)?;
     history.write(draft.file())?;
     draft.publish()?;

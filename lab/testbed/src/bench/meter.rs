@@ -7,9 +7,9 @@ use anyhow::Result;
 use chunkcast_check::{History, Peak};
 use chunkcast_client::Client;
 use chunkcast_fabric::{Counters, Tally};
-use chunkcast_wire::ClusterStatus;
 use chunkcast_wire::relay::Place;
-use chunkcast_workload::{Host, Measured, Nanos, Sample, TICK_NS, Workload};
+use chunkcast_wire::{ClusterStatus, ServerId};
+use chunkcast_workload::{CoresBusy, Host, Measured, Nanos, Sample, TICK_NS, Workload};
 
 use super::Settings;
 use super::clients::Effort;
@@ -42,7 +42,10 @@ impl BridgeTotals {
 pub struct Meter {
     /// The last reading of each life of each server, by number and process ID.
     usage: BTreeMap<(u16, u32), Usage>,
-    cpu_before: Duration,
+    cpu_before: BTreeMap<u16, Duration>,
+    clock: Option<Clock>,
+    /// From the start of the load until it had drained.
+    span: Duration,
     disk_bytes_before: u64,
     bridge_before: BridgeTotals,
     status_before: Option<ClusterStatus>,
@@ -55,7 +58,8 @@ pub struct Meter {
 impl Meter {
     /// Takes the readings that the others are counted from, and returns as the load starts.
     pub fn start(cluster: &Cluster, admin: &Client, clock: Clock) -> Result<Meter> {
-        let mut meter = Meter { status_before: status(admin), ..Meter::default() };
+        let mut meter =
+            Meter { status_before: status(admin), clock: Some(clock), ..Meter::default() };
         meter.sample(cluster, &cluster.servers());
         meter.cpu_before = meter.server_cpu();
         meter.disk_bytes_before = disk_bytes(cluster);
@@ -87,13 +91,19 @@ impl Meter {
         self.measured.rebuilds.observe_last_copies(at, &status.healing);
     }
 
-    fn server_cpu(&self) -> Duration {
-        self.usage.values().map(|usage| usage.cpu).sum()
+    /// By server, over all its lives.
+    fn server_cpu(&self) -> BTreeMap<u16, Duration> {
+        let mut cpu = BTreeMap::new();
+        for (&(server, _), usage) in &self.usage {
+            *cpu.entry(server).or_default() += usage.cpu;
+        }
+        cpu
     }
 
     /// Takes the readings at the end of the load.
     pub fn stop(&mut self, cluster: &Cluster, workload: &Workload) -> Result<()> {
         self.sample(cluster, &cluster.servers());
+        self.span = Duration::from_nanos(self.clock.map_or(0, |clock| clock.now()));
         self.measured.notes.extend(self.device.take().into_iter().flat_map(DeviceMeter::stop));
         self.measured.disk_used_bytes_max = self.space.take().and_then(SpaceMeter::stop);
         std::thread::sleep(2 * lab_disk::METER_LAG);
@@ -145,8 +155,17 @@ impl Meter {
         history: &mut History,
     ) -> Measured {
         let writers = || efforts.iter().filter(|effort| matches!(effort.host, Host::Writer(_)));
-        let cpu =
-            self.server_cpu() - self.cpu_before + writers().map(|it| it.cpu).sum::<Duration>();
+        let readers = efforts.iter().filter(|effort| matches!(effort.host, Host::Reader(_)));
+        let used = |(server, cpu)| cpu - self.cpu_before.get(&server).copied().unwrap_or_default();
+        let servers: Vec<Duration> = self.server_cpu().into_iter().map(used).collect();
+        let cpu: Duration = servers.iter().copied().chain(writers().map(|it| it.cpu)).sum();
+        let cores = |cpu: Option<Duration>| cpu.unwrap_or_default().div_duration_f64(self.span);
+        let cores_busy = CoresBusy {
+            all: cores(Some(cpu + readers.clone().map(|it| it.cpu).sum::<Duration>())),
+            server: cores(servers.into_iter().max()),
+            writer: cores(writers().map(|it| it.cpu).max()),
+            reader: cores(readers.map(|it| it.cpu).max()),
+        };
         let rss_bytes = self.usage.values().map(|usage| usage.peak_rss_bytes).max();
         let log = self.status_before.zip(status(admin));
         let grown = |count: fn(&ClusterStatus) -> u64| {
@@ -164,6 +183,7 @@ impl Meter {
             decisions_per_batch: (grown(|log| log.commits).zip(grown(|log| log.batches)))
                 .and_then(|(commits, batches)| ratio(commits, batches)),
             elections: grown(|log| log.leaders),
+            cores_busy: Some(cores_busy),
             cpu_s: Some(cpu.as_secs_f64()),
             server_rss_mib_max: rss_bytes.map(|bytes| bytes as f64 / f64::from(1 << 20)),
             ..self.measured
@@ -172,6 +192,15 @@ impl Meter {
         measured.notes.push(format!("All servers shared the real disk under {disk}, not [disk]."));
         measured
     }
+}
+
+/// Shows by the servers' own counters whether `readers.one_server` had its effect.
+pub fn who_served(cluster: &Cluster, admin: &Client) -> Result<String> {
+    let served =
+        |number| Ok(chunkcast_console::block_on(admin.vitals(ServerId(number)))?.served_bytes);
+    let served = cluster.servers().into_iter().map(served).collect::<Result<Vec<u64>>>()?;
+    let share = ratio(served[0], served.iter().sum()).unwrap_or(0.0);
+    Ok(format!("server:0 served {:.1}% of the bytes that were read.", share * 100.0))
 }
 
 fn ratio(above: u64, below: u64) -> Option<f64> {

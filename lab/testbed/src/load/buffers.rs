@@ -9,8 +9,8 @@ use chunkcast_workload::Payload;
 
 /// The allocator recycles anything smaller by itself.
 const SMALLEST_POOLED: usize = 128 << 10;
-const IDLE_BUFFERS_MAX: usize = 32;
 
+/// It never has more buffers than were once in use together, which the load bounds.
 #[derive(Clone, Default)]
 pub struct Buffers(Arc<Mutex<Vec<Aligned>>>);
 
@@ -42,9 +42,7 @@ impl AsRef<[u8]> for Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if let Ok(mut idle) = self.home.0.lock()
-            && idle.len() < IDLE_BUFFERS_MAX
-        {
+        if let Ok(mut idle) = self.home.0.lock() {
             idle.push(std::mem::take(&mut self.buffer));
         }
     }

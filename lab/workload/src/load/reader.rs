@@ -43,6 +43,8 @@ pub(super) struct Reader {
     plan: Plan,
     readers: Readers,
     pub load_end: Nanos,
+    /// The latest time seen, which is when a closed loop's next read is due.
+    now: Nanos,
     rng: SmallRng,
     phase: f64,
     reads: u64,
@@ -57,6 +59,7 @@ impl Reader {
             plan: Plan::new(workload),
             readers: workload.readers.clone(),
             load_end: workload.load_end_ns(),
+            now: 0,
             rng: SmallRng::seed_from_u64(mix(&[workload.seed, me.into()])),
             phase: f64::from(me) + 0.5,
             reads: 0,
@@ -68,14 +71,19 @@ impl Reader {
 
     pub fn next_due(&self) -> Option<Nanos> {
         if let Some(locate) = &self.locate {
-            return Some(locate.due);
+            let in_flight = self.readers.in_flight as usize;
+            return (in_flight == 0 || self.open < in_flight).then_some(locate.due);
         }
         let turn = (self.reads * u64::from(self.readers.count)) as f64 + self.phase;
-        let due = nanos(turn / self.readers.reads_per_s);
-        (due < self.load_end && self.open < MAX_OPEN_READS).then_some(due)
+        let (due, max_open) = match self.readers.in_flight {
+            0 => (nanos(turn / self.readers.reads_per_s), MAX_OPEN_READS),
+            in_flight => (self.now, in_flight as usize),
+        };
+        (due < self.load_end && self.open < max_open).then_some(due)
     }
 
     pub fn next(&mut self, now: Nanos) -> Option<Read> {
+        self.now = now;
         let due = self.next_due().filter(|&due| due <= now)?;
         self.open += 1;
         if let Some(locate) = self.locate.take() {

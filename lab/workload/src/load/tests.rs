@@ -62,6 +62,20 @@ fn report(settings: &[&str], opens: Nanos) -> Report {
 }
 
 #[test]
+fn a_closed_loop_reader_keeps_its_reads_in_flight_until_the_load_ends() {
+    let settings = ["writers.stop_after_gb=1e-5", "readers.count=1", "readers.in_flight=5"];
+    let workload = workload(&settings);
+    let history = run(&workload, 0);
+    let calls = history.ops.iter().filter(|op| op.host == Host::Reader(0));
+    // Five every 10 ms, for 10 s.
+    assert_eq!(calls.clone().filter(|op| op.invoke_ns < 10 * SECOND).count(), 5000);
+    let read = calls.filter(|op| matches!(op.outcome, Outcome::Read(_))).count();
+    assert!(read > 3000, "{read}");
+    let report = Report::new(&workload, &history, &Measured::default());
+    assert_eq!(report.read_mb_s, Some(read as f64 * 100.0 / 1e6 / 10.0));
+}
+
+#[test]
 fn an_open_loop_keeps_its_rate_and_a_closed_loop_its_window() {
     let open = report(&["writers.chunks_per_s=100"], 0);
     assert_eq!((open.offered, open.acked, open.frames_lost, open.violations), (1000, 1000, 0, 0));

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{FaultMark, Percentiles, Report};
+use super::{CoresBusy, FaultMark, Percentiles, Report};
 
 const CHART_COLUMNS: usize = 60;
 const MAX_FAULTS_SHOWN: usize = 16;
@@ -17,6 +17,9 @@ impl Display for Report {
         for (label, text) in self.rows(self.chart()) {
             writeln!(f, "  {label:<12} {text}")?;
         }
+        if self.violations == 0 && !self.durable {
+            return write!(f, "\nNOT DURABLE: 0 violations, but no byte was kept or read back.");
+        }
         if self.violations == 0 {
             return write!(f, "\nEvery promise held: 0 violations.");
         }
@@ -28,7 +31,8 @@ impl Display for Report {
 impl Report {
     pub(super) fn setting(&self) -> String {
         let Report { load_s, fabric, transport, seed, .. } = self;
-        format!("{load_s:.1} s of load; fabric {fabric}, transport {transport}, seed {seed}")
+        let mark = if self.durable { "" } else { "NOT DURABLE (disk.discard): " };
+        format!("{mark}{load_s:.1} s of load; fabric {fabric}, transport {transport}, seed {seed}")
     }
 
     pub(super) fn faults(&self) -> impl Iterator<Item = &FaultMark> {
@@ -75,6 +79,7 @@ impl Report {
         row(rows, "Refusals", refusals);
         let reads = [
             any(self.reads, "made"),
+            self.read_mb_s.map(|speed| format!("{speed:.1} MB/s")),
             any(self.reads_not_found, "not found"),
             any(self.reads_refused, "refused"),
         ];
@@ -125,6 +130,10 @@ impl Report {
             self.server_rss_mib_max.map(|mib| format!("{mib:.0} MiB in the largest server"));
         let per_write = real(self.cpu_us_per_write, "µs per write");
         row(rows, "Machine", [real(self.cpu_s_per_gb, "CPU seconds per GB"), per_write, memory]);
+        let cores = self.cores_busy.map(|CoresBusy { all, server, writer, reader }| {
+            format!("{all:.1} in all; the busiest server {server:.1}, writer {writer:.1}, reader {reader:.1}")
+        });
+        row(rows, "Cores busy", [cores]);
         let retired = (self.retired_gb > 0.0).then(|| {
             let Report { retired_gb, checked_before_retiring, .. } = self;
             format!(

@@ -9,6 +9,8 @@ use crate::{FaultKind, Host, Target};
 
 const MAX_SECONDS: f64 = 1e6;
 const MAX_SERVERS: f64 = 4096.0;
+/// A minute after its start, a server begins to scrub, and would find that its bytes are gone.
+const MAX_DISCARDING_S: f64 = 45.0;
 const MAX_FIRINGS: u64 = 100_000;
 
 fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), BadWorkload> {
@@ -67,6 +69,7 @@ impl Workload {
             ("writers.conflict_share", writers.conflict_share, 0.0..=1.0 - writers.retry_share),
             ("readers.count", readers.count.into(), 0.0..=4096.0),
             ("readers.reads_per_s", readers.reads_per_s, 0.0..=1e7),
+            ("readers.in_flight", readers.in_flight.into(), 0.0..=65_536.0),
             ("readers.zipf", readers.zipf, 0.0..=10.0),
             ("readers.absent_share", readers.absent_share, share),
         ] {
@@ -82,6 +85,8 @@ impl Workload {
         if runs.length_s > 0.0 || runs.keep > 0 {
             within("runs.length_s", runs.length_s, 0.01..=MAX_SECONDS)?;
         }
+        self.validate_readers()?;
+        self.validate_discard()?;
         self.validate_sizes()?;
         self.validate_stages()?;
         for (number, fault) in self.faults.iter().enumerate() {
@@ -90,6 +95,38 @@ impl Workload {
         within("cluster.servers with those added", self.servers_ever() as f64, 0.0..=MAX_SERVERS)?;
         (self.faults.iter().enumerate())
             .try_for_each(|(number, fault)| self.validate_aim(&format!("fault.{number}"), fault))
+    }
+
+    fn validate_readers(&self) -> Result<(), BadWorkload> {
+        let Workload { cluster, readers, .. } = self;
+        require(
+            readers.in_flight == 0 || (readers.count > 0 && readers.reads_per_s == 0.0),
+            || "readers.in_flight is set, so set readers.count, and no readers.reads_per_s".into(),
+        )?;
+        let holds_all = usize::from(cluster.servers) == REPLICAS && self.faults.is_empty();
+        require(!readers.one_server || holds_all, || {
+            format!("readers.one_server needs cluster.servers = {REPLICAS}, and no faults")
+        })
+    }
+
+    /// Refuses whatever would read a chunk's bytes again.
+    fn validate_discard(&self) -> Result<(), BadWorkload> {
+        if !self.disk.discard {
+            return Ok(());
+        }
+        for (key, is_set) in [
+            ("readers.count", self.readers.count > 0),
+            ("runs.keep", self.runs.keep > 0),
+            ("writers.retry_share", self.writers.retry_share > 0.0),
+            ("writers.conflict_share", self.writers.conflict_share > 0.0),
+            ("[[fault]]", !self.faults.is_empty()),
+        ] {
+            require(!is_set, || {
+                format!("disk.discard keeps no bytes to read; remove it or {key}")
+            })?;
+        }
+        let seconds = self.duration_s + self.drain_s;
+        within("with disk.discard, duration_s + drain_s", seconds, 0.0..=MAX_DISCARDING_S)
     }
 
     fn validate_sizes(&self) -> Result<(), BadWorkload> {
