@@ -151,6 +151,15 @@ impl Reconfiguration {
                     false => remove(learner),
                 });
             }
+            // One with no room is tried for want of a better, and must not keep that one waiting.
+            let silence = peer(learner).map_or(Duration::ZERO, |peer| peer.silent_for);
+            let mut others = free.map(|member| member.location.server);
+            if !has_room(learner.server)
+                && silence.min(now - self.known[&learner.id].since) >= SEAT_WIPED
+                && others.any(|it| has_room(it) && !self.failures.contains_key(&it))
+            {
+                return Some(remove(learner));
+            }
             let ready = peer(learner).is_some_and(|peer| peer.caught_up);
             return ready.then_some(Move::Change(SeatChange::Promote(learner.id), None));
         }

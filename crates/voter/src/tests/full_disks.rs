@@ -6,8 +6,8 @@ use super::cluster::{CLIENT, CLUSTER, location};
 use super::*;
 use crate::succeed;
 
-/// Every voter's folder is lost, and all servers have reported to the successor.
-fn recovering(servers: u16, with_room: u16) -> Cluster {
+/// Every voter's folder is lost, and server 0 leads a successor. The `late` servers are cut off.
+fn succeeding(servers: u16, with_room: u16, late: &[u16]) -> Cluster {
     let mut cluster = Cluster::start_with(servers, 1, SECOND * 3600);
     let map = cluster.voters[&0].core.state_machine().map().clone();
     let founding = map.founding.unwrap().successor(1).unwrap();
@@ -17,11 +17,18 @@ fn recovering(servers: u16, with_room: u16) -> Cluster {
     cluster.connection(CLIENT).map = seed.clone();
     (0..servers).for_each(|server| cluster.add(server));
     cluster.no_room.extend(with_room..servers);
+    cluster.cut.extend(late);
     succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed).unwrap();
     cluster.open_voter(0);
     cluster.run(SECOND);
     let adopt = RecoveryStep::Adopt { heard: (0..servers).map(ServerId).collect() };
     cluster.ask(0, Request::Recovery(RecoveryRequest::Step(adopt)));
+    cluster
+}
+
+/// All servers have reported to the successor.
+fn recovering(servers: u16, with_room: u16) -> Cluster {
+    let mut cluster = succeeding(servers, with_room, &[]);
     cluster.until("all register", |c| (0..servers).all(|it| c.connections[&it].session.is_some()));
     for server in 0..servers {
         let session = cluster.connections[&server].session.unwrap();
@@ -74,6 +81,19 @@ fn a_successor_with_room_for_three_voters_opens_and_no_two_of_them_are_a_majorit
         }
         cluster.write(1..2, &[0, 1, 2]);
     }
+}
+
+#[test]
+fn a_full_server_that_registers_first_does_not_hold_up_those_with_room() {
+    let seats = |cluster: &Cluster, votes: bool| {
+        let seats = cluster.voters[&0].core.state_machine().map().seats.iter();
+        BTreeSet::from_iter(seats.filter(|it| it.joining.is_none() == votes).map(|it| it.server.0))
+    };
+    let mut cluster = succeeding(4, 3, &[1, 2]);
+    cluster.until("the full server is offered a seat", |it| seats(it, false).contains(&3));
+    cluster.cut.clear();
+    run_and_tell_spaces(&mut cluster, 8);
+    assert_eq!(seats(&cluster, true), [0, 1, 2].into());
 }
 
 #[test]
