@@ -6,6 +6,7 @@
 mod accounts;
 mod archives;
 mod census;
+mod fitness;
 mod loss;
 mod sites;
 

@@ -7,11 +7,12 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
     Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, Member, RecoveryReply, Reply,
-    ServerSites, Site, Trust, VoterState,
+    ServerSites, Site, Trust,
 };
 use tokio::task::JoinSet;
 
 use super::accounts::{self, Account, age};
+use super::fitness::{self, Fitness};
 use crate::connection::run_tasks;
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::exit::bad_input;
@@ -40,8 +41,7 @@ pub struct Server {
     map: Box<MapUpdate>,
     /// The log of its voter, if it runs one, and how far that has applied it.
     voter: Option<(Option<Founding>, u64)>,
-    /// It says that it is full, or that it cannot use its voter's folder.
-    is_unfit: bool,
+    fitness: Fitness,
     own_sites: Vec<Site>,
     known_sites: Vec<ServerSites>,
 }
@@ -100,7 +100,15 @@ async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerI
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
     Ok(Some((
         at.server,
-        Server { location: at, disks, map, voter, is_unfit: false, own_sites, known_sites },
+        Server {
+            location: at,
+            disks,
+            map,
+            voter,
+            fitness: Fitness::Unknown,
+            own_sites,
+            known_sites,
+        },
     )))
 }
 
@@ -212,17 +220,19 @@ impl Census {
         strangers.filter(|(_, strangers)| !strangers.is_empty()).collect()
     }
 
-    /// Finds the servers that could not found a log.
+    /// Finds out which servers could found a log.
     pub fn examine(&mut self, mut examiner: Examiner) {
-        let target = |(&id, it): (_, &Server)| Target {
+        let target = |&id: &ServerId| Target {
             members: [id].into(),
-            ..Target::server(it.location)
+            ..Target::server(self.servers[&id].location)
         };
-        let targets = Vec::from_iter(self.servers.iter().map(target));
-        for (id, vitals) in examiner.ask(&targets, 0, ASK_FOR_VITALS).vitals {
-            let is_unfit = vitals.space.is_some_and(|space| space.is_full())
-                || matches!(vitals.voter, VoterState::Failed | VoterState::Forbidden);
-            self.servers.entry(id).and_modify(|server| server.is_unfit = is_unfit);
+        let found = fitness::find(self.servers.keys().copied().collect(), |servers| {
+            let targets = Vec::from_iter(servers.iter().map(target));
+            let vitals = examiner.ask(&targets, 0, ASK_FOR_VITALS).vitals;
+            vitals.into_iter().map(|(id, it)| (id, Fitness::of(it.space, it.voter))).collect()
+        });
+        for (id, fitness) in found {
+            self.servers.entry(id).and_modify(|server| server.fitness = fitness);
         }
     }
 
@@ -268,7 +278,7 @@ impl Census {
             (
                 progress(server),
                 !self.lacks_a_mount(**id),
-                !server.is_unfit,
+                server.fitness,
                 server.disks.contains(&0),
                 stays(id),
             )
