@@ -31,6 +31,8 @@ And a server that swept before registering would have raised its disk's mark, wh
 
 ## Following
 
+The ring has since been replaced; see [following any run](following-any-run.md).
+
 **Problem.** Each chunk once, in commit order, from a cursor that survives a change of leader.
 
 | Option | Weakness |

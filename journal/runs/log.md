@@ -121,4 +121,4 @@ This is one voter with no Raft or network. Unlike the tables above, which are wr
 | `40`, busy | 217,000, 209,000, 233,000, 241,000, 274,000 | 2,382 MB |
 | `20 churn`, busy: 1,700 nested runs retired, 300 kept | 232,000, 230,000, 225,000, 226,000, 214,000 | Level at 419 MB |
 
-What is left after retiring is the order of the last 8.4 million commits, which `follow` reads.
+These sizes include 150 MB for the order of commits. That now takes about 4 bytes a record, and goes when a run is retired.

@@ -123,29 +123,34 @@ class Client:
         return Record(*self._open().locate(id, timeout))
 
     def list(self, prefix: str = "", *, after: str | None = None) -> Iterator[Record]:
-        """Gives the chunks whose IDs start with `prefix`, in order of ID, a page at a time."""
+        """Gives the chunks whose IDs start with `prefix`, in order of ID, a page at a time.
+
+        A prefix in a retired run raises `Retired`. A wider one leaves retired runs out, and warns
+        if nothing else is there.
+        """
+        is_empty = after is None
         while True:
             page, after = self._open().page(prefix, after)
+            is_empty = is_empty and not page
             yield from (Record(*fields) for fields in page)
             if after is None:
-                return
+                break
+        if is_empty and (run := self._open().first_retired_run(prefix)):
+            words = f"all under {prefix!r} is retired, such as the run {run}"
+            warnings.warn(words, RuntimeWarning, stacklevel=2)
 
     def follow(
         self, prefix: str = "", *, start: int | Literal["oldest", "newest"] = "oldest"
     ) -> Follower:
         """Follows the chunks whose IDs start with `prefix`, as they commit.
 
-        `start` may be the cursor of a commit or a follower, from any client. From "oldest", it
-        warns if the cluster has forgotten the order of its first commits.
+        `start` may be the cursor of a commit or a follower, from any client and of any age. A
+        prefix in a retired run raises `Retired`, here or as soon as the run is retired.
         """
         if isinstance(start, str) and start not in ("oldest", "newest"):
             raise BadInput(f'start from "oldest", "newest" or a cursor, not {start!r}')
         cursor = None if isinstance(start, str) else start
-        follower = Follower(self._open().follow(prefix, cursor, start == "newest"))
-        if start == "oldest" and follower.cursor > 0:
-            words = "the oldest commits are too old to follow; list() has every chunk"
-            warnings.warn(words, RuntimeWarning, stacklevel=2)
-        return follower
+        return Follower(self._open().follow(prefix, cursor, start == "newest"))
 
     def writer(self, *, buffer_bytes: int = 256 << 20, timeout: float | None = None) -> Writer:
         """Makes a pipelined writer. Use it in a `with` block.
@@ -191,6 +196,7 @@ class Follower:
 
     def __init__(self, native: _native.Follower) -> None:
         self._native = native
+        self._has_warned = False
 
     @property
     def cursor(self) -> int:
@@ -204,7 +210,13 @@ class Follower:
         again, with nothing lost.
         """
         fields = self._native.next(timeout)
-        return None if fields is None else Commit(*fields)
+        if fields is None:
+            return None
+        if self._native.may_repeat and not self._has_warned:
+            self._has_warned = True
+            words = "the cursor's exact place is lost, so earlier chunks may come again"
+            warnings.warn(words, RuntimeWarning, stacklevel=2)
+        return Commit(*fields)
 
     def __iter__(self) -> Follower:
         return self

@@ -64,7 +64,7 @@ class BufferFull(Error):
 
 
 class CursorTooOld(Error):
-    """The cluster no longer remembers the commits that come next. `Client.list` has them all."""
+    """Never raised, since cursors do not expire. Programs that catch it need no change."""
 
     @property
     def oldest(self) -> int:

@@ -117,6 +117,11 @@ impl Connection {
         Ok((page.files.iter().map(record_fields).collect(), page.next.map(|id| id.to_string())))
     }
 
+    fn first_retired_run(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
+        let run = self.answer(py, self.client(None)?.first_retired_run(checked_prefix(prefix)?))?;
+        Ok(run.map(|run| run.to_string()))
+    }
+
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {
         self.answer(py, self.client(None)?.retire(Run::new(run).map_err(bad_input)?))
     }

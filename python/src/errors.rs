@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 macro_rules! exceptions {
     ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
 }
-exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, CursorTooOld, Denied);
+exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied);
 exceptions!(NoMajority, NoSpace, NotFound, Retired, Unavailable);
 
 pub fn of_call(error: Error) -> PyErr {
@@ -25,7 +25,6 @@ pub fn of_call(error: Error) -> PyErr {
         Error::NoSpace => NoSpace::new_err(words),
         Error::Conflict => Conflict::new_err(words),
         Error::Retired => Retired::new_err(words),
-        Error::CursorTooOld { oldest } => CursorTooOld::new_err((words, oldest)),
         Error::Denied => Denied::new_err(words),
         Error::Stopped => Closed::new_err(words),
     }

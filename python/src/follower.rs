@@ -35,6 +35,11 @@ impl Follower {
 
 #[pymethods]
 impl Follower {
+    #[getter]
+    fn may_repeat(&self) -> bool {
+        self.commits.may_repeat()
+    }
+
     /// `None` only if the cluster answered, and had nothing more after `timeout`.
     fn next(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<(String, u64)>> {
         let (began, timeout) = (Instant::now(), timeout.map(duration).transpose()?);

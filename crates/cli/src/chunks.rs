@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use chunkcast_client::{ChunkId, Error, Options, Placement, Run};
+use chunkcast_client::{ChunkId, Client, Error, Options, Placement, Run};
 use chunkcast_console::{TransportKind, block_on};
 use chunkcast_files::{FileInfo, Files, Written};
 use chunkcast_wire::Digest;
@@ -214,14 +214,28 @@ impl Ls {
             }
             output::write(std::mem::take(&mut text))?;
         }
+        note_retired(files.client(), &self.prefix)?;
         output::write(if json { "]\n" } else { "" })
     }
 }
 
-/// The error for a run that lists no chunk. `locate` tells a retired run from one that never was.
+/// The error for a run that lists no chunk.
 pub fn no_such_run(files: &Files, run: &Run) -> anyhow::Error {
-    let why = block_on(files.client().locate(run.first_id())).err().unwrap_or(Error::NotFound);
-    anyhow::Error::new(why).context(format!("no ID starts with {}", run.prefix()))
+    let (why, what) = match block_on(files.client().first_retired_run(run.prefix())) {
+        Ok(Some(_)) => (Error::Retired, format!("{run} has only retired runs")),
+        found => {
+            (found.err().unwrap_or(Error::NotFound), format!("no ID starts with {}", run.prefix()))
+        }
+    };
+    anyhow::Error::new(why).context(what)
+}
+
+/// Says so if a listing of `prefix` has passed over retired runs. Call it after the last page.
+pub fn note_retired(client: &Client, prefix: &str) -> Result<()> {
+    if let Some(run) = block_on(client.first_retired_run(prefix))? {
+        output::note(format_args!("This leaves out what is retired, such as the run {run}."));
+    }
+    Ok(())
 }
 
 /// At least one page. An error is the last item.

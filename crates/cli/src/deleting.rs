@@ -167,7 +167,12 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     let Retirable::Run(run) = target else {
         return Ok(format!("This deletes the chunk {target}, and refuses its ID for ever."));
     };
-    let page = block_on(client.list(run.prefix(), None))?;
+    let page = match block_on(client.list(run.prefix(), None)) {
+        Err(Error::Retired) => {
+            return Ok(format!("{run} is retired already. This signs that again."));
+        }
+        page => page?,
+    };
     let count = format!("{}{}", if page.more { "over " } else { "" }, page.records.len());
     Ok(format!("This deletes {count} chunks under {run}/, and refuses those IDs for ever."))
 }

@@ -69,7 +69,7 @@ fn of_call(error: &Error) -> u8 {
         Error::Conflict => CONFLICT,
         Error::Denied => DENIED,
         Error::Retired => RETIRED,
-        Error::CursorTooOld { .. } | Error::Stopped => OTHER,
+        Error::Stopped => OTHER,
     }
 }
 

@@ -20,7 +20,7 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use crate::chunks::{no_such_run, pages};
+use crate::chunks::{no_such_run, note_retired, pages};
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
 use crate::local_files::{self, Look, Stamp};
@@ -175,6 +175,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     });
     let outcome = outcome.and_then(|()| lock(&folders).iter().try_for_each(|it| sync(it, top)));
     copying.report(outcome, json)?;
+    note_retired(store.client(), run.prefix())?;
     lock(&unfit).take().map_or(Ok(()), Err)
 }
 

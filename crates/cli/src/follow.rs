@@ -33,6 +33,7 @@ impl Follow {
         let from = self.cursor.map_or(start, Cursor::At);
         let mut follower = connection.connect(self.patience.timeout)?.follow(&self.prefix, from);
         let (mut left, mut waiting) = (self.count.unwrap_or(usize::MAX), false);
+        let mut warned = false;
         while left > 0 {
             let begun = follower.began_at().is_some();
             let mut commits = match block_on(follower.next_batch()) {
@@ -46,8 +47,9 @@ impl Follow {
             };
             waiting = false;
             commits.retain(|commit| !chunkcast_files::is_internal(&commit.id));
-            if !begun && from == Cursor::Oldest && follower.began_at() != Some(0) {
-                output::note("The oldest commits are too old to follow. `ls` lists every chunk.");
+            if follower.may_repeat() && !commits.is_empty() && !std::mem::replace(&mut warned, true)
+            {
+                output::note("The cursor's exact place is lost, so earlier chunks may come again.");
             }
             let line = |Commit { id, cursor }: &Commit| match json {
                 true => format!("{}\n", json!({ "id": id.as_str(), "cursor": cursor })),

@@ -14,7 +14,7 @@ use chunkcast_files::Files;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::chunks::{no_such_run, pages};
+use crate::chunks::{no_such_run, note_retired, pages};
 use crate::exit::bad_input;
 use crate::{lost_files, output};
 
@@ -57,6 +57,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
     let gap_scan = find_series(for_each_name, expectation)?;
     let gaps = gaps_of(&gap_scan);
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
+    note_retired(files.client(), run.prefix())?;
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));

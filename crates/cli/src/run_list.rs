@@ -6,6 +6,7 @@ use chunkcast_console::block_on;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
+use crate::chunks::note_retired;
 use crate::connection::{Connection, Patience};
 use crate::output;
 
@@ -31,6 +32,9 @@ impl Runs {
             if after.is_none() {
                 break;
             }
+        }
+        if runs.is_empty() {
+            note_retired(&client, self.within.as_ref().map_or("", Run::prefix))?;
         }
         if json {
             return output::json(&Vec::from_iter(runs.iter().map(to_json)));

@@ -46,13 +46,8 @@ pub enum Error {
     #[error("retired: this run was retired, and its IDs are never used again; choose another run")]
     Retired,
     #[error(
-        "the cursor is too old: the cluster remembers the order of commits from {oldest} on; \
-         list the run to catch up, and follow from there"
-    )]
-    CursorTooOld { oldest: u64 },
-    #[error(
         "the cursor lies beyond this cluster's newest commit, {newest}, so it is mistyped or of \
-         another cluster; list the run to catch up, and follow from there"
+         another cluster; follow from the beginning"
     )]
     CursorInFuture { newest: u64 },
     #[error("denied: the key is of another cluster, or its role does not allow this")]

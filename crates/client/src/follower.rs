@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::{Commit, Cursor, Reply, Request};
+use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, Reply, Request};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -14,11 +14,12 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// Gives each chunk under a prefix once, in the order in which the log committed them.
 ///
 /// Every voter numbers commits alike, so a follower goes on across any change of leader, and a new
-/// one can resume from [`Commit::cursor`].
+/// one can resume from [`Commit::cursor`], however old that is. It holds one page at a time.
+/// [Unordered](Commit::unordered) chunks come first.
 pub struct Follower {
     client: Client,
     prefix: String,
-    cursor: Cursor,
+    place: Place,
     ready: VecDeque<Commit>,
     caught_up: bool,
     first_asked: Option<u64>,
@@ -28,7 +29,8 @@ impl Client {
     /// Follows the chunks whose IDs start with `prefix`. Nothing is asked until the first call.
     pub fn follow(&self, prefix: &str, from: Cursor) -> Follower {
         let (client, prefix, ready) = (self.clone(), prefix.into(), VecDeque::new());
-        Follower { client, prefix, cursor: from, ready, caught_up: false, first_asked: None }
+        let place = Place::new(from);
+        Follower { client, prefix, place, ready, caught_up: false, first_asked: None }
     }
 }
 
@@ -36,8 +38,8 @@ impl Follower {
     /// Waits for the next chunk, for as long as it takes. It may be cancelled, or called again
     /// after an error, with nothing lost.
     ///
-    /// [`Error::CursorTooOld`] means that the cluster no longer has the commits that come next,
-    /// and [`Error::CursorInFuture`] that the cursor did not come from this cluster's log.
+    /// [`Error::Retired`] means that the prefix lies in a retired run, and
+    /// [`Error::CursorInFuture`] that the cursor did not come from this cluster's log.
     pub async fn next(&mut self) -> Result<Commit, Error> {
         loop {
             if let Some(commit) = self.ready.pop_front() {
@@ -52,15 +54,17 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(std::mem::take(&mut self.ready).into());
         }
-        let request = Request::Follow { prefix: self.prefix.clone(), from: self.cursor };
+        let (from, after) = (self.place.cursor, self.place.after.clone());
+        let request = Request::Follow { prefix: self.prefix.clone(), from, after };
         let delay = if self.caught_up { ASK_AGAIN_AFTER } else { Duration::ZERO };
         match self.client.reply_to(Call::AskVoterLater(delay, request)).await? {
-            Reply::Followed { from, commits, next, more } => {
-                self.first_asked.get_or_insert(from);
-                (self.cursor, self.caught_up) = (Cursor::At(next), !more);
-                Ok(commits)
+            Reply::Followed(mut page) => {
+                self.first_asked.get_or_insert(page.from);
+                self.place.advance(&mut page);
+                self.caught_up = !page.more;
+                Ok(page.commits)
             }
-            Reply::CursorTooOld { oldest } => Err(Error::CursorTooOld { oldest }),
+            Reply::Retired => Err(Error::Retired),
             Reply::CursorInFuture { newest } => Err(Error::CursorInFuture { newest }),
             _ => Err(Error::Unavailable),
         }
@@ -71,9 +75,86 @@ impl Follower {
         self.caught_up && self.ready.is_empty()
     }
 
-    /// The cursor at which it really began, once it has. From [`Cursor::Oldest`], anything but 0
-    /// means that the cluster had forgotten the order of earlier commits; `list` still has them.
+    /// The cursor at which it began, once the cluster has answered.
     pub fn began_at(&self) -> Option<u64> {
         self.first_asked
+    }
+
+    /// Whether chunks from before its cursor may come again, because the cluster has lost that
+    /// cursor's exact place. Only `recover`, or data from an earlier release, brings that about.
+    pub fn may_repeat(&self) -> bool {
+        self.place.may_repeat
+    }
+}
+
+/// How far a follower has got.
+struct Place {
+    cursor: Cursor,
+    after: Option<ChunkId>,
+    /// The cursor of the unordered chunk after which it resumes, until that chunk has come by.
+    sought: Option<u64>,
+    may_repeat: bool,
+}
+
+impl Place {
+    fn new(cursor: Cursor) -> Place {
+        let sought = match cursor {
+            Cursor::At(number) if Commit::is_unordered_cursor(number) => Some(number),
+            _ => None,
+        };
+        Place { cursor, after: None, sought, may_repeat: false }
+    }
+
+    /// Moves past the page, and leaves in it only what the follower has not had.
+    fn advance(&mut self, page: &mut FollowPage) {
+        (self.cursor, self.after) = (Cursor::At(page.next), page.after.take());
+        self.may_repeat |= page.may_repeat;
+        let Some(sought) = self.sought else { return };
+        if let Some(position) = page.commits.iter().position(|it| it.cursor == sought) {
+            page.commits.drain(..=position);
+            self.sought = None;
+            return;
+        }
+        page.commits.clear();
+        if self.after.is_none() {
+            // The chunk has been retired, and with it went the only sign of where the follower was.
+            *self = Place { may_repeat: true, ..Place::new(Cursor::Oldest) };
+            page.more = true;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn unordered(id: &str) -> Commit {
+        Commit::unordered(id.parse().unwrap())
+    }
+
+    fn given(place: &mut Place, ids: &[&str], is_last: bool) -> Vec<Commit> {
+        let commits = Vec::from_iter(ids.iter().map(|id| unordered(id)));
+        let after = commits.last().filter(|_| !is_last).map(|it| it.id.clone());
+        let mut page =
+            FollowPage { from: 0, commits, next: 9, after, more: !is_last, may_repeat: false };
+        place.advance(&mut page);
+        page.commits
+    }
+
+    #[test]
+    fn it_resumes_among_unordered_chunks_with_no_repeat() {
+        let mut place = Place::new(Cursor::At(unordered("c").cursor));
+        assert_eq!(given(&mut place, &["a", "b"], false), []);
+        assert_eq!(given(&mut place, &["c", "d"], false), [unordered("d")]);
+        assert_eq!(given(&mut place, &["e"], true), [unordered("e")]);
+        assert_eq!((place.cursor, place.may_repeat), (Cursor::At(9), false));
+    }
+
+    #[test]
+    fn it_starts_over_if_the_unordered_chunk_of_its_cursor_is_gone() {
+        let mut place = Place::new(Cursor::At(unordered("c").cursor));
+        assert_eq!(given(&mut place, &["a", "d"], true), []);
+        assert_eq!((place.cursor, place.may_repeat), (Cursor::Oldest, true));
+        assert_eq!(given(&mut place, &["a", "d"], true).len(), 2);
     }
 }

@@ -31,8 +31,8 @@ pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{SenderCounters, Transport};
 pub use chunkcast_wire::{
-    ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, Run, RunPage,
-    RunSummary, ServerId, Wait,
+    ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, RetiredPage, Run,
+    RunPage, RunSummary, ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

@@ -16,6 +16,10 @@ pub struct Entry {
     /// the other fields if there is one, so rows from before times were kept are still valid.
     #[serde(skip)]
     pub committed_at: Option<CommitTime>,
+    /// Every voter's feed has its commit. Likewise set by the store alone. In a row it is
+    /// [`IN_FEED_BIT`] of `damaged`.
+    #[serde(skip)]
+    pub(crate) is_in_feed: bool,
 }
 
 /// On whose word a record names its bytes. Only a successor log makes records on less than enough.
@@ -28,6 +32,7 @@ pub(crate) enum Evidence {
     Disputed = 2,
 }
 
+pub(crate) const IN_FEED_BIT: u8 = 1 << 5;
 const EVIDENCE_SHIFT: u32 = 6;
 const DAMAGE_BITS: u8 = (1 << EVIDENCE_SHIFT) - 1;
 
@@ -59,6 +64,10 @@ pub enum Condition {
 }
 
 impl Entry {
+    pub(crate) fn new(digest: Digest, size: u32, placement: Placement) -> Entry {
+        Entry { digest, size, placement, damaged: 0, committed_at: None, is_in_feed: false }
+    }
+
     pub fn record(&self, id: ChunkId) -> Record {
         let chunk = Chunk { id, digest: self.digest, size: self.size };
         Record { committed_at: self.committed_at, ..Record::new(chunk, self.placement) }

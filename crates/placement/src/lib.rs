@@ -25,7 +25,6 @@ mod vacancies;
 
 pub use command::{Command, Notice};
 pub use entry::{Condition, CopyHealth, Entry};
-pub use feed::oldest_in_feed;
 pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;
 pub use records::{Confirmed, MemoryRecords, Records};

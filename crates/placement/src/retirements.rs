@@ -6,14 +6,16 @@
 //! that read them in order. Each signer's certificate is stored once.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_disk::{Changes, View, prefix_range};
-use chunkcast_wire::{Digest, Retirable, Retirement, codec};
+use chunkcast_wire::{Digest, Retirable, RetiredPage, Retirement, Run, codec};
+
+use crate::totals::runs_of;
 
 /// The rule asks about the same few runs for every claim. When the cache is full it starts afresh.
 const MAX_CACHED_NAMES: usize = 16_384;
@@ -98,6 +100,42 @@ impl RetirementRows {
         Ok(false)
     }
 
+    /// The retired runs that start with `prefix`, and hold `from` or sort after it. It looks at
+    /// `limit` names, of which some may be those of single chunks.
+    pub fn runs(
+        &self,
+        table: &dyn View,
+        prefix: &str,
+        from: &str,
+        limit: usize,
+    ) -> io::Result<RetiredPage> {
+        let keys = name_key(from.max(prefix))..prefix_range(&name_key(prefix)).end;
+        if keys.is_empty() {
+            return Ok(RetiredPage::default());
+        }
+        let mut found = BTreeSet::new();
+        table.scan_range(&keys.start, Some(&keys.end), &mut |key, _| {
+            found.insert(key.to_vec());
+            if found.len() > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        for rows in [&self.unsaved, &*self.saving] {
+            found.extend(rows.range(keys.clone()).take(limit + 1).map(|(key, _)| key.clone()));
+        }
+        let name_of = |mut key: Vec<u8>| String::from_utf8(key.split_off(name_key("").len()));
+        let names: Result<Vec<_>, _> = found.into_iter().take(limit + 1).map(name_of).collect();
+        let mut names = names.map_err(|_| damaged())?;
+        let next = (names.len() > limit).then(|| names.remove(limit));
+        for enclosing in runs_of(from).filter(|run| run.starts_with(prefix) && *run != from) {
+            if self.signature_of(table, enclosing)?.is_some() {
+                names.insert(0, enclosing.into());
+                break;
+            }
+        }
+        let runs =
+            names.iter().filter(|name| name.ends_with('/')).filter_map(|it| Run::new(it).ok());
+        Ok(RetiredPage { runs: runs.collect(), next })
+    }
+
     /// The work of all questions so far, as a number of reads of the table.
     pub fn reads(&self) -> usize {
         self.work.get() / CACHED_NAMES_PER_READ
@@ -144,6 +182,11 @@ impl RetirementRows {
             None => table.get(key),
         }
     }
+}
+
+/// Whether the table has a retirement of exactly this name.
+pub(crate) fn is_saved(table: &dyn View, name: &str) -> io::Result<bool> {
+    Ok(table.get(&name_key(name))?.is_some())
 }
 
 fn name_key(name: &str) -> Vec<u8> {

@@ -7,6 +7,7 @@ use chunkcast_disk::{Changes, KeyRange, View};
 use chunkcast_wire::{ChunkId, codec};
 
 use crate::Entry;
+use crate::entry::IN_FEED_BIT;
 
 /// No ID sorts before this.
 pub(crate) const FIRST_RECORD_KEY: &str = "\u{1}";
@@ -51,7 +52,8 @@ pub(crate) fn scan_records(
 
 pub(crate) fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = Vec::with_capacity(64);
-    codec::encode_into(entry, &mut value);
+    let damaged = if entry.is_in_feed { entry.damaged | IN_FEED_BIT } else { entry.damaged };
+    codec::encode_into(&Entry { damaged, ..*entry }, &mut value);
     if let Some(time) = &entry.committed_at {
         codec::encode_into(time, &mut value);
     }
@@ -62,7 +64,8 @@ pub(crate) fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {
     let (entry, rest): (Entry, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
     let committed_at =
         (!rest.is_empty()).then(|| codec::decode(rest)).transpose().map_err(damaged)?;
-    Ok(Entry { committed_at, ..entry })
+    let is_in_feed = entry.damaged & IN_FEED_BIT != 0;
+    Ok(Entry { committed_at, is_in_feed, damaged: entry.damaged & !IN_FEED_BIT, ..entry })
 }
 
 pub(crate) fn damaged(error: impl std::fmt::Display) -> io::Error {

@@ -297,6 +297,11 @@ impl StateMachine {
         self.counters.bytes = totals.bytes;
     }
 
+    /// Likewise.
+    pub(crate) fn set_commits(&mut self, commits: u64) {
+        self.counters.commits = commits;
+    }
+
     fn set_member(&mut self, member: Member) {
         let copy_health = |member: &Member| (member.incarnations, member.fenced, member.draining);
         let old = self.map().members.get(&member.location.server);
@@ -476,7 +481,7 @@ impl StateMachine {
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
         let placement = Placement { generation: self.first_generation() + 1, holders };
         let (digest, size) = third.content;
-        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
+        let entry = Entry::new(digest, size, placement);
         // Pending claims die with their session, so all three holders are sound.
         let won = Outcome::Holder { placement, whole: true, existing: false };
         notices.extend(claims.iter().map(|claim| {

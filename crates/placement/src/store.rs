@@ -7,6 +7,7 @@
 //! A run's records are one range of keys. Retiring it clears that range in the next checkpoint,
 //! which costs the table an edit of its list of files, however many records there are.
 
+mod following;
 mod layer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,21 +17,25 @@ use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, prefix_range};
 use chunkcast_wire::{
-    Chunk, ChunkId, CommitTime, Record, Retirable, Retirement, Run, RunPage, RunSummary, codec,
+    Chunk, ChunkId, CommitTime, Record, Retirable, RetiredPage, Retirement, Run, RunPage,
+    RunSummary, codec,
 };
 
 use self::layer::Layer;
+use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, decode_entry, record_row, scan_records};
 use crate::state_machine::{format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::Vacancies;
-use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine, feed};
+use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 8;
+const FORMAT_VERSION: u8 = 9;
+/// Its state machine is the same. Its feed is a ring, as [`Origin`] explains.
+const FORMAT_8: u8 = 8;
 
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
@@ -47,6 +52,7 @@ pub struct RecordStore {
     /// True of the table without `saving`, which is asked first.
     vacancies: Vacancies,
     retirements: RetirementRows,
+    origin: Origin,
     /// How many rows of totals the rule has had to fetch.
     totals_read: usize,
     /// Of the log entry that is being applied.
@@ -61,6 +67,7 @@ pub struct Checkpoint {
     state_machine: StateMachine,
     layer: Arc<Layer>,
     retirements: RetirementChanges,
+    origin: Origin,
     _previous_layer: Option<Arc<Layer>>,
 }
 
@@ -73,6 +80,7 @@ impl RecordStore {
             saved: None,
             vacancies: Vacancies::default(),
             retirements: RetirementRows::default(),
+            origin: Origin::default(),
             totals_read: 0,
             commit_time: None,
             confirmed: Vec::new(),
@@ -84,7 +92,7 @@ impl RecordStore {
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&FORMAT_VERSION, state_machine)) => {
+            Some((&(FORMAT_VERSION | FORMAT_8), state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {
@@ -105,10 +113,7 @@ impl RecordStore {
     fn upgrade(&self, old: format3::StateMachine) -> io::Result<StateMachine> {
         let retired = old.to_purge.iter().map(|(run, _)| prefix_range(run.prefix().as_bytes()));
         self.table.clear_and_commit(&Vec::from_iter(retired), Changes::new())?;
-        self.recount_and_save(StateMachine::from_format3(old))
-    }
-
-    fn recount_and_save(&self, mut state_machine: StateMachine) -> io::Result<StateMachine> {
+        let mut state_machine = StateMachine::from_format3(old);
         state_machine.set_totals(totals::recount(&*self.table)?);
         self.table.commit(vec![state_machine_row(&state_machine)])?;
         Ok(state_machine)
@@ -186,11 +191,11 @@ impl RecordStore {
     pub fn inherit(self, records: impl Iterator<Item = Record>) -> io::Result<()> {
         let founding =
             self.saved_state_machine()?.filter(|state_machine| state_machine.index() == 0);
-        let state_machine =
+        let mut state_machine =
             founding.ok_or(io::Error::other("only a new log can inherit records"))?;
         let mut rows = records.map(
             |Record { chunk: Chunk { id, digest, size }, placement, committed_at, .. }| {
-                record_row(&id, &Entry { digest, size, placement, damaged: 0, committed_at })
+                record_row(&id, &Entry { committed_at, ..Entry::new(digest, size, placement) })
             },
         );
         while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
@@ -198,7 +203,12 @@ impl RecordStore {
         {
             self.table.commit(some)?;
         }
-        self.recount_and_save(state_machine).map(drop)
+        let totals = totals::recount(&*self.table)?;
+        state_machine.set_totals(totals);
+        // To followers they are commits of which the order is lost.
+        state_machine.set_commits(totals.chunks);
+        let origin = Origin { ring: totals.chunks..totals.chunks, ..Origin::default() };
+        self.table.commit(vec![state_machine_row(&state_machine), origin.row()])
     }
 
     /// Starts a checkpoint, unless one is open. Call [`Self::end_checkpoint`] once it is written.
@@ -212,6 +222,7 @@ impl RecordStore {
             state_machine: state_machine.clone(),
             layer: self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone(),
             retirements: self.retirements.begin_checkpoint(),
+            origin: self.origin.clone(),
             _previous_layer: self.saved.take(),
         })
     }
@@ -223,10 +234,9 @@ impl RecordStore {
         }
     }
 
-    /// Some of the IDs from the commit numbered `from` on, which must be in the feed.
-    pub fn feed(&self, from: u64) -> io::Result<Vec<ChunkId>> {
-        let recent = self.layers().find_map(|layer| layer.feed.read(from));
-        recent.map_or_else(|| feed::read_saved(&*self.table, from), Ok)
+    /// The retired runs that start with `prefix`, and hold `from` or sort after it.
+    pub fn retired_runs(&self, prefix: &str, from: &str, limit: usize) -> io::Result<RetiredPage> {
+        self.retirements.runs(&*self.table, prefix, from, limit)
     }
 
     /// The number must be below [`StateMachine::retirements`].
@@ -260,13 +270,41 @@ impl RecordStore {
         Ok(())
     }
 
+    /// As [`Records::list`].
+    fn entries(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<(ChunkId, Entry)>, bool)> {
+        let next = after.map_or(FIRST_RECORD_KEY.into(), |after| format!("{after}\0"));
+        let mut from = next.max(prefix.into());
+        let until = (!prefix.is_empty()).then(|| prefix_range(prefix.as_bytes()).end);
+        // What was removed stays in the table until a checkpoint has cleared it. The listing goes
+        // around it, and so never reads a retired record.
+        let mut removed = Vec::from_iter(self.layers().flat_map(Layer::removed_ranges));
+        removed.retain(|ids| until.as_ref().is_none_or(|until| ids.start.as_bytes() < &until[..]));
+        removed.sort_by(|a, b| a.start.cmp(&b.start));
+        let mut listed = Vec::new();
+        for ids in removed {
+            if from < ids.start {
+                self.list_range(&from, Some(ids.start.as_bytes()), limit + 1, &mut listed)?;
+            }
+            from = from.max(ids.end);
+        }
+        self.list_range(&from, until.as_deref(), limit + 1, &mut listed)?;
+        let more = listed.len() > limit;
+        listed.truncate(limit);
+        Ok((listed, more))
+    }
+
     /// Appends records from `from` on that sort before `until`, until there are `limit`.
     fn list_range(
         &self,
         from: &str,
         until: Option<&[u8]>,
         limit: usize,
-        listed: &mut Vec<Record>,
+        listed: &mut Vec<(ChunkId, Entry)>,
     ) -> io::Result<()> {
         // Each source's first `wanted` include all that it adds to the first `wanted` of all.
         let wanted = limit - listed.len();
@@ -287,7 +325,7 @@ impl RecordStore {
             taken += 1;
             Ok(if taken < wanted { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         })?;
-        listed.extend(found.into_iter().take(wanted).map(|(id, entry)| entry.record(id)));
+        listed.extend(found.into_iter().take(wanted));
         Ok(())
     }
 }
@@ -318,7 +356,8 @@ impl Records for RecordStore {
     }
 
     fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
-        let entry = Entry { committed_at: self.commit_time, ..entry };
+        let is_in_feed = self.origin.first_marked.is_some();
+        let entry = Entry { committed_at: self.commit_time, is_in_feed, ..entry };
         self.change_totals(id.as_str(), |totals| *totals += Totals::of_entry(&entry))?;
         self.fresh.put(id, entry);
         Ok(())
@@ -353,6 +392,9 @@ impl Records for RecordStore {
         let removed = self.totals(target)?;
         if removed.chunks > 0 {
             self.change_totals(target.name(), |totals| *totals -= removed)?;
+        }
+        // A run whose inner runs were all retired still has rows in the feed.
+        if removed.chunks > 0 || matches!(target, Retirable::Run(_)) {
             self.fresh.removed.insert(target.name().into());
         }
         Ok(removed)
@@ -372,25 +414,8 @@ impl Records for RecordStore {
         after: Option<&ChunkId>,
         limit: usize,
     ) -> io::Result<(Vec<Record>, bool)> {
-        let next = after.map_or(FIRST_RECORD_KEY.into(), |after| format!("{after}\0"));
-        let mut from = next.max(prefix.into());
-        let until = (!prefix.is_empty()).then(|| prefix_range(prefix.as_bytes()).end);
-        // What was removed stays in the table until a checkpoint has cleared it. The listing goes
-        // around it, and so never reads a retired record.
-        let mut removed = Vec::from_iter(self.layers().flat_map(Layer::removed_ranges));
-        removed.retain(|ids| until.as_ref().is_none_or(|until| ids.start.as_bytes() < &until[..]));
-        removed.sort_by(|a, b| a.start.cmp(&b.start));
-        let mut listed = Vec::new();
-        for ids in removed {
-            if from < ids.start {
-                self.list_range(&from, Some(ids.start.as_bytes()), limit + 1, &mut listed)?;
-            }
-            from = from.max(ids.end);
-        }
-        self.list_range(&from, until.as_deref(), limit + 1, &mut listed)?;
-        let more = listed.len() > limit;
-        listed.truncate(limit);
-        Ok((listed, more))
+        let (entries, more) = self.entries(prefix, after, limit)?;
+        Ok((entries.into_iter().map(|(id, entry)| entry.record(id)).collect(), more))
     }
 }
 
@@ -408,6 +433,7 @@ impl Checkpoint {
     /// The first half of [`Self::write`], for a caller that wants to see what is written.
     pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
         let mut edit = self.layer.edit(&*self.table)?;
+        edit.changes.push(self.origin.row());
         edit.changes.push(state_machine_row(&self.state_machine));
         edit.changes.extend(extra);
         edit.changes.extend(self.retirements.to_changes());

@@ -1,9 +1,10 @@
 //! The operations. Any that is not here answers `NotImplemented`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_client::{CommitTime, Error, Run, RunSummary};
+use chunkcast_client::{CommitTime, Error, Run};
 use chunkcast_files::{FileInfo, Files, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use http::{HeaderMap, HeaderValue, Method};
@@ -16,7 +17,7 @@ use crate::body::Body;
 use crate::checksum::TYPE_HEADER;
 use crate::errors::{id_of, refuse_if, to_s3};
 use crate::forms::Fields;
-use crate::listing::{list, url_encode};
+use crate::listing::{list, list_retired, url_encode};
 use crate::memory::Pool;
 use crate::metrics::Counters;
 use crate::reads::{Selection, list_parts};
@@ -127,7 +128,7 @@ impl Gateway {
 
     async fn is_empty(&self, bucket: &str) -> S3Result<bool> {
         let listing = list(&self.files, (&format!("{bucket}/"), "/"), "", 0).await;
-        Ok(listing.map_err(to_s3)?.resume_after.is_none())
+        Ok(listing?.resume_after.is_none())
     }
 }
 
@@ -314,7 +315,7 @@ impl S3 for Gateway {
         let after = token.as_ref().or(input.start_after.as_ref());
         let after = format!("{root}{}", after.map_or("", |it| it));
         let folding = (&*format!("{root}{prefix}"), delimiter.as_deref().unwrap_or_default());
-        let listing = list(&self.files, folding, &after, count).await.map_err(to_s3)?;
+        let listing = list(&self.files, folding, &after, count).await?;
 
         let key = |id: &str| Some(encode(&id[root.len()..]));
         let object = |file: &FileInfo| Object {
@@ -384,26 +385,37 @@ impl S3 for Gateway {
         let start = prefix.as_deref().unwrap_or("");
         let after = continuation_token.map(|token| Run::new(&token)).transpose();
         let mut after = after.map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))?;
-        let mut runs = Vec::new();
+        let (client, token) = (self.files.client(), after.clone());
+        let mut runs = BTreeMap::new();
         while runs.len() <= limit {
-            let page = self.files.client().runs(None, after).await.map_err(to_s3)?;
-            runs.extend(page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start)));
+            let page = client.runs(None, after).await.map_err(to_s3)?;
+            let wanted = page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start));
+            runs.extend(wanted.map(|it| (it.run, it.first_commit)));
             after = page.next;
             if after.is_none() {
                 break;
             }
         }
+        // A retired run stays a bucket, or a mirror of all buckets would lose it.
+        let token = token.as_ref().map_or("", Run::prefix);
+        let retired = list_retired(client, (start, "/"), token, limit).await.map_err(to_s3)?;
+        for run in retired.folders.iter().filter_map(|folder| Run::new(folder).ok()) {
+            runs.entry(run).or_default();
+        }
         let is_cut_short = runs.len() > limit;
         refuse_if(is_cut_short && max_buckets.is_none(), "listing of so many buckets at once")?;
-        runs.truncate(limit);
-        let bucket = |summary: &RunSummary| Bucket {
-            name: Some(summary.run.to_string()),
-            creation_date: date(summary.first_commit),
+        let bucket = |(run, first_commit): (Run, _)| Bucket {
+            name: Some(run.to_string()),
+            creation_date: date(first_commit),
             ..Default::default()
         };
+        let buckets = Vec::from_iter(runs.into_iter().take(limit).map(bucket));
         Ok(S3Response::new(ListBucketsOutput {
-            buckets: Some(runs.iter().map(bucket).collect()),
-            continuation_token: runs.last().filter(|_| is_cut_short).map(|it| it.run.to_string()),
+            continuation_token: buckets
+                .last()
+                .filter(|_| is_cut_short)
+                .and_then(|it| it.name.clone()),
+            buckets: Some(buckets),
             owner: owner(),
             prefix,
         }))

@@ -20,7 +20,9 @@ const ENTRY_VERSION: u8 = 3;
 /// byte, so a batch that another voter forwards can never pass for one, and need not be inspected.
 const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
 /// The first byte of an entry whose commands follow eight bytes of the leader's calendar time.
-const DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
+const DATED_ENTRY: u8 = 0x60 | ENTRY_VERSION;
+/// The same, from a leader whose voters kept the order of recent commits only.
+const OLD_DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
 const POSITION_KEY: &[u8] = b"\0position";
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
@@ -94,6 +96,7 @@ impl Applier {
         };
         let mut records = RecordStore::new(table);
         let state_machine = records.saved_state_machine()?.ok_or_else(incomplete)?;
+        records.load_feed(&state_machine)?;
         state_machine.restore_unnumbered(&mut records);
         let position = records.table().get(POSITION_KEY)?;
         let position =
@@ -118,7 +121,12 @@ impl Applier {
         let body = match entry.command.split_first() {
             None => &[],
             Some((&(ENTRY_VERSION | VERIFIED_ENTRY), body)) => body,
-            Some((&DATED_ENTRY, dated)) if let Some((millis, body)) = dated.split_first_chunk() => {
+            Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated))
+                if let Some((millis, body)) = dated.split_first_chunk() =>
+            {
+                if kind == DATED_ENTRY {
+                    self.records.mark_new_records(&self.state_machine);
+                }
                 self.records.set_commit_time(CommitTime::from_millis(u64::from_le_bytes(*millis)));
                 body
             }

@@ -46,6 +46,7 @@ pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result
     }
     let slot = Slot::in_use(disk)?.expect("it was just made");
     let (Applier { state_machine, mut records, .. }, _) = Applier::load(slot.open(disk)?)?;
+    records.end_log(&state_machine);
     let state_machine = state_machine.into_successor(seed.clone(), &mut records);
     let first = records.begin_checkpoint(&state_machine).expect("no other is open");
     first.write(no_position_row())?;

@@ -4,10 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Branch, Chunk, ChunkId, Claims, CustodyStatus, Founding, Location, LogPosition,
-    MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal,
-    Registration, Retirable, Retirement, Run, RunPage, Seat, ServerId, ServerProgress, ServerSites,
-    Session, Site, Space, Suspects, Vitals,
+    Admission, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus, FollowPage, Founding,
+    Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply,
+    RecoveryRequest, Refusal, Registration, Retirable, RetiredPage, Retirement, Run, RunPage, Seat,
+    ServerId, ServerProgress, ServerSites, Session, Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -205,6 +205,7 @@ pub enum Request {
     Follow {
         prefix: String,
         from: Cursor,
+        after: Option<ChunkId>,
     },
     /// To a voter, from an admin: delete a run, and refuse its IDs for ever. If there is no such
     /// chunk, nothing happens and the answer is `Located(None)`.
@@ -255,6 +256,12 @@ pub enum Request {
     HasReceipts(Vec<ServerId>),
     /// To a voter, from an admin: like `Retire`, but also if nothing is stored under the name.
     RetireEvenIfAbsent(Retirement),
+    /// To a voter, like `List`: the retired runs that start with `prefix`, and hold `from` or sort
+    /// after it.
+    RetiredRuns {
+        prefix: String,
+        from: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,17 +272,9 @@ pub enum Reply {
         records: Vec<Record>,
         more: bool,
     },
-    /// Covers the commits numbered from `from` to just below `next`.
-    Followed {
-        from: u64,
-        commits: Vec<Commit>,
-        next: u64,
-        more: bool,
-    },
-    CursorTooOld {
-        oldest: u64,
-    },
-    /// The ID's run is retired.
+    Followed(FollowPage),
+    RetiredRuns(RetiredPage),
+    /// The ID or the prefix lies in a retired run.
     Retired,
     /// Answers `Lookup`. A placement may have a later generation, and an ID that is left out may be
     /// committed all the same.
@@ -304,24 +303,6 @@ pub enum Reply {
     /// The part has a [pin](Retirable::pin), and was not retired.
     Pinned,
     HasReceipts(bool),
-}
-
-/// A place in the order of all commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cursor {
-    /// As far back as the cluster remembers the order, which is some eight million commits.
-    Oldest,
-    /// After all that is committed now.
-    Newest,
-    /// After this many commits.
-    At(u64),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Commit {
-    pub id: ChunkId,
-    /// From [`Cursor::At`] this number, a follower goes on with the chunk after this one.
-    pub cursor: u64,
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -50,6 +50,14 @@ pub struct RunPage {
     pub next: Option<Run>,
 }
 
+/// One page of retired runs, in order of their prefixes. It may be empty although more follow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredPage {
+    pub runs: Vec<Run>,
+    /// What to pass as `from` for the next page, if there is one.
+    pub next: Option<String>,
+}
+
 impl FromStr for Run {
     type Err = BadChunk;
 

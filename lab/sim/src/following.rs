@@ -8,7 +8,7 @@ use std::time::Duration;
 use chunkcast_check as check;
 use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call};
-use chunkcast_wire::{ChunkId, Commit, Cursor, Reply, Request};
+use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, Reply, Request};
 use chunkcast_workload::{Host, READ_TIMEOUT};
 
 use crate::world::World;
@@ -34,8 +34,8 @@ impl World {
                 continue;
             }
             let from = Cursor::At(client.follower.cursor);
-            let call =
-                Call::AskVoterLater(ASK_EVERY, Request::Follow { prefix: String::new(), from });
+            let request = Request::Follow { prefix: String::new(), from, after: None };
+            let call = Call::AskVoterLater(ASK_EVERY, request);
             self.client(host).follower.token =
                 Some(self.start_inspection(host, call, READ_TIMEOUT));
         }
@@ -50,9 +50,7 @@ impl World {
         let follower = &mut self.client(host).follower;
         follower.token = None;
         let outcome = match result {
-            Ok(Answer::Reply(Reply::Followed { from, commits, next, .. })) => {
-                follower.take(from, commits, next)
-            }
+            Ok(Answer::Reply(Reply::Followed(page))) => follower.take(page),
             Err(error) if error.is_transient() => Ok(()),
             other => Err(format!("is told {other:?}")),
         };
@@ -97,7 +95,10 @@ impl World {
 }
 
 impl Follower {
-    fn take(&mut self, from: u64, commits: Vec<Commit>, next: u64) -> Result<(), String> {
+    fn take(&mut self, page: FollowPage) -> Result<(), String> {
+        let FollowPage { from, commits, next, after: None, may_repeat: false, .. } = page else {
+            return Err(format!("was told that the place of {} is lost", self.cursor));
+        };
         if from != self.cursor {
             return Err(format!("asked from {}, and was answered from {from}", self.cursor));
         }

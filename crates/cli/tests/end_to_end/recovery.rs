@@ -81,7 +81,12 @@ impl Site {
             lab.run(line).fails(8, "retired");
         }
         lab.run("get run/never").fails(3, "not-found");
-        lab.run("follow --cursor 5 --count 1").fails(1, "too old");
+        let followed = lab.run(&format!("follow run/ --count {}", listed.len())).ok();
+        assert_eq!(followed.stderr, "");
+        let mut followed = Vec::from_iter(followed.text().lines().map(|id| format!("{id}\n")));
+        followed.sort();
+        assert_eq!(followed.concat(), listing);
+        lab.run("follow run/ --cursor 5 --count 1").ok();
         lab.put("new/0", b"writes are back");
         let lost = listed.len() - survivors.len();
         lab.await_status("five vote, and the survivors have three copies", |status| {

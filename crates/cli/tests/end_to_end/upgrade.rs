@@ -46,6 +46,7 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
             status.code == 0 && status.json()["health"] == "healthy"
         });
         assert_eq!(ask("ls").ok().text(), "kept/1\nkept/2\n");
+        assert_eq!(ask("follow --count 2").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("get kept/2").ok().text(), "kept/2\n");
         ask("get old/1").fails(8, "retired");
         ask("put late/2 -").fails(8, "retired");

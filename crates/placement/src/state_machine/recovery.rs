@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use chunkcast_wire::{
     ChunkId, ClaimKind, ClusterMap, Digest, DiskState, Founding, Holder, Location, MAX_DISKS,
@@ -23,7 +24,7 @@ use super::{Counters, StateMachine, tell};
 use crate::account::Account;
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
-use crate::{Entry, Notice, Records, oldest_in_feed};
+use crate::{Entry, Notice, Records};
 
 /// With so many voters, no one or two servers that are cut off are a majority.
 pub const VOTERS_TO_OPEN: usize = VOTERS - 1;
@@ -236,10 +237,10 @@ impl StateMachine {
         self.opening.as_ref().map_or(self.counter_base(), |opening| opening.first_generation)
     }
 
-    /// The number of the oldest commit that a follower can still be given.
-    pub fn oldest_cursor(&self) -> u64 {
+    /// The numbers of this log's own commits. Those that it has inherited are lower.
+    pub fn commit_numbers(&self) -> Range<u64> {
         let first = self.opening.as_ref().map_or(0, |opening| opening.first_cursor);
-        oldest_in_feed(self.counters.commits).max(first)
+        first.max(Founding::cursor_base_of(self.counters.commits))..self.counters.commits
     }
 
     pub(super) fn counter_base(&self) -> u32 {
@@ -474,7 +475,7 @@ impl StateMachine {
         }
         let (generation, holders) = (self.first_generation(), holders.try_into().ok()?);
         let placement = Placement { generation, holders };
-        let entry = Entry { digest, size, placement, damaged: 0, committed_at: None };
+        let entry = Entry::new(digest, size, placement);
         Some(entry.with_evidence(evidence))
     }
 }

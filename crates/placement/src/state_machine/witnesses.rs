@@ -85,7 +85,8 @@ impl StateMachine {
             }
             Evidence::Lone | Evidence::Disputed => Some(entry),
         };
-        let revised = Entry { committed_at: entry.committed_at, ..revised.unwrap_or(entry) };
+        let Entry { committed_at, is_in_feed, .. } = entry;
+        let revised = Entry { committed_at, is_in_feed, ..revised.unwrap_or(entry) };
         if revised != entry {
             self.counters.bytes =
                 self.counters.bytes + u64::from(revised.size) - u64::from(entry.size);

@@ -9,8 +9,9 @@ use chunkcast_wire::{ChunkId, Retirable};
 
 use super::{TableEdit, record_row};
 use crate::Entry;
-use crate::feed::Stretch;
+use crate::feed::{self, Stretch};
 use crate::fingerprint::fingerprint;
+use crate::retirements;
 use crate::totals::{self, Totals};
 
 #[derive(Default)]
@@ -52,10 +53,11 @@ impl Layer {
 
     /// What takes `table` from the last checkpoint to the end of this layer.
     pub fn edit(&self, table: &dyn View) -> io::Result<TableEdit> {
-        let mut edit = self.feed.edit(table)?;
+        let mut edit = TableEdit::default();
         for name in &self.removed {
             if run_name(name).is_some() {
-                edit.cleared.extend([name.as_bytes(), &totals::key(name)].map(prefix_range));
+                let starts = [name.as_bytes(), &totals::key(name), &feed::keys(name)];
+                edit.cleared.extend(starts.map(prefix_range));
             } else {
                 edit.changes.push((name.clone().into_bytes(), None));
             }
@@ -64,6 +66,9 @@ impl Layer {
             self.removed.is_empty()
                 || !Retirable::names_covering(id).any(|name| self.removed.contains(name))
         };
+        let retired =
+            |run: &str| Ok(self.removed.contains(run) || retirements::is_saved(table, run)?);
+        edit.changes.extend(self.feed.changes(table, retired)?);
         // Sorted, so that the same log always gives the same snapshot pages.
         let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| is_kept(run)));
         edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));

@@ -13,13 +13,7 @@ fn entry(generation: u32) -> Entry {
     let holders =
         [997, 998, 999].map(|server| Holder { server: ServerId(server), incarnation: 200 });
     let placement = Placement { generation, holders };
-    Entry {
-        digest: Digest([7; 32]),
-        size: MAX_CHUNK_BYTES as u32,
-        placement,
-        damaged: 0,
-        committed_at: None,
-    }
+    Entry::new(Digest([7; 32]), MAX_CHUNK_BYTES as u32, placement)
 }
 
 fn state_machine(index: u64) -> StateMachine {

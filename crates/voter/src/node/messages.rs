@@ -244,6 +244,7 @@ impl VoterCore {
             Request::Locate(_)
             | Request::List { .. }
             | Request::Runs { .. }
+            | Request::RetiredRuns { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)

@@ -101,7 +101,7 @@ fn a_restored_log_neither_ends_a_followers_feed_nor_calls_its_cursor_mistyped() 
         cluster.run(SECOND * 3);
         assert_eq!(cluster.status().custody.history.went_back, went_back);
         for from in [Cursor::Oldest, Cursor::At(1), Cursor::Newest] {
-            let request = Request::Follow { prefix: String::new(), from };
+            let request = Request::Follow { prefix: String::new(), from, after: None };
             assert_eq!(cluster.ask(0, request), UNAVAILABLE, "from {from:?}");
         }
         cluster.paused.clear();

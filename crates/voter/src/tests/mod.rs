@@ -46,9 +46,10 @@ fn every_voter_gives_the_same_placement() {
 fn a_cursor_beyond_the_newest_commit_is_refused_by_every_voter() {
     let mut cluster = Cluster::start(9, 8);
     cluster.write(0..2, &[5, 6, 7]);
-    let follow = |number| Request::Follow { prefix: String::new(), from: Cursor::At(number) };
+    let follow =
+        |number| Request::Follow { prefix: String::new(), from: Cursor::At(number), after: None };
     for voter in 0..5 {
-        assert!(matches!(cluster.ask(voter, follow(2)), Reply::Followed { next: 2, .. }));
+        assert!(matches!(cluster.ask(voter, follow(2)), Reply::Followed(page) if page.next == 2));
         assert_eq!(cluster.ask(voter, follow(3)), Reply::CursorInFuture { newest: 2 });
     }
 }
@@ -196,7 +197,7 @@ fn no_turn_of_a_voter_reads_much_however_deep_the_ids_are() {
     let applying = run(&mut cluster);
     assert_eq!(cluster.status().chunks, 2000);
 
-    let follow = Request::Follow { prefix: String::new(), from: Cursor::Oldest };
+    let follow = Request::Follow { prefix: String::new(), from: Cursor::Oldest, after: None };
     let lookups = (0..48).map(|n| Request::Lookup((n << 7..(n + 1) << 7).map(deep_id).collect()));
     for request in lookups.chain([follow]) {
         let to = cluster::location(leader).voter_addr();

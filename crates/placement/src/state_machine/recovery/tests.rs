@@ -172,15 +172,15 @@ fn generations_and_cursors_start_beyond_the_old_logs() {
     let first = log.state_machine.current_placement(inherited).generation;
     let Outcome::Holder { placement, .. } = log.claim(1, "old/1", b"old", MARKED) else { panic!() };
     assert!(first >= 1 << 20 && placement.generation == first + 1);
-    assert_eq!(log.state_machine.oldest_cursor(), log.state_machine.counters().commits);
-    assert!(log.state_machine.oldest_cursor() >= 1 << 48);
+    assert_eq!(log.state_machine.commit_numbers().start, log.state_machine.counters().commits);
+    assert!(log.state_machine.commit_numbers().start >= 1 << 48);
 }
 
 #[test]
 fn generations_and_cursors_start_beyond_those_of_a_sibling_that_yields() {
     let reached = |nonce| {
         let mut log = Log::successor_with(nonce, 0..SERVERS);
-        let start = log.state_machine.oldest_cursor();
+        let start = log.state_machine.commit_numbers().start;
         let generations = [0, 1, 2].map(|server| match log.claim(server, "run/1", b"", MARKED) {
             Outcome::Holder { placement, .. } => placement.generation,
             other => panic!("{other:?}"),

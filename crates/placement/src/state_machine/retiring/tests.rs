@@ -115,14 +115,22 @@ fn run(seed: u64) {
             assert!(page == model_records.list(prefix, after, limit).unwrap(), "seed {seed}");
         }
     }
-    for Voter { records, .. } in &voters {
-        let mut fed = Vec::new();
-        while fed.len() < committed.len() {
-            let page = records.feed(fed.len() as u64).unwrap();
-            assert!(!page.is_empty(), "seed {seed}");
-            fed.extend(page);
+    for Voter { state_machine, records, .. } in &voters {
+        for prefix in ["", "a"].into_iter().chain(targets.iter().map(Retirable::name)) {
+            let from = rng.random_range(0..=committed.len()) * rng.random_range(0..2);
+            let (mut fed, mut next, mut more) = (Vec::new(), from as u64, true);
+            while more {
+                let page = records.follow(state_machine, prefix, (Cursor::At(next), None), &mut 0);
+                let page = page.unwrap().unwrap();
+                fed.extend(page.commits.into_iter().map(|commit| (commit.cursor, commit.id)));
+                (next, more) = (page.next, page.more);
+            }
+            let mut expected = Vec::from_iter((1..).zip(committed.clone()).skip(from));
+            expected.retain(|(_, id)| {
+                id.as_str().starts_with(prefix) && model_records.contains_key(id)
+            });
+            assert!(fed == expected, "seed {seed}, {prefix} from {from}");
         }
-        assert!(fed == committed, "seed {seed}");
     }
 }
 
@@ -153,6 +161,7 @@ fn retiring_writes_no_more_for_a_large_run_and_leaves_none_of_its_rows() {
     assert_eq!(voter.state_machine.counters().chunks, 0);
     let mut visit = |key: &[u8], _: &[u8]| {
         assert!(key[0] == 0 && !key.starts_with(b"\0totals"), "{key:?}");
+        assert!(!key.starts_with(b"\0orderbeam/7/"), "{key:?}");
         ControlFlow::Continue(())
     };
     voter.records.table().scan(&[], &mut visit).unwrap();
