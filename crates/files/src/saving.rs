@@ -40,16 +40,12 @@ pub enum SaveError<E> {
 }
 
 /// Writes all of `source` to `path` and syncs it, or leaves `path` alone. A plain file is replaced,
-/// as by [`replace`]. A device or a pipe is written, as by [`pour`].
+/// as by [`replace`]. A device, a pipe or a descriptor's file is written in place, as by [`pour`].
 pub fn save<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
-    if fs::metadata(path).is_ok_and(|old| !old.is_file()) {
-        // `File::open` would go on waiting for a pipe's reader after a signal.
-        let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
-        let open = || Ok(rustix::fs::open(path, flags, Mode::empty())?);
-        let stream = patiently(source, open)?;
-        return pour(source, &mut File::from(stream));
-    }
-    let target = target_of(path).map_err(SaveError::Output)?;
+    let target = match target_of(path) {
+        Err(error) if error.kind() == ErrorKind::NotSeekable => return save_in_place(source, path),
+        target => target.map_err(SaveError::Output)?,
+    };
     // The draft of a file that may be private is private until it is finished.
     let mode = Mode::from(if target.exists() { 0o600 } else { 0o666 });
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -60,6 +56,23 @@ pub fn save<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::E
         draft.as_file_mut().write_all(&bytes).map_err(SaveError::Output)?;
     }
     replace(&target, draft.path()).map_err(SaveError::Output)
+}
+
+fn save_in_place<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
+    // `File::open` would go on waiting for a pipe's reader after a signal.
+    let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
+    let open = || Ok(rustix::fs::open(path, flags, Mode::empty())?);
+    let mut file = File::from(patiently(source, open)?);
+    pour(source, &mut file)?;
+    let mut finish = || {
+        if file.metadata()?.is_file() {
+            let length = file.stream_position()?;
+            file.set_len(length)?;
+            file.sync_all()?;
+        }
+        Ok(())
+    };
+    finish().map_err(SaveError::Output)
 }
 
 /// What has gone into a pipe cannot be taken back, so the bytes are gathered first: under `TMPDIR`,
@@ -99,7 +112,8 @@ fn patiently<S: Source, T>(
     }
 }
 
-/// The plain file that `path` names, through any links, which need not exist yet.
+/// The plain file that `path` names, through any links, which need not exist yet. The error
+/// is `ESPIPE` for what can be written but not replaced.
 pub fn target_of(path: &Path) -> io::Result<PathBuf> {
     match fs::metadata(path) {
         Ok(old) if old.is_dir() => return Err(Errno::ISDIR.into()),
@@ -110,6 +124,10 @@ pub fn target_of(path: &Path) -> io::Result<PathBuf> {
     // A loop of links has failed above.
     let mut target = std::path::absolute(path)?;
     while let Ok(next) = fs::read_link(&target) {
+        // Such as /dev/stdout. Whoever holds that descriptor would never see a replacement.
+        if rustix::fs::statfs(folder_of(&target))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
+            return Err(Errno::SPIPE.into());
+        }
         target = folder_of(&target).join(next);
     }
     Ok(target)
@@ -158,6 +176,7 @@ fn folder_of(path: &Path) -> &Path {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::AsRawFd;
     use std::os::unix::fs::symlink;
 
     use super::*;
@@ -187,6 +206,20 @@ mod tests {
         assert_eq!(fs::read(&file).unwrap(), b"new");
         assert!(link.is_symlink());
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn a_file_that_is_named_by_its_descriptor_gets_the_bytes_there() {
+        let dir = tempfile::tempdir().unwrap();
+        let named = File::create_new(dir.path().join("named")).unwrap();
+        for mut file in [named, tempfile::tempfile_in(&dir).unwrap()] {
+            let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
+            save(&mut Pieces(["a longer old content"].iter()), &path).unwrap();
+            save(&mut Pieces(["n", "ew"].iter()), &path).unwrap();
+            save(&mut Pieces(["half", ""].iter()), &path).unwrap_err();
+            assert_eq!(io::read_to_string(&mut file).unwrap(), "new");
+        }
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
 
     #[test]
