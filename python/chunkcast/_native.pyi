@@ -21,7 +21,7 @@ __all__ = [
 __version__: str
 
 _Holders: TypeAlias = tuple[str, str, str]
-_Record: TypeAlias = tuple[str, int, str, int, _Holders, bool, float | None]
+_Record: TypeAlias = tuple[str, int | None, str | None, int, _Holders, bool, float | None]
 
 @final
 class Connection:

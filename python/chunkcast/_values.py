@@ -46,16 +46,22 @@ class Record:
 
     `digest` is its BLAKE3 hash in hex. `confirmed` is false if this is one holder's word, given
     with no majority in reach: the chunk is committed, but may have newer holders. `committed_at`
-    is in seconds since 1970, by the clock of the log's leader, if it is known.
+    is in seconds since 1970, by the clock of the log's leader, if it is known. `size` and `digest`
+    are None only in a listing, for a file that is `unreadable`.
     """
 
     id: str
-    size: int
-    digest: str
+    size: int | None
+    digest: str | None
     generation: int
     holders: tuple[str, str, str]
     confirmed: bool
     committed_at: float | None = field(default=None, compare=False)
+
+    @property
+    def unreadable(self) -> bool:
+        """Whether its size is unknown, because what may be its manifest is out of reach."""
+        return self.size is None
 
 
 @dataclass(frozen=True, slots=True)

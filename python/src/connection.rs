@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_client::{
     Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Run, Transport,
 };
-use chunkcast_files::{FileInfo, Files};
+use chunkcast_files::{Entry, Files};
 use chunkcast_net::Fabric;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -20,7 +20,8 @@ use crate::writer::Writer;
 
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
 pub type PlacementFields = (u32, (String, String, String));
-type RecordFields = (String, u64, String, u32, (String, String, String), bool, Option<f64>);
+type RecordFields =
+    (String, Option<u64>, Option<String>, u32, (String, String, String), bool, Option<f64>);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
@@ -84,7 +85,9 @@ impl Connection {
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {
-        Ok(record_fields(&self.answer(py, self.files(timeout)?.locate(chunk_id(id)?))?))
+        Ok(record_fields(&Entry::File(
+            self.answer(py, self.files(timeout)?.locate(chunk_id(id)?))?,
+        )))
     }
 
     fn create(&self, id: &str, timeout: Option<f64>) -> PyResult<FileWriter> {
@@ -195,9 +198,11 @@ pub fn placement_fields(placement: Placement) -> PlacementFields {
     (placement.generation, placement.servers().map(|server| server.to_string()).into())
 }
 
-fn record_fields(file: &FileInfo) -> RecordFields {
-    let (generation, holders) = placement_fields(file.record.placement);
-    let (id, digest) = (file.id().to_string(), file.digest.to_string());
-    let seconds = file.record.committed_at.map(|time| time.millis() as f64 / 1e3);
-    (id, file.size, digest, generation, holders, file.confirmed, seconds)
+fn record_fields(entry: &Entry) -> RecordFields {
+    let (record, file) = (entry.record(), entry.file());
+    let (generation, holders) = placement_fields(record.placement);
+    let (size, digest) = file.map(|file| (file.size, file.digest.to_string())).unzip();
+    let confirmed = file.is_none_or(|file| file.confirmed);
+    let seconds = record.committed_at.map(|time| time.millis() as f64 / 1e3);
+    (entry.id().to_string(), size, digest, generation, holders, confirmed, seconds)
 }

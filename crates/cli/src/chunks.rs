@@ -4,9 +4,9 @@ use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use chunkcast_client::{ChunkId, Client, Error, Options, Placement, Run};
+use chunkcast_client::{ChunkId, Error, Options, Placement, Run};
 use chunkcast_console::{TransportKind, block_on};
-use chunkcast_files::{FileInfo, Files, Written};
+use chunkcast_files::{Entry, FileInfo, Files, Written};
 use chunkcast_wire::Digest;
 use serde::Serialize;
 
@@ -14,14 +14,16 @@ use crate::connection::{Connection, Patience, run_tasks};
 use crate::exit::bad_input;
 use crate::folders::{self, Parallel};
 use crate::gaps::{self, Expectation};
+use crate::listing::{note_retired, pages, unreadable};
 use crate::{local_files, output};
 
 /// How `put`, `locate` and `ls` describe a file. If it has parts, the holders are its manifest's.
 #[derive(Serialize)]
 struct Description {
     id: String,
-    size: u64,
-    digest: String,
+    /// Like the digest, it is unknown only if `ls` finds the file unreadable.
+    size: Option<u64>,
+    digest: Option<String>,
     generation: u32,
     holders: Vec<String>,
     confirmed: bool,
@@ -32,14 +34,16 @@ struct Listed {
     #[serde(flatten)]
     description: Description,
     committed_at: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unreadable: bool,
 }
 
 impl Description {
-    fn new(id: &ChunkId, size: u64, digest: Digest, placement: Placement) -> Description {
+    fn new(id: &ChunkId, content: Option<(u64, Digest)>, placement: Placement) -> Description {
         Description {
             id: id.to_string(),
-            size,
-            digest: digest.to_string(),
+            size: content.map(|(size, _)| size),
+            digest: content.map(|(_, digest)| digest.to_string()),
             generation: placement.generation,
             holders: placement.servers().map(|server| server.to_string()).into(),
             confirmed: true,
@@ -48,7 +52,7 @@ impl Description {
 
     fn of(file: &FileInfo) -> Description {
         let description =
-            Description::new(file.id(), file.size, file.digest, file.record.placement);
+            Description::new(file.id(), Some((file.size, file.digest)), file.record.placement);
         Description { confirmed: file.confirmed, ..description }
     }
 }
@@ -99,7 +103,7 @@ impl Put {
             });
         let Written { size, digest, placement } = written?;
         if json {
-            return output::json(&Description::new(&self.id, size, digest, placement));
+            return output::json(&Description::new(&self.id, Some((size, digest)), placement));
         }
         let holders = output::list(placement.servers());
         output::line(format_args!("{}: {size} bytes on {holders}", self.id))
@@ -151,7 +155,8 @@ impl Locate {
         if json {
             return output::json(&description);
         }
-        let Description { id, size, digest, generation, holders, confirmed } = description;
+        let Description { id, generation, holders, confirmed, .. } = description;
+        let FileInfo { size, digest, .. } = file;
         let holders = holders.join(", ");
         let time = file.record.committed_at.map_or("unknown".into(), output::time);
         let confirmed =
@@ -169,7 +174,8 @@ pub struct Ls {
     /// Such as run42/ [default: every chunk]
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
-    /// Show each chunk's size, holders and time of commit too
+    /// Show each chunk's size, holders and time of commit too. Exits with 4, after the whole
+    /// listing, if a file is unreadable and so of unknown size
     #[arg(short, long)]
     long: bool,
     /// Take PREFIX as a run's name, and show the indices that it lacks. Exits with 3 if it lacks
@@ -194,18 +200,26 @@ impl Ls {
         }
         let mut separator = "";
         let mut text = String::from(if json { "[" } else { "" });
-        for page in pages(&files, &self.prefix) {
-            for file in &page? {
-                let (id, size, record) = (file.id(), file.size, &file.record);
+        let mut first_unreadable = None;
+        for page in pages(|after| files.list(&self.prefix, after)) {
+            for entry in &page? {
+                let (id, record, file) = (entry.id(), entry.record(), entry.file());
+                if let Entry::Unreadable(_) = entry {
+                    output::note(format_args!("{}.", unreadable(id)));
+                    first_unreadable.get_or_insert_with(|| unreadable(id));
+                }
                 let committed_at = record.committed_at.map(output::time);
                 if json {
                     text += std::mem::replace(&mut separator, ",\n");
+                    let content = file.map(|file| (file.size, file.digest));
                     text += &serde_json::to_string(&Listed {
-                        description: Description::of(file),
+                        description: Description::new(id, content, record.placement),
+                        unreadable: file.is_none(),
                         committed_at,
                     })?;
                 } else if self.long {
                     let holders = output::list(record.placement.servers());
+                    let size = file.map_or("unreadable".into(), |file| file.size.to_string());
                     let time = committed_at.as_deref().unwrap_or("-");
                     writeln!(text, "{id}\t{size}\t{holders}\t{time}")?;
                 } else {
@@ -215,39 +229,8 @@ impl Ls {
             output::write(std::mem::take(&mut text))?;
         }
         note_retired(files.client(), &self.prefix)?;
-        output::write(if json { "]\n" } else { "" })
+        output::write(if json { "]\n" } else { "" })?;
+        // A list of IDs alone lacks nothing.
+        first_unreadable.filter(|_| json || self.long).map_or(Ok(()), Err)
     }
-}
-
-/// The error for a run that lists no chunk.
-pub fn no_such_run(files: &Files, run: &Run) -> anyhow::Error {
-    let (why, what) = match block_on(files.client().first_retired_run(run.prefix())) {
-        Ok(Some(_)) => (Error::Retired, format!("{run} has only retired runs")),
-        found => {
-            (found.err().unwrap_or(Error::NotFound), format!("no ID starts with {}", run.prefix()))
-        }
-    };
-    anyhow::Error::new(why).context(what)
-}
-
-/// Says so if a listing of `prefix` has passed over retired runs. Call it after the last page.
-pub fn note_retired(client: &Client, prefix: &str) -> Result<()> {
-    if let Some(run) = block_on(client.first_retired_run(prefix))? {
-        output::note(format_args!("This leaves out what is retired, such as the run {run}."));
-    }
-    Ok(())
-}
-
-/// At least one page. An error is the last item.
-pub fn pages(files: &Files, prefix: &str) -> impl Iterator<Item = Result<Vec<FileInfo>>> {
-    let (mut after, mut has_ended) = (None, false);
-    std::iter::from_fn(move || {
-        if has_ended {
-            return None;
-        }
-        let page = block_on(files.list(prefix, after.take()));
-        after = page.as_ref().ok().and_then(|page| page.next.clone());
-        has_ended = after.is_none();
-        Some(page.map(|page| page.files).map_err(Into::into))
-    })
 }

@@ -20,9 +20,9 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use crate::chunks::{no_such_run, note_retired, pages};
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
+use crate::listing::{no_such_run, note_retired, pages, unreadable};
 use crate::local_files::{self, Look, Stamp};
 use crate::output;
 
@@ -124,20 +124,21 @@ fn time_to_send(size: u64, options: &Options) -> Duration {
 
 pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
     let listed = || {
-        pages(store, run.prefix()).flat_map(|page| match page {
+        pages(|after| store.list(run.prefix(), after)).flat_map(|page| match page {
             Ok(files) => files.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         })
     };
     let (mut count, mut total_bytes) = (0, 0);
-    for file in listed() {
+    for entry in listed() {
         count += 1;
-        total_bytes += file?.size;
+        total_bytes += entry?.file().map_or(0, |file| file.size);
     }
     if count == 0 {
         return Err(no_such_run(store, run));
     }
-    // An ID that cannot be a file's name fails the command, but only after the others are copied.
+    // An unreadable file, or an ID that cannot be a file's name, fails the command, but only after
+    // the others are copied.
     let unfit = Mutex::new(None);
     let leave_out = |error: anyhow::Error| {
         output::note(format_args!("Left out: {error}"));
@@ -159,7 +160,11 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         copying.summary.count(file.size, !is_saved);
         Ok(())
     };
-    let outcome = for_each(listed(), &mut copying.jobs, |file| {
+    let outcome = for_each(listed(), &mut copying.jobs, |entry| {
+        let Some(file) = entry.file() else {
+            leave_out(unreadable(entry.id()));
+            return Ok(());
+        };
         match path_of(run, file.id()).map(|path| absolute.join(path)) {
             Ok(path) => match read(file, &path) {
                 Err(error) if is_clash(&error) => leave_out(bad_input(format_args!(

@@ -14,8 +14,8 @@ use chunkcast_files::Files;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::chunks::{no_such_run, note_retired, pages};
 use crate::exit::bad_input;
+use crate::listing::{no_such_run, note_retired, pages, unreadable};
 use crate::{lost_files, output};
 
 /// The series of all numbered names that resemble no other, such as those with a random suffix.
@@ -46,10 +46,10 @@ struct Gap {
 pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -> Result<()> {
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
-        for page in pages(files, run.prefix()) {
-            for file in page? {
+        for page in pages(|after| files.list_records(run.prefix(), after)) {
+            for record in page? {
                 is_empty = false;
-                visit(&file.id().as_str()[run.prefix().len()..]);
+                visit(&record.chunk.id.as_str()[run.prefix().len()..]);
             }
         }
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
@@ -58,6 +58,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
     let gaps = gaps_of(&gap_scan);
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
     note_retired(files.client(), run.prefix())?;
+    unchecked.iter().for_each(|id| output::note(format_args!("{}.", unreadable(id))));
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));

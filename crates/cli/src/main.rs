@@ -10,6 +10,7 @@ mod follow;
 mod gaps;
 #[cfg(feature = "ingest")]
 mod ingest;
+mod listing;
 mod local_files;
 mod lost_files;
 mod nodes;

@@ -6,8 +6,8 @@ use chunkcast_console::block_on;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
-use crate::chunks::note_retired;
 use crate::connection::{Connection, Patience};
+use crate::listing::note_retired;
 use crate::output;
 
 #[derive(clap::Args)]

@@ -24,6 +24,7 @@
 //! ```
 
 mod format;
+mod listing;
 mod pins;
 mod reader;
 pub mod saving;
@@ -39,6 +40,7 @@ pub use chunkcast_wire::INTERNAL_PREFIX;
 
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
 pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
+pub use self::listing::{Entry, Page};
 pub use self::pins::Pin;
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
@@ -88,13 +90,6 @@ impl FileInfo {
     pub fn may_share_parts(&self) -> bool {
         self.manifest.is_some_and(|it| it.naming == Naming::Shared)
     }
-}
-
-/// One page of a listing, in order of ID. It may be empty although more follow.
-pub struct Page {
-    pub files: Vec<FileInfo>,
-    /// What to pass as `after` for the next page, if there is one.
-    pub next: Option<ChunkId>,
 }
 
 /// Bytes that are stored as parts, but are not yet a file.
@@ -255,19 +250,6 @@ impl Files {
             _ => None,
         };
         Ok(FileInfo::new(located, manifest))
-    }
-
-    /// Lists the files whose IDs start with `prefix`. Their parts are left out.
-    pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
-        let page = self.client.list(prefix, after).await?;
-        let next = page.records.last().filter(|_| page.more).map(|it| resume_after(&it.chunk.id));
-        let mut files = Vec::with_capacity(page.records.len());
-        for record in page.records {
-            if !is_internal(&record.chunk.id) {
-                files.push(self.describe(Located { record, confirmed: true }).await?);
-            }
-        }
-        Ok(Page { files, next })
     }
 
     /// The IDs of the chunks that hold the file's bytes and list its parts. There are none if the

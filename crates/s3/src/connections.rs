@@ -17,8 +17,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::blocks::Blocks;
+use crate::counters::Counters;
 use crate::hosts::Hosts;
-use crate::metrics::Counters;
 use crate::signatures::check_expiry;
 use crate::{MAX_XML_BYTES, asked, dialect, forms};
 

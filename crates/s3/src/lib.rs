@@ -9,6 +9,7 @@ mod blocks;
 mod body;
 mod checksum;
 mod connections;
+mod counters;
 mod dialect;
 mod errors;
 mod forms;
@@ -18,6 +19,7 @@ mod listing;
 mod memory;
 mod metrics;
 mod objects;
+mod operations;
 mod reads;
 mod signatures;
 mod tags;
@@ -35,11 +37,12 @@ use s3s::service::S3ServiceBuilder;
 use s3s::validation::NameValidation;
 
 use self::connections::{Admission, Connections};
+use self::counters::Counters;
 use self::gateway::Gateway;
 pub use self::hosts::Domain;
 use self::hosts::Hosts;
 use self::memory::Pool;
-use self::metrics::{Counters, Metrics};
+use self::metrics::Metrics;
 
 /// Enough to complete an upload of 10,000 parts with their checksums.
 const MAX_XML_BYTES: usize = 4 << 20;

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_client::{ChunkId, Client, Error, Located, Run};
-use chunkcast_files::{FileInfo, Files, is_internal, resume_after};
+use chunkcast_client::{ChunkId, Client, Error, Record, Run};
+use chunkcast_files::{Files, is_internal, resume_after};
 use chunkcast_wire::MAX_ID_BYTES;
 use s3s::S3Result;
 
@@ -14,7 +14,7 @@ use crate::errors::to_s3;
 
 #[derive(Default)]
 pub struct Listing {
-    pub files: Vec<FileInfo>,
+    pub files: Vec<Record>,
     pub folders: Vec<String>,
     /// The last entry, if more follow it.
     pub resume_after: Option<String>,
@@ -41,7 +41,7 @@ pub async fn list(
     let Listing { mut files, folders, resume_after } = stored;
     let mut folders = retired.folders.into_iter().chain(folders).collect::<BTreeSet<_>>();
     let mut names = folders.clone();
-    names.extend(files.iter().map(|file| file.id().to_string()));
+    names.extend(files.iter().map(|file| file.chunk.id.to_string()));
 
     let is_reached = |name: &&String| {
         resume_after.as_ref().is_none_or(|end| *name <= end)
@@ -58,7 +58,7 @@ pub async fn list(
         return Err(error);
     }
     let last = last.unwrap_or(after);
-    files.retain(|file| file.id().as_str() <= last);
+    files.retain(|file| file.chunk.id.as_str() <= last);
     folders.retain(|folder| folder.as_str() <= last);
     let is_cut = files.len() + folders.len() < names.len();
     let more = is_cut || resume_after.is_some() || retired.unfolded.is_some();
@@ -127,10 +127,7 @@ async fn list_stored(
                 last = name.to_owned();
                 match &folder {
                     Some(folder) => listing.folders.push(folder.clone()),
-                    None => {
-                        let file = files.describe(Located { record, confirmed: true }).await?;
-                        listing.files.push(file);
-                    }
+                    None => listing.files.push(record),
                 }
             }
             // A folder may hold millions, so the next page starts past it.

@@ -1,31 +1,14 @@
-//! What the gateway counts, and how Prometheus reads it.
+//! How Prometheus reads what the gateway counts.
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use chunkcast_watch::{Response, Sheet};
-use http::StatusCode;
 
 use crate::connections::Connections;
+use crate::counters::Counters;
 use crate::memory::Pool;
-
-#[derive(Default)]
-pub struct Counters {
-    requests: AtomicU64,
-    denied: AtomicU64,
-    unavailable: AtomicU64,
-    pub stored_bytes: AtomicU64,
-    pub served_bytes: AtomicU64,
-}
-
-impl Counters {
-    pub fn count_response(&self, status: StatusCode) {
-        self.requests.fetch_add(1, Relaxed);
-        self.denied.fetch_add((status == StatusCode::FORBIDDEN).into(), Relaxed);
-        self.unavailable.fetch_add((status == StatusCode::SERVICE_UNAVAILABLE).into(), Relaxed);
-    }
-}
 
 pub struct Metrics {
     pub counters: Arc<Counters>,

@@ -1,0 +1,558 @@
+//! The operations. Any that is not here answers `NotImplemented`.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use chunkcast_client::{CommitTime, Error, Run};
+use chunkcast_files::{Entry, FileInfo, IfPresent};
+use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
+use http::{HeaderMap, HeaderValue, Method};
+use s3s::dto::*;
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
+
+use crate::asked;
+use crate::attributes::Attributes;
+use crate::body::Body;
+use crate::checksum::TYPE_HEADER;
+use crate::errors::{id_of, refuse_if, to_s3};
+use crate::forms::Fields;
+use crate::gateway::Gateway;
+use crate::listing::{list, list_retired, url_encode};
+use crate::reads::{Selection, list_parts};
+use crate::tags::Tags;
+use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
+
+const MAX_KEYS: i32 = 1000;
+const MAX_BUCKETS: i32 = 10_000;
+/// Completing an upload reads it back. For a larger one than this, that may outlast a client's
+/// timeout, so the response begins at once, as Amazon's does, and ends with the outcome.
+const SLOW_COMPLETION_BYTES: u64 = 1 << 30;
+/// Headers that ask for something which the gateway cannot give, and must not seem to.
+const UNSUPPORTED_HEADERS: [&str; 5] = [
+    "x-amz-server-side-encryption",
+    "x-amz-object-lock",
+    "x-amz-write-offset",
+    "x-amz-grant",
+    "x-amz-tagging",
+];
+/// Every access key has the same rights, so these describe every object truly.
+const PRIVATE_ACLS: [&str; 3] = ["private", "bucket-owner-read", "bucket-owner-full-control"];
+/// The ETag of a listed object whose size is unknown. S3 cannot say that, and tools take a missing
+/// size for zero. So it is listed with its chunk's size, and a read that relies on that gets 412.
+const UNREADABLE: &str = "unreadable";
+
+type Answer<T> = S3Result<S3Response<T>>;
+
+fn tag(digest: Digest) -> Option<ETag> {
+    Some(ETag::Strong(digest.to_string()))
+}
+
+/// Tools insist on a time, so what has none is dated 1970.
+fn date(time: Option<CommitTime>) -> Option<Timestamp> {
+    Some(time.map_or(SystemTime::UNIX_EPOCH, SystemTime::from).into())
+}
+
+fn owner() -> Option<Owner> {
+    Some(Owner { id: Some("chunkcast".into()), display_name: Some("chunkcast".into()) })
+}
+
+/// The name after which a listing goes on.
+fn name_in(token: &str) -> S3Result<String> {
+    let name = urlencoding::decode(token);
+    name.map(Into::into).map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))
+}
+
+fn refuse_unsupported(headers: &HeaderMap) -> S3Result<()> {
+    let asks = |prefix: &str| headers.keys().any(|name| name.as_str().starts_with(prefix));
+    let what = "encryption, object locks, appending, grants or tags";
+    refuse_if(UNSUPPORTED_HEADERS.into_iter().any(asks), what)?;
+    let is_public = |acl: &HeaderValue| !PRIVATE_ACLS.iter().any(|private| acl == private);
+    refuse_if(headers.get("x-amz-acl").is_some_and(is_public), "public access")
+}
+
+/// What the conditions of a write ask for. `token` tells this write from its rivals.
+fn if_present(headers: &HeaderMap, token: u128) -> S3Result<IfPresent> {
+    refuse_if(headers.contains_key("if-match"), "replacing of objects")?;
+    let Some(condition) = headers.get("if-none-match") else { return Ok(IfPresent::Succeed) };
+    refuse_if(condition != "*", "If-None-Match on a write, other than *,")?;
+    Ok(IfPresent::Conflict { token })
+}
+
+/// The conditions of a read. As in RFC 9110, a condition on the ETag overrides its twin on the date.
+struct Conditions {
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+    if_modified_since: Option<Timestamp>,
+    if_unmodified_since: Option<Timestamp>,
+}
+
+fn check_conditions(file: &FileInfo, conditions: Conditions) -> S3Result<()> {
+    let Conditions { if_match, if_none_match, if_modified_since, if_unmodified_since } = conditions;
+    let digest = file.digest.to_string();
+    let matches = |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == digest);
+    // Dates in headers have whole seconds. With no time on record, a date proves nothing.
+    let seconds = file.record.committed_at.map(|it| Duration::from_secs(it.millis() / 1000));
+    let modified = seconds.map(|it| Timestamp::from(SystemTime::UNIX_EPOCH + it));
+    let is_as_old_as = |date: Timestamp| modified.as_ref().map(|modified| *modified <= date);
+    if if_match.map(matches).or_else(|| is_as_old_as(if_unmodified_since?)) == Some(false) {
+        // s3fs knows a changed object by the word `pre-conditions`, which Amazon uses.
+        return Err(s3_error!(PreconditionFailed, "the object does not meet the pre-conditions"));
+    }
+    if if_none_match.map(matches).or_else(|| is_as_old_as(if_modified_since?)) == Some(true) {
+        let mut unchanged = s3_error!(NotModified, "Not Modified");
+        let e_tag = HeaderValue::try_from(format!("\"{digest}\"")).expect("it is all ASCII");
+        unchanged.set_headers(HeaderMap::from_iter([(http::header::ETAG, e_tag)]));
+        return Err(unchanged);
+    }
+    Ok(())
+}
+
+impl Gateway {
+    async fn locate(&self, bucket: &str, key: &str) -> S3Result<FileInfo> {
+        self.files.locate(id_of(bucket, key)?).await.map_err(to_s3)
+    }
+
+    /// Deleting what is not there succeeds, as everywhere. Zarr does so for each empty chunk.
+    async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
+        match self.files.client().locate(id_of(bucket, key)?).await {
+            Err(Error::NotFound) => Ok(()),
+            Err(error) => Err(to_s3(error)),
+            Ok(_) => Err(s3_error!(NotImplemented, "an admin frees whole runs: chunkcast retire")),
+        }
+    }
+
+    async fn is_empty(&self, bucket: &str) -> S3Result<bool> {
+        let listing = list(&self.files, (&format!("{bucket}/"), "/"), "", 0).await;
+        Ok(listing?.resume_after.is_none())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Gateway {
+    async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
+        let fields = request.extensions.get::<Fields>().cloned();
+        asked::gather(&mut request)?;
+        refuse_unsupported(&request.headers)?;
+        let is_template =
+            request.method == Method::POST && request.input.key.contains("${filename}");
+        refuse_if(is_template, "filling in of ${filename}")?;
+        // A form's policy was checked against the library's reading of its fields, so that counts.
+        let input = &request.input;
+        for (name, value) in [
+            ("content-md5", &input.content_md5),
+            ("x-amz-checksum-crc32", &input.checksum_crc32),
+            ("x-amz-checksum-crc32c", &input.checksum_crc32c),
+            ("x-amz-checksum-crc64nvme", &input.checksum_crc64nvme),
+            ("x-amz-checksum-sha1", &input.checksum_sha1),
+            ("x-amz-checksum-sha256", &input.checksum_sha256),
+        ] {
+            if let Some(value) = value {
+                request.headers.insert(name, value.parse().map_err(|_| s3_error!(BadDigest))?);
+            }
+        }
+
+        let stream = request.input.body.take();
+        let input = &request.input;
+        let body = Body::new(&request, stream, input.content_length)?;
+        let id = id_of(&input.bucket, &input.key)?;
+        let if_present = if_present(&request.headers, rand::random())?;
+        let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields, &id))?;
+        let (digest, checksums) = self.store(id, body, if_present).await?;
+        if let Some(tags) = tags {
+            tags.save(&self.files).await?;
+        }
+        let output = PutObjectOutput { e_tag: tag(digest), ..Default::default() };
+        Ok(S3Response::with_headers(output, checksums))
+    }
+
+    async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
+        refuse_unsupported(&request.headers)?;
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let file = self.locate(&input.bucket, &input.key).await?;
+        check_conditions(
+            &file,
+            Conditions {
+                if_match: input.if_match,
+                if_none_match: input.if_none_match,
+                if_modified_since: input.if_modified_since,
+                if_unmodified_since: input.if_unmodified_since,
+            },
+        )?;
+        let Selection { range, content_range, parts_count, checksum } =
+            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let download = self.fetch(&file, range.clone()).await?;
+        let headers = checksum.into_headers(download.first_bytes());
+        let output = GetObjectOutput {
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            parts_count,
+            body: Some(download.body),
+            accept_ranges: Some("bytes".into()),
+            e_tag: tag(file.digest),
+            last_modified: date(file.record.committed_at),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
+        refuse_unsupported(&request.headers)?;
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let file = self.locate(&input.bucket, &input.key).await?;
+        check_conditions(
+            &file,
+            Conditions {
+                if_match: input.if_match,
+                if_none_match: input.if_none_match,
+                if_modified_since: input.if_modified_since,
+                if_unmodified_since: input.if_unmodified_since,
+            },
+        )?;
+        let Selection { range, content_range, parts_count, checksum } =
+            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let checksum = self.resolve(&file, checksum).await?;
+        let output = HeadObjectOutput {
+            parts_count,
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            accept_ranges: Some("bytes".into()),
+            e_tag: tag(file.digest),
+            last_modified: date(file.record.committed_at),
+            ..Default::default()
+        };
+        Ok(S3Response::with_headers(output, checksum.map(|it| it.to_headers()).unwrap_or_default()))
+    }
+
+    async fn get_object_attributes(
+        &self,
+        request: S3Request<GetObjectAttributesInput>,
+    ) -> Answer<GetObjectAttributesOutput> {
+        refuse_unsupported(&request.headers)?;
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let names = input.object_attributes.iter().flat_map(|it| it.as_str().split(','));
+        let names = Vec::from_iter(names.map(str::trim));
+        let wants = |name| names.contains(&name);
+        let file = self.locate(&input.bucket, &input.key).await?;
+        let attributes = Attributes::load(&self.files, &file).await?;
+        let checksum = match wants(ObjectAttributes::CHECKSUM) {
+            true => self.checksum_of(&file, &attributes).await?,
+            false => None,
+        };
+        Ok(S3Response::new(GetObjectAttributesOutput {
+            checksum: checksum.map(|it| it.to_fields()),
+            e_tag: tag(file.digest).filter(|_| wants(ObjectAttributes::ETAG)),
+            object_size: wants(ObjectAttributes::OBJECT_SIZE).then_some(file.size as i64),
+            object_parts: list_parts(&attributes, input.part_number_marker, input.max_parts)
+                .filter(|_| wants(ObjectAttributes::OBJECT_PARTS)),
+            storage_class: wants(ObjectAttributes::STORAGE_CLASS)
+                .then(|| StorageClass::from_static(StorageClass::STANDARD)),
+            last_modified: date(file.record.committed_at),
+            ..Default::default()
+        }))
+    }
+
+    async fn get_object_tagging(
+        &self,
+        request: S3Request<GetObjectTaggingInput>,
+    ) -> Answer<GetObjectTaggingOutput> {
+        let input = request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let file = self.locate(&input.bucket, &input.key).await?;
+        let tag_set = Tags::load(&self.files, file.id()).await?;
+        Ok(S3Response::new(GetObjectTaggingOutput { tag_set, ..Default::default() }))
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> Answer<DeleteObjectOutput> {
+        self.delete(&request.input.bucket, &request.input.key).await?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> Answer<DeleteObjectsOutput> {
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        if delete.objects.len() > MAX_KEYS as usize {
+            return Err(s3_error!(MalformedXML, "name {MAX_KEYS} objects at most"));
+        }
+        let mut deleted = Vec::new();
+        for ObjectIdentifier { key, .. } in delete.objects {
+            self.delete(&bucket, &key).await?;
+            deleted.push(DeletedObject { key: Some(key), ..Default::default() });
+        }
+        Ok(S3Response::new(DeleteObjectsOutput { deleted: Some(deleted), ..Default::default() }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> Answer<ListObjectsV2Output> {
+        let input = request.input;
+        let encode: fn(&str) -> String = match input.encoding_type.as_ref().map(|it| it.as_str()) {
+            None => str::to_owned,
+            Some(EncodingType::URL) => url_encode,
+            Some(_) => return Err(s3_error!(InvalidArgument, "the only encoding type is url")),
+        };
+        let limit = input.max_keys.unwrap_or(MAX_KEYS).min(MAX_KEYS);
+        let count =
+            usize::try_from(limit).map_err(|_| s3_error!(InvalidArgument, "bad max-keys"))?;
+        let root = format!("{}/", input.bucket);
+        let prefix = input.prefix.unwrap_or_default();
+        let delimiter = input.delimiter.filter(|it| !it.is_empty());
+        let token = input.continuation_token.as_ref().filter(|it| !it.is_empty());
+        let token = token.map(|it| name_in(it)).transpose()?;
+        let after = token.as_ref().or(input.start_after.as_ref());
+        let after = format!("{root}{}", after.map_or("", |it| it));
+        let folding = (&*format!("{root}{prefix}"), delimiter.as_deref().unwrap_or_default());
+        let listing = list(&self.files, folding, &after, count).await?;
+
+        let key = |id: &str| Some(encode(&id[root.len()..]));
+        let entries = self.files.entries(listing.files).await.map_err(to_s3)?;
+        let object = |entry: &Entry| Object {
+            key: key(entry.id().as_str()),
+            size: Some(entry.file().map_or(entry.record().chunk.size.into(), |it| it.size as i64)),
+            e_tag: entry.file().map_or(Some(ETag::Strong(UNREADABLE.into())), |it| tag(it.digest)),
+            last_modified: date(entry.record().committed_at),
+            storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+            owner: owner().filter(|_| input.fetch_owner == Some(true)),
+            ..Default::default()
+        };
+        let folders = listing.folders.iter().map(|folder| CommonPrefix { prefix: key(folder) });
+        let resume_after = listing.resume_after.as_deref().filter(|_| limit > 0);
+        Ok(S3Response::new(ListObjectsV2Output {
+            key_count: Some((entries.len() + listing.folders.len()) as i32),
+            contents: Some(entries.iter().map(object).collect()),
+            common_prefixes: Some(folders.collect()),
+            is_truncated: Some(resume_after.is_some()),
+            // Clients hand a token back as it is, and XML cannot hold every name.
+            next_continuation_token: resume_after.map(|id| url_encode(&id[root.len()..])),
+            continuation_token: input.continuation_token,
+            start_after: input.start_after.as_deref().map(encode),
+            max_keys: Some(limit),
+            name: Some(input.bucket),
+            prefix: Some(encode(&prefix)),
+            delimiter: delimiter.as_deref().map(encode),
+            encoding_type: input.encoding_type,
+            ..Default::default()
+        }))
+    }
+
+    async fn list_objects(
+        &self,
+        request: S3Request<ListObjectsInput>,
+    ) -> Answer<ListObjectsOutput> {
+        let prefix = request.input.prefix.clone().unwrap_or_default();
+        let as_version_2 = |input: ListObjectsInput| ListObjectsV2Input {
+            fetch_owner: Some(true),
+            ..input.into()
+        };
+        let page = self.list_objects_v2(request.map_input(as_version_2)).await?.output;
+        let is_encoded = page.encoding_type.is_some();
+        let marker = |token: String| if is_encoded { Ok(token) } else { name_in(&token) };
+        // In this version clients do not decode the prefix, so it is encoded only if it must be.
+        let fits_xml = !prefix.contains(['\u{fffe}', '\u{ffff}']);
+        Ok(S3Response::new(ListObjectsOutput {
+            contents: page.contents,
+            common_prefixes: page.common_prefixes,
+            is_truncated: page.is_truncated,
+            next_marker: page.next_continuation_token.map(marker).transpose()?,
+            marker: Some(page.start_after.unwrap_or_default()),
+            max_keys: page.max_keys,
+            name: page.name,
+            prefix: if fits_xml { Some(prefix) } else { page.prefix },
+            delimiter: page.delimiter,
+            encoding_type: page.encoding_type,
+            ..Default::default()
+        }))
+    }
+
+    async fn list_buckets(
+        &self,
+        request: S3Request<ListBucketsInput>,
+    ) -> Answer<ListBucketsOutput> {
+        let ListBucketsInput { prefix, continuation_token, max_buckets, .. } = request.input;
+        let limit = max_buckets.unwrap_or(MAX_BUCKETS).clamp(1, MAX_BUCKETS) as usize;
+        let start = prefix.as_deref().unwrap_or("");
+        let after = continuation_token.map(|token| Run::new(&token)).transpose();
+        let mut after = after.map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))?;
+        let (client, token) = (self.files.client(), after.clone());
+        let mut runs = BTreeMap::new();
+        while runs.len() <= limit {
+            let page = client.runs(None, after).await.map_err(to_s3)?;
+            let wanted = page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start));
+            runs.extend(wanted.map(|it| (it.run, it.first_commit)));
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        // A retired run stays a bucket, or a mirror of all buckets would lose it.
+        let token = token.as_ref().map_or("", Run::prefix);
+        let retired = list_retired(client, (start, "/"), token, limit).await.map_err(to_s3)?;
+        for run in retired.folders.iter().filter_map(|folder| Run::new(folder).ok()) {
+            runs.entry(run).or_default();
+        }
+        let is_cut_short = runs.len() > limit;
+        refuse_if(is_cut_short && max_buckets.is_none(), "listing of so many buckets at once")?;
+        let bucket = |(run, first_commit): (Run, _)| Bucket {
+            name: Some(run.to_string()),
+            creation_date: date(first_commit),
+            ..Default::default()
+        };
+        let buckets = Vec::from_iter(runs.into_iter().take(limit).map(bucket));
+        Ok(S3Response::new(ListBucketsOutput {
+            continuation_token: buckets
+                .last()
+                .filter(|_| is_cut_short)
+                .and_then(|it| it.name.clone()),
+            buckets: Some(buckets),
+            owner: owner(),
+            prefix,
+        }))
+    }
+
+    /// A bucket is only the start of an ID, so every one exists.
+    async fn head_bucket(&self, _: S3Request<HeadBucketInput>) -> Answer<HeadBucketOutput> {
+        Ok(S3Response::new(HeadBucketOutput::default()))
+    }
+
+    async fn get_bucket_location(
+        &self,
+        _: S3Request<GetBucketLocationInput>,
+    ) -> Answer<GetBucketLocationOutput> {
+        Ok(S3Response::new(GetBucketLocationOutput::default()))
+    }
+
+    /// A name for a new run must keep to Amazon's rules, because some tools cannot use any other.
+    async fn create_bucket(
+        &self,
+        request: S3Request<CreateBucketInput>,
+    ) -> Answer<CreateBucketOutput> {
+        refuse_unsupported(&request.headers)?;
+        let CreateBucketInput { bucket, object_lock_enabled_for_bucket, .. } = request.input;
+        refuse_if(object_lock_enabled_for_bucket == Some(true), "object locks")?;
+        let is_valid = s3s::path::check_bucket_name(&bucket)
+            && !bucket.contains(".-")
+            && !bucket.contains("-.");
+        if !is_valid && self.is_empty(&bucket).await? {
+            return Err(s3_error!(InvalidBucketName));
+        }
+        Ok(S3Response::new(CreateBucketOutput::default()))
+    }
+
+    async fn delete_bucket(
+        &self,
+        request: S3Request<DeleteBucketInput>,
+    ) -> Answer<DeleteBucketOutput> {
+        if !self.is_empty(&request.input.bucket).await? {
+            return Err(s3_error!(BucketNotEmpty, "an admin frees whole runs: chunkcast retire"));
+        }
+        Ok(S3Response::new(DeleteBucketOutput::default()))
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        mut request: S3Request<CreateMultipartUploadInput>,
+    ) -> Answer<CreateMultipartUploadOutput> {
+        asked::gather(&mut request)?;
+        let S3Request { mut input, headers, .. } = request;
+        refuse_unsupported(&headers)?;
+        let header = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
+        input.checksum_algorithm =
+            input.checksum_algorithm.or(header("x-amz-checksum-algorithm").map(Into::into));
+        input.checksum_type = header(TYPE_HEADER).map(Into::into);
+        let scheme = input.checksum_algorithm.as_ref();
+        let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
+        let id = id_of(&input.bucket, &input.key)?;
+        let upload_id = uploads::name_of(&id, rand::random(), scheme.transpose()?);
+        Ok(S3Response::new(CreateMultipartUploadOutput {
+            bucket: Some(input.bucket),
+            key: Some(input.key),
+            upload_id: Some(upload_id),
+            checksum_algorithm: input.checksum_algorithm,
+            checksum_type: input.checksum_type,
+            ..Default::default()
+        }))
+    }
+
+    async fn upload_part(
+        &self,
+        mut request: S3Request<UploadPartInput>,
+    ) -> Answer<UploadPartOutput> {
+        asked::gather(&mut request)?;
+        refuse_unsupported(&request.headers)?;
+        let stream = request.input.body.take();
+        let input = &request.input;
+        if !(1..=MAX_PARTS).contains(&input.part_number) {
+            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MAX_PARTS}"));
+        }
+        let body = Body::new(&request, stream, input.content_length)?;
+        let id = id_of(&input.bucket, &input.key)?;
+        let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        let (content, checksums) = self.store_parts(id, body).await?;
+        upload.add(input.part_number, &content).await?;
+        let output = UploadPartOutput { e_tag: tag(content.digest), ..Default::default() };
+        Ok(S3Response::with_headers(output, checksums))
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        mut request: S3Request<CompleteMultipartUploadInput>,
+    ) -> Answer<CompleteMultipartUploadOutput> {
+        asked::gather(&mut request)?;
+        let S3Request { input, headers, .. } = request;
+        refuse_unsupported(&headers)?;
+        let id = id_of(&input.bucket, &input.key)?;
+        let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
+        let if_present = if_present(&headers, upload.token())?;
+        let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
+        let parts = upload.gather(&named).await?;
+        let size: u64 = parts.iter().map(NamedPart::size).sum();
+        if headers.get("x-amz-mp-object-size").is_some_and(|stated| *stated != size.to_string()) {
+            return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
+        }
+
+        // If the object is there already as one chunk, that is read whole.
+        let reservation = self.upload_memory.reserve(size.min(MAX_CHUNK_BYTES as u64)).await?;
+        let files = self.files.clone();
+        let complete = async move {
+            let (content, attributes) = upload.verify(parts, &headers).await?;
+            attributes.save(&files, &id, content.digest).await?;
+            files.commit(id, &content, if_present).await.map_err(to_s3)?;
+            drop(reservation);
+            let checksum = attributes.checksum.map(|it| it.to_fields()).unwrap_or_default();
+            Ok(CompleteMultipartUploadOutput {
+                bucket: Some(input.bucket),
+                key: Some(input.key),
+                e_tag: tag(content.digest),
+                checksum_crc32: checksum.checksum_crc32,
+                checksum_crc32c: checksum.checksum_crc32c,
+                checksum_crc64nvme: checksum.checksum_crc64nvme,
+                checksum_sha1: checksum.checksum_sha1,
+                checksum_sha256: checksum.checksum_sha256,
+                checksum_type: checksum.checksum_type,
+                ..Default::default()
+            })
+        };
+        Ok(S3Response::new(if size > SLOW_COMPLETION_BYTES {
+            CompleteMultipartUploadOutput { future: Some(Box::pin(complete)), ..Default::default() }
+        } else {
+            complete.await?
+        }))
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> Answer<AbortMultipartUploadOutput> {
+        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
+        Upload::open(&self.files, id_of(&bucket, &key)?, &upload_id).await?.abort().await?;
+        Ok(S3Response::new(AbortMultipartUploadOutput::default()))
+    }
+}
