@@ -59,19 +59,27 @@ pub fn receive(hub: &Hub, socket: &UdpSocket) -> io::Result<()> {
                 let (run, bytes) = first_run(message.from, rest, message.segment);
                 match run {
                     Some(run) => runs.push((sent_at, run, bytes.into())),
-                    None => greet(hub, socket, message.from, bytes),
+                    None => {
+                        // A hello must not overtake what its node sent before it.
+                        forward(hub, &mut runs);
+                        greet(hub, socket, message.from, bytes);
+                    }
                 }
                 rest = &rest[bytes.len()..];
             }
         }
-        hub.with(|state, now| {
-            for (sent_at, run, datagrams) in runs.drain(..) {
-                state.roster.note_sender(run.from);
-                state.fabric.send_late(now, sent_at, run, datagrams);
-            }
-        });
+        forward(hub, &mut runs);
     }
     Ok(())
+}
+
+fn forward(hub: &Hub, runs: &mut Vec<(Time, Run, Datagrams)>) {
+    hub.with(|state, now| {
+        for (sent_at, run, datagrams) in runs.drain(..) {
+            state.roster.note_sender(run.from);
+            state.fabric.send_late(now, sent_at, run, datagrams);
+        }
+    });
 }
 
 /// Takes the leading datagrams that belong together, or one that is not for forwarding. GRO joins
