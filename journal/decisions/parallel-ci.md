@@ -20,7 +20,8 @@ The first run, from a fresh clone on 32 cores that other builds shared (a load o
 | `outside-check` | 508 s | 68 s |
 
 The longest path is `build`, `rust-simulated`, `outside-check`. So the simulator's tests now get three quarters of the cores, not half, and start first.
-Nothing was timed by itself.
+The second run, on 30 cores at a load of 21 to 294 (much of it the simulator's own threads), took 486 s and 109 minutes of CPU, with 120 more tests. Two failed, as told below.
+No change was timed by itself.
 
 ## The options
 
@@ -34,5 +35,6 @@ Nothing was timed by itself.
 
 ## What running at once would have broken
 
-- Two tests open one saved cluster, whose addresses are fixed. They are in a group of one.
+- Several tests open one saved cluster, whose addresses are fixed. A nextest group of one was not enough: in the second run, one of them met a test of another checkout. They now take a lease that holds for the whole machine.
+- The relay answered a hello before it forwarded the datagrams that came ahead of it in the same batch. Its test of a cut relies on their order, and failed in the second run, when a busy machine made the batch. The relay now keeps the order.
 - Each script drew its loopback addresses from 49,000 networks. With twelve at once, two would meet in about one run of 200, by calculation. A script now reserves its network.

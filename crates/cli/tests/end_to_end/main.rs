@@ -16,5 +16,7 @@ mod operators;
 mod real_machines;
 mod recovery;
 mod runs;
+#[path = "../saved/mod.rs"]
+mod saved;
 mod space;
 mod upgrade;

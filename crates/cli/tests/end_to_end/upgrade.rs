@@ -22,6 +22,7 @@ impl Drop for Servers {
 #[test]
 fn a_cluster_from_before_foundings_and_signatures_carries_on() {
     let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
     let dir = room.dir();
     let mut untar = std::process::Command::new("tar");
     finish(untar.args(["-xzf", SAVED]).current_dir(dir), &[]).ok();

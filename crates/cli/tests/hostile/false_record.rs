@@ -43,6 +43,7 @@ impl Cluster {
             fs::rename(room.join(old), room.join(new)).unwrap();
         }
         // The saved log knows its voters by these addresses.
+        cluster.lease = Some(saved::lease_addresses());
         for at in &mut cluster.file.servers {
             at.addr = Addr::new([127, 223, 219, 253].into(), 22300 + 2 * at.server.0);
         }

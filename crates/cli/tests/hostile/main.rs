@@ -5,6 +5,8 @@ mod false_successor;
 mod forged_acknowledgement;
 mod repeated_wrong_chunk;
 mod roles;
+#[path = "../saved/mod.rs"]
+mod saved;
 mod seatless_voter;
 
 use std::path::Path;
@@ -71,6 +73,8 @@ struct Cluster {
     room: tempfile::TempDir,
     file: ClusterFile,
     servers: Vec<Child>,
+    /// Of a saved cluster's addresses.
+    lease: Option<std::net::TcpListener>,
 }
 
 fn command(dir: &Path, line: &str) -> Command {
@@ -88,7 +92,7 @@ impl Cluster {
         let line = format!("configure . {} --unicast --mtu 9000", addresses.join(" "));
         assert!(command(room.path(), &line).output().unwrap().status.success());
         let file = ClusterFile::load(room.path().join("cluster.toml")).unwrap();
-        Cluster { room, file, servers: Vec::new() }
+        Cluster { room, file, servers: Vec::new(), lease: None }
     }
 
     fn found(size: u16) -> Cluster {
