@@ -32,12 +32,12 @@ The successor starts with one voter, and the leader adds four as it would replac
    [archive](signed-retirements.md), and no server is admitted before that. It reads one archive of each length and checksum. It never signs anything itself, since a forged archive would then gain a signature.
 2. **Marked copies.** Each proves that the old log committed those bytes.
 3. **Unmarked copies.** A writer does not wait long for a silent holder, so an acknowledged chunk may survive only in a copy with no mark. But an unmarked copy may also be the loser of a conflict.
-   The log leaves such claims pending until the marked copies are in.
+   The log leaves such claims pending until the marked copies are in. If three servers are lost, it then [withholds](../bugs/recovery/bug-recover-adopts-a-rival.md) them.
 4. **Unknown IDs** may be `not-found`, and may be written.
 
 Our first plan had one report for each server. It would have opened the log to `not-found` while unmarked copies were still waiting.
 
-Each step waits for every server and disk that is not declared lost. At first it [tolerated two](../bugs/recovery/bug-17-recover-denies-an-absent-servers-chunks.md).
+Each step waits for every server and disk that is not declared lost, [an empty one too](../bugs/recovery/bug-recover-takes-the-operators-word.md). At first it [tolerated two](../bugs/recovery/bug-17-recover-denies-an-absent-servers-chunks.md).
 
 ## Why two logs are never live
 

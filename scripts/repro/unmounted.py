@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from cluster import Bug, Setup, outcome, say, system, within
+from cluster import Bug, Setup, declaring, outcome, say, system, within
 
 SIZE, LAST = 6, 5
 
@@ -22,13 +22,14 @@ def recover_without(cluster, disk, erased):
     cluster.kill(*range(SIZE))
     cluster.forget_notes(erased)
     system("umount", cluster.data(LAST))
+    emptied = [n for n in range(LAST) if f"server:{n}" in holders]
     for n in range(LAST):
-        shutil.rmtree(cluster.data(n) if f"server:{n}" in holders else cluster.data(n) / "voter")
+        shutil.rmtree(cluster.data(n) if n in emptied else cluster.data(n) / "voter")
     cluster.start(*range(SIZE))
     within(20, lambda: all((cluster.dir / f"server-{n}.log").read_text().count("serving") == 2 for n in range(LAST)))
 
     def recover():
-        return cluster.cli("recover", "--yes", "--servers", SIZE, "--timeout", 5)
+        return cluster.cli("recover", "--yes", "--servers", SIZE, "--timeout", 5, *declaring(emptied))
 
     say(f"recover: {outcome(recover())}")
     if cluster.cli("get", id, "--timeout", 2).returncode == 3 or cluster.put(id, b"other", timeout=2).returncode == 0:

@@ -8,6 +8,7 @@ mod archives;
 mod census;
 mod fitness;
 mod loss;
+mod report;
 mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,20 +18,19 @@ use anyhow::{Context, Result, bail};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
-    Addr, ClusterMap, DiskNumber, Founding, Holder, MAX_PAGE_SITES, MAX_STEP_SERVERS, REPLICAS,
-    RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
+    Addr, ClusterMap, DiskNumber, Founding, MAX_PAGE_SITES, MAX_STEP_SERVERS, RecoveryRequest,
+    RecoveryStage, RecoveryStatus, RecoveryStep, Refusal, Reply, Seat, VOTERS,
 };
 use indicatif::HumanCount;
-use serde_json::json;
 
 use self::census::Census;
-use self::loss::Loss;
+use self::loss::{Loss, Losses};
 use crate::connection::{Connection, run_tasks, seconds};
 use crate::deleting::confirm;
 use crate::examiner::Examiner;
 use crate::exit::bad_input;
-use crate::status::custody::{awaited, names};
-use crate::{lost_files, output};
+use crate::output;
+use crate::status::custody::names;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -47,15 +47,20 @@ Use it when three or more voters' folders are gone for good. First start every s
 with empty folders where disks were lost, and do not run `init`. docs/operate/runbooks.md has the steps.
 
 It prints the ID of each chunk that the log knows and that has no good copy left. It exits 4 if any
-server or disk is unheard, because writes then stay refused; start it or pass --lost, and repeat this.")]
+server or disk is unheard or empty, because writes then stay refused; start it, mount it or name it in
+--lost, and repeat this.")]
 pub struct Recover {
-    /// Servers or single disks that are gone for good, like server:3,server:7/disk:1. They are not
-    /// waited for. Disk 0 is `data`, and those of `more_data` follow
+    /// Servers or single disks that are gone for good, like server:3,server:7/disk:1. Name also
+    /// those that now run with empty folders. Disk 0 is `data`, and those of `more_data` follow
     #[arg(long, value_name = "SERVERS", value_delimiter = ',')]
     lost: Vec<Loss>,
-    /// How many servers the cluster has. It is asked for when too few are left to know
+    /// How many servers the cluster has. It is asked for when those that knew may all be lost
     #[arg(long, value_name = "COUNT")]
     servers: Option<usize>,
+    /// Take the withheld chunks whose IDs begin like this as committed; repeatable, and '' is all.
+    /// Use it if no writer ever offered two contents under one of those IDs
+    #[arg(long, value_name = "PREFIX")]
+    adopt: Vec<String>,
     /// Replace the log although it has a leader, because it has lost commits
     #[arg(long)]
     force: bool,
@@ -76,18 +81,19 @@ impl Recover {
         if let Ok(examiner) = Examiner::connect(connection, &connection.file()?) {
             census.examine(examiner);
         }
-        self.lost.iter().try_for_each(|loss| loss.check(&census))?;
         self.check_count(&census)?;
         let client = connection.connect(self.timeout)?;
         await_majority_or_resignation(&client)?;
-        let live = block_on(client.status()).ok().filter(|status| {
-            status.leader.is_some() && status.custody.founding == Some(census.founding)
-        });
+        let status = block_on(client.status()).ok();
+        let status = status.filter(|it| it.custody.founding == Some(census.founding));
+        let earlier = status.as_ref().and_then(|it| it.custody.recovery.as_ref());
+        let lost = Losses::check(&self.lost, &census, earlier.map_or(&[], |it| &it.lost_disks))?;
+        let live = status.filter(|it| it.leader.is_some());
         let live = live.filter(|it| !self.force && !it.custody.history.needs_recovery());
         let seats = census.map.seats.iter().filter(|seat| live.is_none() && seat.joining.is_none());
         let former_voters = Vec::from_iter(seats.map(|seat| seat.server));
         let (founding, heard) = match live {
-            None => self.found_successor(&client, &census)?,
+            None => self.found_successor(&client, &census, &lost)?,
             Some(status) if status.custody.recovery.is_some() || !self.lost.is_empty() => {
                 output::note("The log has a leader; carrying on with it");
                 (census.founding, census.servers.keys().copied().collect())
@@ -112,13 +118,18 @@ impl Recover {
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));
         let known = census.map.members.values().map(|member| member.location);
         let strangers = Vec::from_iter(known.filter(|at| !listed.contains(&at.server)));
-        let (servers, disks) = loss::split(&self.lost);
         in_steps(&strangers, RecoveryStep::Introduce).try_for_each(take)?;
         let pages = census.sites.chunks(MAX_PAGE_SITES);
         pages.map(|page| RecoveryStep::RecallSites(page.into())).try_for_each(take)?;
+        if self.servers.is_none()
+            && !self.lost.is_empty()
+            && may_have_forgotten_servers(&census, &lost, status.custody.recovery.as_ref())
+        {
+            take(RecoveryStep::DoubtCount(true))?;
+        }
         take(RecoveryStep::Adopt { heard })?;
-        in_steps(&servers, RecoveryStep::DeclareLost).try_for_each(take)?;
-        in_steps(&disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
+        in_steps(&lost.servers, RecoveryStep::DeclareLost).try_for_each(take)?;
+        in_steps(&lost.disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
         self.servers.map(|_| RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
@@ -127,15 +138,15 @@ impl Recover {
             offered.watch(&status.seats);
             if asked_at.elapsed() >= PROGRESS_EVERY {
                 asked_at = Instant::now();
-                if only_mounts_are_awaited(&census, status, &disks)
+                if only_mounts_are_awaited(&census, status, &lost.disks)
                     || only_strangers_are_awaited(&client, status)
                 {
                     return Ok(());
                 }
-                name_stopped_servers_in_dispute(&census, status, founding, &servers);
+                name_stopped_servers_in_dispute(&census, status, founding, &lost.servers);
             }
             progress(status, &offered.failed).inspect_err(|_| last_busy = Instant::now())?;
-            let awaited = awaited_but_not_up(status);
+            let awaited = awaited_but_not_up(status, &census, &lost);
             if awaited.is_empty() {
                 return Ok(());
             }
@@ -148,7 +159,8 @@ impl Recover {
             }
             Err(format!("Waiting for {}", output::list(awaited)))
         })?;
-        report(&client, &status, &inherited, json)
+        report::adopt(&client, &status, &self.adopt)?;
+        report::print(&client, &status, &inherited, json)
     }
 
     fn check_count(&self, census: &Census) -> Result<()> {
@@ -161,21 +173,12 @@ impl Recover {
         }
     }
 
-    /// A server can be added without a change to the cluster file. Nothing proves that the others
-    /// heard of it, but with a voter's table or three servers' maps it is taken that one did.
-    fn may_lack_servers(&self, census: &Census) -> bool {
-        let lost = BTreeSet::from_iter(loss::split(&self.lost).0);
-        let is_gone =
-            |id| lost.contains(id) || census.servers.get(id).is_some_and(|it| it.is_new());
-        let witnesses = census.map.members.keys().filter(|id| !is_gone(id)).count();
-        witnesses < REPLICAS && !census.choose_founder().1
-    }
-
     /// Returns the new log, and the servers that have durably left the old one for it.
     fn found_successor(
         &self,
         client: &Client,
         census: &Census,
+        lost: &Losses,
     ) -> Result<(Founding, Vec<ServerId>)> {
         let (founder, from_table) = census.choose_founder();
         let source = match from_table {
@@ -184,16 +187,10 @@ impl Recover {
         };
         let (answering, all) = (census.servers.len(), census.map.members.len());
         output::note(format_args!("{answering} of {all} servers answer. The new log {source}."));
-        let (bare, others): (Vec<_>, Vec<_>) =
-            census.servers.iter().partition(|(server, _)| census.lacks_a_mount(**server));
+        let bare = Vec::from_iter(census.servers.keys().filter(|it| census.lacks_a_mount(**it)));
         if !bare.is_empty() {
-            let bare = output::list(bare.into_iter().map(|(server, _)| server));
+            let bare = output::list(bare);
             output::note(format_args!("A disk seems not to be mounted on {bare}; see their logs."));
-        }
-        let empty = Vec::from_iter(others.into_iter().filter(|(_, it)| it.is_new()));
-        if !empty.is_empty() {
-            let empty = output::list(empty.into_iter().map(|(server, _)| server));
-            output::note(format_args!("Empty, and taken to have lost their disks: {empty}."));
         }
         if !self.yes {
             confirm("recover", || {
@@ -208,7 +205,7 @@ impl Recover {
         let nonce = u16::from(2 * answering > all) << 15 | rand::random::<u16>() >> 1;
         let founding = census.founding.successor(nonce).context("too many recoveries")?;
         let mut map = census.map_as_of_now(client, founder)?.for_successor(founding, founder);
-        map.count_is_in_doubt |= self.may_lack_servers(census);
+        map.count_is_in_doubt |= may_have_forgotten_servers(census, lost, None);
         map.voter_certificates.push(client.voter_certificate(founding, founder));
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let addr = census.servers[&founder].location.addr;
@@ -221,6 +218,20 @@ impl Recover {
         });
         Ok((founding, switched.into_iter().flatten().collect()))
     }
+}
+
+/// A server can join without a change to the cluster file, but only through three voters, whose
+/// servers then know of it. So it is forgotten only if three have lost their disks.
+fn may_have_forgotten_servers(
+    census: &Census,
+    lost: &Losses,
+    log: Option<&RecoveryStatus>,
+) -> bool {
+    let empty = census.servers.iter().filter(|(_, it)| it.is_empty()).map(|(&server, _)| server);
+    let mut bereft = BTreeSet::from_iter(lost.owners().chain(empty));
+    bereft.extend(log.iter().flat_map(|it| &it.lost));
+    bereft.extend(log.iter().flat_map(|it| &it.lost_disks).map(|(server, _)| server));
+    bereft.len() > VOTERS / 2
 }
 
 fn in_steps<T: Clone>(
@@ -310,15 +321,16 @@ fn await_status(
 }
 
 /// Those of the servers that are not up for which the log would otherwise go on waiting.
-fn awaited_but_not_up(status: &ClusterStatus) -> Vec<ServerId> {
-    match &status.custody.recovery {
-        Some(recovery) if !recovery.reporting.is_empty() => recovery.reporting.clone(),
-        Some(recovery) if recovery.lacks_only_voters() => {
-            let down = status.servers.iter().filter(|it| !it.up && it.member.could_vote());
-            down.map(|it| it.member.location.server).collect()
-        }
-        _ => Vec::new(),
+fn awaited_but_not_up(status: &ClusterStatus, census: &Census, lost: &Losses) -> Vec<ServerId> {
+    let Some(recovery) = &status.custody.recovery else { return Vec::new() };
+    if recovery.lacks_only_voters() {
+        let down = status.servers.iter().filter(|it| !it.up && it.member.could_vote());
+        return down.map(|it| it.member.location.server).collect();
     }
+    // The log had refused these for their empty disks, and they have yet to ask again.
+    let refused = BTreeSet::from_iter(lost.owners().filter(|it| census.servers.contains_key(it)));
+    let refused = recovery.unheard.iter().filter(|it| refused.contains(it));
+    recovery.reporting.iter().chain(refused).copied().collect()
 }
 
 /// The log takes no report from a server that knows of others which the log does not. Says so if
@@ -347,11 +359,14 @@ fn only_mounts_are_awaited(
     lost: &[(ServerId, DiskNumber)],
 ) -> bool {
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
+    let missing = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.missing_disks);
     let members = status.servers.iter().map(|it| &it.member);
-    let registered = members.filter(|it| it.incarnations != Default::default());
+    let has_asked = members.filter(|it| {
+        !it.incarnations.is_empty() || missing.iter().any(|(owner, _)| *owner == it.location.server)
+    });
     let mut witnesses = BTreeMap::new();
     for &witness in reporting {
-        let disputed = registered.clone().map(|it| it.location.server).flat_map(|server| {
+        let disputed = has_asked.clone().map(|it| it.location.server).flat_map(|server| {
             census.disputed_disks(witness, server).into_iter().map(move |disk| (server, disk))
         });
         let disputed = Vec::from_iter(disputed.filter(|it| !lost.contains(it)));
@@ -379,12 +394,11 @@ fn name_stopped_servers_in_dispute(
 ) {
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
     let stopped = status.servers.iter().filter(|it| !it.up).map(|it| &it.member);
-    let registered = stopped.filter(|it| it.incarnations != Default::default());
-    for server in registered.map(|it| it.location.server).filter(|it| !lost.contains(it)) {
+    for server in stopped.map(|it| it.location.server).filter(|it| !lost.contains(it)) {
         if reporting.iter().any(|&witness| census.recalls_silent(witness, server, founding)) {
             output::note(format_args!(
-                "{server} has stopped, and may have run without a mount that others recall. If so, \
-                 their reports wait until it starts with its disks mounted, or is named in --lost."
+                "{server} has stopped, and others recall a mount that it may lack. If so, their \
+                 reports wait until it starts with its disks mounted, or is named in --lost."
             ));
         }
     }
@@ -436,103 +450,4 @@ fn progress(status: &ClusterStatus, failed: &BTreeSet<ServerId>) -> Result<(), S
         _ if !status.healing.surveyed => Err("Counting the chunks that are short of copies".into()),
         _ => Ok(()),
     }
-}
-
-/// The chunks that the log has a record of, and of which no server has reported a copy.
-fn chunks_without_a_copy(client: &Client, status: &ClusterStatus) -> Result<Vec<ChunkId>> {
-    let members =
-        status.servers.iter().map(|it| (it.member.location.server, it.member.incarnations));
-    let members: std::collections::BTreeMap<_, _> = members.collect();
-    let has_copy =
-        |it: &Holder| members.get(&it.server).is_some_and(|disks| disks.contains(it.incarnation));
-    let (mut found, mut after, mut more) = (Vec::new(), None, status.healing.short[0] > 0);
-    while more {
-        let page = block_on(client.list("", after))?;
-        after = page.records.last().map(|record| record.chunk.id.clone());
-        more = page.more;
-        let lacking =
-            page.records.into_iter().filter(|it| !it.placement.holders.iter().any(has_copy));
-        found.extend(lacking.map(|record| record.chunk.id));
-    }
-    Ok(found)
-}
-
-fn report(
-    client: &Client,
-    status: &ClusterStatus,
-    inherited: &archives::Inherited,
-    json: bool,
-) -> Result<()> {
-    let (complete, unheard) = match &status.custody.recovery {
-        Some(RecoveryStatus { stage, unheard, .. }) => {
-            (*stage == RecoveryStage::Complete, &unheard[..])
-        }
-        None => (status.custody.unheard.is_empty(), &status.custody.unheard[..]),
-    };
-    let can_list = complete && status.custody.foreign.is_empty();
-    let lost = if can_list { chunks_without_a_copy(client, status)? } else { Vec::new() };
-    let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
-    files.lost.retain(|id| lost.binary_search(id).is_err());
-    let names = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ToString::to_string));
-    if json {
-        output::json(&json!({
-            "founding": status.custody.founding.map(|founding| founding.to_string()),
-            "complete": complete,
-            "chunks": status.chunks,
-            "retirements": status.custody.retirements,
-            "unheard_servers": names(unheard),
-            "missing_disks": crate::status::custody::missing_disks(&status.custody),
-            "chunks_without_a_copy": lost,
-            "files_that_lost_a_part": files.lost,
-            "files_not_checked": files.unchecked,
-            "unverified_retirements": Vec::from_iter(inherited.unverified.iter().map(ToString::to_string)),
-            "unreadable_archives": names(&inherited.unreadable),
-        }))?;
-    } else {
-        lost.iter().chain(&files.lost).try_for_each(output::line)?;
-    }
-    output::note(format_args!(
-        "The new log has {} chunks and {} retirements.",
-        HumanCount(status.chunks),
-        HumanCount(status.custody.retirements)
-    ));
-    if !lost.is_empty() {
-        output::note(format_args!(
-            "Not recovered: the {} chunks listed have no copy on any server that has reported.",
-            HumanCount(lost.len() as u64)
-        ));
-    }
-    files.explain();
-    output::note(
-        "A chunk that lost all its copies and is in no surviving voter's table cannot be named; \
-         check your runs with `chunkcast ls --missing`.",
-    );
-    if !inherited.unverified.is_empty() {
-        output::note(format_args!(
-            "Not recovered: the retirements of {} have no valid signature, so those names are free again.",
-            output::list(&inherited.unverified)
-        ));
-    }
-    if !inherited.overtaken.is_empty() {
-        output::note(format_args!(
-            "Not recovered: the retirements of {} came after those names were free again.",
-            output::list(&inherited.overtaken)
-        ));
-    }
-    if !inherited.unreadable.is_empty() {
-        output::note(format_args!(
-            "The retirements archived on {} could not be read; any that only they knew are forgotten.",
-            output::list(&inherited.unreadable)
-        ));
-    }
-    if !complete {
-        let awaited = awaited(status).unwrap_or_default();
-        return Err(Error::Unavailable)
-            .context(format!("unknown IDs are still refused: {awaited}"));
-    }
-    if !unheard.is_empty() {
-        let unheard = output::list(unheard);
-        output::note(format_args!("Unheard: {unheard}. Their copies are adopted if they return."));
-    }
-    Ok(())
 }

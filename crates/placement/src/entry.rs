@@ -1,6 +1,9 @@
 //! What is kept for each committed chunk, and how healthy it is.
 
-use chunkcast_wire::{Chunk, ChunkId, ClusterMap, CommitTime, Digest, Placement, REPLICAS, Record};
+use chunkcast_wire::{
+    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Holder, Placement, REPLICAS, Record,
+    WITHHELD_DIGEST,
+};
 use serde::{Deserialize, Serialize};
 
 /// A record without its ID. Encoded, it takes about 47 bytes, and 6 more for its time.
@@ -30,6 +33,8 @@ pub(crate) enum Evidence {
     Lone = 1,
     /// Its first two holders have reported different bytes, and it names neither's.
     Disputed = 2,
+    /// Only copies with no mark have these bytes, and they may be those of a refused write.
+    Unmarked = 3,
 }
 
 pub(crate) const IN_FEED_BIT: u8 = 1 << 5;
@@ -68,9 +73,19 @@ impl Entry {
         Entry { digest, size, placement, damaged: 0, committed_at: None, is_in_feed: false }
     }
 
+    /// That of a withheld ID names no bytes and no copy.
     pub fn record(&self, id: ChunkId) -> Record {
+        if self.is_withheld() {
+            let holders = self.placement.holders.map(|it| Holder { incarnation: 0, ..it });
+            let chunk = Chunk { id, digest: WITHHELD_DIGEST, size: 0 };
+            return Record::new(chunk, Placement { holders, ..self.placement });
+        }
         let chunk = Chunk { id, digest: self.digest, size: self.size };
         Record { committed_at: self.committed_at, ..Record::new(chunk, self.placement) }
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        self.evidence() == Evidence::Unmarked
     }
 
     pub(crate) fn has_damage(&self) -> bool {
@@ -81,7 +96,8 @@ impl Entry {
         match self.damaged >> EVIDENCE_SHIFT {
             0 => Evidence::Enough,
             1 => Evidence::Lone,
-            _ => Evidence::Disputed,
+            2 => Evidence::Disputed,
+            _ => Evidence::Unmarked,
         }
     }
 

@@ -9,6 +9,7 @@ mod recovery;
 mod retiring;
 mod sites;
 mod suspected;
+mod withheld;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,13 +18,14 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, RecoveryStage, Registration, Seat, ServerId, Session, Site, Suspicion,
+    Outcome, Placement, RecoveryStage, RecoveryStep, Registration, Seat, ServerId, Session, Site,
+    Suspicion,
 };
 use serde::{Deserialize, Serialize};
 
 use self::custody::Custody;
 use self::history::History;
-use self::opening::Opening;
+use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::is_pinned;
 use self::suspected::Suspected;
@@ -76,8 +78,7 @@ pub struct StateMachine {
     opening: Option<Opening>,
     history: History,
     suspected: Suspected,
-    /// False in a successor from before that rule, which applies its entries as it did then.
-    counts_witnesses: bool,
+    edition: Edition,
     /// Where each server's stores last lay, by disk.
     sites: BTreeMap<ServerId, Vec<Option<Site>>>,
 }
@@ -106,7 +107,7 @@ impl StateMachine {
             opening: None,
             history: History::default(),
             suspected: Suspected::default(),
-            counts_witnesses: false,
+            edition: Edition::First,
             sites: BTreeMap::new(),
         }
     }
@@ -264,6 +265,9 @@ impl StateMachine {
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
+            Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {
+                self.adopt_withheld(ids, records, notices)?
+            }
             Command::Recover(step) => self.take_step(step),
             Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Report { server, session, complete } => {
@@ -333,6 +337,9 @@ impl StateMachine {
             && request.replaces == account.session - 1;
         let has_disk = request.disks.iter().take(MAX_DISKS).any(Option::is_some);
         if request.replaces == account.session && has_disk {
+            if let Some(disk) = self.refuse_empty_disks(&request) {
+                return Admission::Empty { disk };
+            }
             let session = account.session + 1;
             account =
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
@@ -464,7 +471,11 @@ impl StateMachine {
                 let account = self.accounts.get_mut(&server).expect("its session is open");
                 account.expiries = account.expiries.wrapping_add(1);
             }
-            Outcome::Holder { .. } | Outcome::Conflict | Outcome::Expired | Outcome::Retired => {}
+            Outcome::Holder { .. }
+            | Outcome::Conflict
+            | Outcome::Expired
+            | Outcome::Retired
+            | Outcome::Withheld => {}
         }
     }
 

@@ -120,6 +120,8 @@ pub enum Admission {
     Outdated { newest: Session },
     /// This disk's store is not the one that was last in use, and [lacks the mount](Site::lacks_mount_of) of that.
     NotMounted { disk: DiskNumber, earlier: Site },
+    /// This disk is empty, and a successor log waits for an admin to say that its chunks are lost.
+    Empty { disk: DiskNumber },
 }
 
 /// One server's claims for copies on one of its disks, in rising order of number.
@@ -182,4 +184,6 @@ pub enum Outcome {
     Expired,
     /// Released: the chunk's run is retired.
     Retired,
+    /// The copy must stay, with no mark: nothing shows whether a lost log had committed it.
+    Withheld,
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, DiskNumber, Founding, Incarnations, Location, MapUpdate, Retirable, Retirement,
-    Seat, SeatId, ServerId, ServerSites, Site,
+    ChunkId, ClusterMap, Digest, DiskNumber, Founding, Incarnations, Location, MapUpdate,
+    Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -16,6 +16,10 @@ const WIDE_COUNTER_BITS: u32 = 48;
 
 /// The most servers that one [`RecoveryStep`] names, so that it fits in an entry of the log.
 pub const MAX_STEP_SERVERS: usize = 2048;
+/// The same for IDs.
+pub const MAX_STEP_IDS: usize = 128;
+/// What a listing gives as the digest of a [withheld](crate::Outcome::Withheld) chunk.
+pub const WITHHELD_DIGEST: Digest = Digest([u8::MAX; 32]);
 /// The most servers that one report names as missing from the map.
 pub const MAX_STRANGERS: usize = 16;
 
@@ -118,9 +122,20 @@ pub enum RecoveryStep {
     Introduce(Vec<Location>),
     /// These were the voters of the log that is replaced.
     FormerVoters(Vec<ServerId>),
-    /// The stores of these servers last lay here. It must come before `Adopt`, after which an empty
-    /// folder with no site is taken for a lost disk.
+    /// The stores of these servers last lay here. It must come before `Adopt`, which admits them.
     RecallSites(Vec<ServerSites>),
+    /// The [withheld](crate::Outcome::Withheld) copies of these IDs have the right bytes.
+    AdoptWithheld(Vec<ChunkId>),
+}
+
+/// A working disk, as its server describes it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DescribedDisk {
+    pub number: DiskNumber,
+    /// Where its store lies now.
+    pub site: Option<Site>,
+    /// No log has ever admitted it.
+    pub is_empty: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,9 +143,7 @@ pub enum RecoveryReply {
     /// `map.founding` is the log that the server's disks belong to, if any.
     Server {
         map: Box<MapUpdate>,
-        disks: Vec<DiskNumber>,
-        /// Where its own stores lie now.
-        own_sites: Vec<Site>,
+        disks: Vec<DescribedDisk>,
         /// Its copy of the log's.
         known_sites: Vec<ServerSites>,
     },
@@ -183,8 +196,11 @@ pub struct RecoveryStatus {
     pub reporting: Vec<ServerId>,
     /// Servers that are not in touch, have not reported and are not declared lost.
     pub unheard: Vec<ServerId>,
-    /// Configured disks that have failed or did not open, and are not declared lost.
+    /// Configured disks that have failed, did not open or are empty, and are not declared lost.
     pub missing_disks: Vec<(ServerId, DiskNumber)>,
+    /// What an admin has declared lost.
+    pub lost: Vec<ServerId>,
+    pub lost_disks: Vec<(ServerId, DiskNumber)>,
     /// The log waits for an admin to say how many servers there are.
     pub count_is_in_doubt: bool,
     /// Servers without which an earlier log opened. Their archives of retirements do not count.

@@ -10,17 +10,26 @@ The list of servers came from the cluster file and from the maps of those that a
 
 ## Fix
 
-No command can find such servers. The disks that answer are, byte for byte, those of a cluster that lost power before the servers were added, and in that cluster the log must open. So the operator is asked.
+No command can find such servers, so the operator is asked whenever there can be any.
 
-- If no voter's table survives and fewer than three servers can remember the lost log, the successor stays shut until `recover --servers COUNT` confirms the count. `--yes` does not do that.
-- Otherwise the question before the recovery gives the count, and `--servers` checks it if it is given.
+- A server joins through a commit of three voters, whose own servers then save it in their maps. `recover` waits for every server that it knows of, so it misses one only if three have lost their disks.
+  From three lost or empty servers on, the successor therefore stays shut until `recover --servers COUNT` confirms the count. `--yes` does not do that.
+- At first it asked only if no table survived and fewer than three servers remembered the lost log. Three stale servers, or a stale table, got past that.
 - The runbook lists a new server in the cluster file before it starts.
 - A server that reports late names the servers that it knows and the successor does not, and its report [counts only once](../security/bug-lies-to-a-successor.md) they have registered or the operator has named them.
 
 ## Cost
 
-With six or seven servers, the loss of all five voters' disks needs `--servers`. The number three is a judgement and no proof: if three stale servers survive, or a stale voter, only the operator can know.
+Most recoveries from lost machines need `--servers`. One that has lost only voters' folders does not.
+
+## What cannot be fixed
+
+1. The cluster has N servers. Some are off when the others are destroyed.
+2. While those are off, three more servers join and take a chunk. They are off too when the others are destroyed, and no cluster file lists them.
+
+The servers that return have the same disks in both, and the operator says N in both. In the first the log must open (D18), so in the second it opens without the chunk.
+To let a server join only once every other has heard of it would stop growth whenever one is dead (D9).
 
 ## Test
 
-`with_one_old_server_left_the_operator_must_say_how_many_there_are`, `servers_that_the_successor_learns_of_late_are_waited_for`, and `scripts/repro/recover-forgets-servers-added-later`.
+`with_one_old_server_left_the_operator_must_say_how_many_there_are`, `the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left`, `servers_that_the_successor_learns_of_late_are_waited_for`, and `scripts/repro/recover-forgets-servers-added-later`.

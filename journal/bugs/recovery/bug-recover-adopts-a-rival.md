@@ -1,4 +1,4 @@
-# After `recover`, an ID that lost every copy can read as a rival's bytes
+# After `recover`, an ID that lost every copy read as a rival's bytes
 
 ## How it showed
 
@@ -6,19 +6,37 @@ All three copies of a chunk and all voters' tables were lost. A put of other byt
 
 ## Cause
 
-A successor adopts a copy with no mark once no marked rival can appear.
+A successor adopted a copy with no mark once no marked rival could appear.
 
 ## Fix
 
-None is possible without losing data. Take a second history, in which the ID was new, the log committed these very bytes, a reader got them from a holder that had noted that, and the
-disks of the voters and of the other two holders were then lost. The disks that are left are the same in both: one unmarked copy, and no record. In the second history the copy must be adopted, or a chunk that was read is denied.
+The copy may as well be the last of an acknowledged chunk, so we had thought that it must be adopted. But the log need not choose.
 
-A rival can no longer win while a server or a disk with a marked copy is merely [unheard](bug-17-recover-denies-an-absent-servers-chunks.md). Nor can it while that disk is [not mounted](bug-rival-beats-an-unmounted-disk.md) and a server recalls the mount.
+If three servers or more have lost disks, an ID with only unmarked copies is *withheld* (`placement/src/state_machine/withheld.rs`). It answers `unavailable`, takes no write, and is listed with size 0. Its copies stay, unmarked.
+A marked copy that returns late settles it. So does `recover --adopt PREFIX`, for the bytes that were reported first. `recover` lists these IDs, and each holder logs the digest.
+
+| Option | Weakness |
+|---|---|
+| Withhold after every recovery | A power cut leaves every write in flight unmarked. With two losses or fewer, an acknowledged chunk must be readable with no further word (B2, D18) |
+| Adopt if three unmarked copies agree | A refused write is usually stored by three servers or more |
+| Let a new write of the same bytes settle it | A server that restarts claims its unmarked copies in just that way |
+| Keep the log shut until the operator has decided | Ingest waits, and the choice between wrong bytes and a loss is made in haste |
 
 ## Cost
 
-None.
+After the loss of three servers, the writes that were in flight need `--adopt`, or their run retired, before `status` says `healthy`. Writes under those IDs are refused meanwhile, and their copies are kept too.
+
+## What cannot be fixed
+
+An ID of which no copy and no record is left can take other bytes.
+
+1. The ID was never written. The voters are lost, and `recover` runs.
+2. The ID had a chunk. Its three holders are lost with the voters, and `recover` runs.
+
+Let the same servers be lost in both. The disks that are left are then the same. In the first a write of the ID must be taken (B8), so it is in the second, be it a new one or the retry of one that was refused.
+
+A rival's stored copy is such a write, delayed. It is still adopted if this recovery counts fewer than three lost servers: when the chunk's other holders had been replaced earlier, or during a recovery whose log was lost in turn.
 
 ## Test
 
-`a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record`, which is expected to fail.
+`a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record`, `an_unmarked_last_copy_is_adopted_after_two_losses_or_on_the_admins_word`, and on real processes `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it`.

@@ -1,4 +1,4 @@
-# Open: after a disk has failed, `recover` can name the wrong disk as not mounted
+# After a disk had failed, `recover` could name the wrong disk as not mounted
 
 ## How it showed
 
@@ -6,15 +6,13 @@ It was found by reading. In a test, a server whose disk 0 had failed described i
 
 ## Cause
 
-`Census::disputed_disks` pairs a server's disks with its sites by position. A disk that fails while the server runs leaves the first list, but not the second. Each later disk then gets the site of an earlier one.
-
-So `recover` can name a sound disk as [lacking its mount](bug-04-late-mount.md), or name none, and `--lost` refuses the right one as working. The log does not use that pairing, and stays shut.
-A restart of that server makes the lists agree. These consequences were read and not run.
+A server described its disks and their sites in two lists, which `recover` paired by position. A disk that failed while the server ran left the first list, but not the second.
+Each later disk then got the site of an earlier one, so `recover` could name a sound disk as [lacking its mount](bug-04-late-mount.md), or refuse the right one in `--lost`.
 
 ## Fix
 
-None was tried. The server should name only the sites of the disks that it lists.
+There is one list, in which each disk has its own number and site.
 
 ## Test
 
-`a_server_whose_disk_has_failed_describes_each_other_disk_with_its_own_site`, which is expected to fail.
+`a_server_whose_disk_has_failed_describes_each_other_disk_with_its_own_site`.

@@ -1,28 +1,43 @@
-# Open: `recover` is wrong if what it is told is wrong
+# `recover` took an empty folder for a lost disk, and must take `--lost` on trust
 
 ## How it showed
 
-- A disk is not mounted during `recover`, and an empty folder is in its place. A chunk whose last copy is on it is `not-found`, and its ID can take other bytes, until the disk is mounted.
+- A disk was not mounted during `recover`, an empty folder was in its place, and [nothing remembered the mount](bug-04-late-mount.md). A chunk whose last copy was on it was `not-found`, and its ID could take other bytes.
 - `recover --lost` is run on both sides of a cut, and each names the other side. Both logs open and acknowledge different bytes for one ID. When the cut heals one yields, and its copies are kept as unexplained.
 
 ## Cause
 
-An empty folder is how the operator says that a disk is lost, and `--lost` is how they say it of a server.
+An empty folder was how the operator said that a disk is lost, though it is also what a failed mount leaves.
 
 ## Fix
 
-In part. A server [waits for a mount point](bug-04-late-mount.md) that `/etc/fstab` lists, or that it, another server or the inherited table remembers, and the log then waits for that disk. `scripts/repro/unmounted-disk-during-recover` tests that, and runs in CI.
+A shut successor gives no session to a server with an empty disk until that disk is named in `--lost`. `recover` exits 4 and lists such disks.
 
-For the rest there is none. A server with an empty folder and no such record is, byte for byte, one whose disk was replaced, and with such a server the log must open. Asking for `--lost` there as well would ask it in every recovery, of the same operator.
-[deploy.md](../../../docs/operate/deploy.md) has the mount point belong to root, so that a missing disk fails to open and is waited for.
+| Option | Weakness |
+|---|---|
+| Check in the command alone | A server that starts after the command passes unasked |
+| Admit the server, and leave its report out | The folder then has a session, so after an interruption the next successor takes it for an old disk. Healing would also write beneath the mount point |
+| **Admit it only on the operator's word** | Its other disks are not read until then |
 
-Likewise each side of the cut sees exactly what it would if the other were destroyed, and then it must open. Refusing `--lost` for half of the servers or more would make that loss final.
+We had argued that asking is useless, since the same operator would answer. But to name a disk takes a look at it, and to say nothing does not.
 
 ## Cost
 
-None.
+Every recovery after a lost disk needs `--lost`. Scripts that ran `recover --yes` alone exit 4.
+
+## What cannot be fixed
+
+An untrue `--lost`. Split the servers into sides A and B, with no voter's folder left.
+
+1. B is destroyed. The operator at A names B in `--lost`.
+2. B is only cut off. The operator at A does the same.
+
+A has the same disks, the same command and the same silence in both. In the first, `recover` must bring back A's chunks and take writes again (D18), so it does in the second, and by symmetry so does B.
+A rule that lets only the larger side open would make the loss of half the servers final, with intact copies on the rest. Any way to overrule that rule is `--lost` again.
+
+An untrue `--servers` is [the same](bug-26-servers-that-nobody-knows.md#what-cannot-be-fixed).
 
 ## Test
 
-`a_disk_that_is_only_not_mounted_is_waited_for` and `two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` are expected to fail.
-Before they do, they check that the chunk comes back with its disk, and that one log and one content are left.
+`a_disk_that_is_only_not_mounted_is_waited_for` and `an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost`.
+`two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` is the second history, and is expected to fail. Before it does, it checks that one log and one content are left.

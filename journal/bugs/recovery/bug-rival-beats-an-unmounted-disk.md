@@ -22,12 +22,9 @@ The voter takes no part of such a report, whichever of the two comes first.
 A witness that knows of a server's disks, which `recover` did not, counts as reporting until that server registers or is declared lost. That holds up healing, and reads of chunks with one copy left.
 Chunks with two marked copies are served. A second `recover` also ends the wait if it believes the witness, which it does unless a lone witness contradicts two other servers.
 
-## Still open
-
-If it does not believe the witness, `recover` keeps saying that a server is `still verifying and reporting`, and names nobody. Before the fix it ended, and named the server that is off.
-`status` names both. Start the server that is off, or stop `recover` and repeat it with `--lost`. No fix was tried.
+If it does not believe the witness, it names each stopped server whose sites the witness recalls. At first it named only those that had registered, and so nobody here.
 
 ## Test
 
 `no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers` fails without the fix. `no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks` has the other order.
-`scripts/repro/recover-waits-for-a-late-witness` shows what is still open, and is expected to fail.
+`scripts/repro/recover-waits-for-a-late-witness` checks that the server is named.

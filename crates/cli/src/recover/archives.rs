@@ -43,10 +43,10 @@ impl Archive {
 pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
     let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
     let archives = servers.flat_map(|(&server, described)| {
-        described.disks.iter().map(move |&disk| Archive {
+        described.disks.iter().map(move |disk| Archive {
             server,
             addr: described.location.addr,
-            disk,
+            disk: disk.number,
         })
     });
     let measured = ask_each(archives, |archive| {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
-    Addr, ClusterMap, DiskNumber, Founding, Location, MapUpdate, Member, RecoveryReply, Reply,
-    ServerSites, Site, Trust,
+    Addr, ClusterMap, DescribedDisk, DiskNumber, Founding, Location, MapUpdate, Member,
+    RecoveryReply, Reply, ServerSites, Trust,
 };
 use tokio::task::JoinSet;
 
@@ -37,19 +37,18 @@ pub struct Census {
 
 pub struct Server {
     pub location: Location,
-    pub disks: Vec<DiskNumber>,
+    pub disks: Vec<DescribedDisk>,
     map: Box<MapUpdate>,
     /// The log of its voter, if it runs one, and how far that has applied it.
     voter: Option<(Option<Founding>, u64)>,
     fitness: Fitness,
-    own_sites: Vec<Site>,
     known_sites: Vec<ServerSites>,
 }
 
 impl Server {
-    /// Whether its disks have never belonged to a log.
-    pub fn is_new(&self) -> bool {
-        self.map.founding.is_none()
+    /// Whether no log has ever admitted any of its disks.
+    pub fn is_empty(&self) -> bool {
+        self.disks.iter().all(|disk| disk.is_empty)
     }
 }
 
@@ -92,7 +91,7 @@ pub async fn describe_voter(
 }
 
 async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerId, Server)>> {
-    let Some(RecoveryReply::Server { map, disks, own_sites, known_sites }) =
+    let Some(RecoveryReply::Server { map, disks, known_sites }) =
         describe(&client, at.server, at.addr).await?
     else {
         return Ok(None);
@@ -100,15 +99,7 @@ async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerI
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
     Ok(Some((
         at.server,
-        Server {
-            location: at,
-            disks,
-            map,
-            voter,
-            fitness: Fitness::Unknown,
-            own_sites,
-            known_sites,
-        },
+        Server { location: at, disks, map, voter, fitness: Fitness::Unknown, known_sites },
     )))
 }
 
@@ -169,7 +160,8 @@ impl Census {
 
     /// Whether this server, which has answered, seems to run without one of its disks mounted.
     pub fn lacks_a_mount(&self, server: ServerId) -> bool {
-        let own = || self.servers[&server].own_sites.iter().filter(|it| !it.is_vouched_for);
+        let sites = || self.servers[&server].disks.iter().filter_map(|disk| disk.site);
+        let own = || sites().filter(|it| !it.is_vouched_for);
         let earlier = self.sites.iter().filter(|it| it.server == server);
         let mut earlier = earlier.flat_map(|it| it.by_disk.iter().flatten());
         earlier.any(|earlier| own().any(|site| site.lacks_mount_of(earlier)))
@@ -182,9 +174,10 @@ impl Census {
             return Vec::new();
         };
         let recalled = witness.known_sites.iter().find(|it| it.server == server);
-        let disks = owner.disks.iter().zip(&owner.own_sites);
-        let disputed = disks.filter(|(_, site)| recalled.is_some_and(|it| it.dispute(site)));
-        disputed.map(|(&disk, _)| disk).collect()
+        let is_disputed = |disk: &&DescribedDisk| {
+            recalled.zip(disk.site).is_some_and(|(recalled, site)| recalled.dispute(&site))
+        };
+        owner.disks.iter().filter(is_disputed).map(|disk| disk.number).collect()
     }
 
     /// Whether `server` did not answer, and `witness` still had its sites from before `founding`.
@@ -279,7 +272,7 @@ impl Census {
                 progress(server),
                 !self.lacks_a_mount(**id),
                 server.fitness,
-                server.disks.contains(&0),
+                server.disks.iter().find(|disk| disk.number == 0).map(|disk| !disk.is_empty),
                 stays(id),
             )
         };

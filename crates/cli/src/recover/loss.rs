@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Error, ServerId};
-use chunkcast_wire::{DiskNumber, MAX_DISKS};
+use chunkcast_wire::{DescribedDisk, DiskNumber, MAX_DISKS};
 
 use super::census::Census;
 use crate::exit::bad_input;
@@ -17,30 +17,57 @@ pub struct Loss {
     pub disk: Option<DiskNumber>,
 }
 
-impl Loss {
-    pub fn check(&self, census: &Census) -> Result<()> {
-        if !census.map.members.contains_key(&self.server) {
-            return Err(Error::UnknownServer).context(self.server);
-        }
-        let is_disputed = |disk| {
-            census.servers.keys().any(|&it| census.disputed_disks(it, self.server).contains(&disk))
-        };
-        match (census.servers.get(&self.server), self.disk) {
-            (Some(_), None) => Err(bad_input(format_args!(
-                "{self} answers, so it is not lost; name one failed disk like {self}/disk:1"
-            ))),
-            (Some(server), Some(disk)) if server.disks.contains(&disk) && !is_disputed(disk) => {
-                Err(bad_input(format_args!("{self} works, so it is not lost")))
-            }
-            _ => Ok(()),
-        }
-    }
+/// What one `recover` declares lost.
+#[derive(Default)]
+pub struct Losses {
+    pub servers: Vec<ServerId>,
+    pub disks: Vec<(ServerId, DiskNumber)>,
 }
 
-/// The whole servers, and the single disks.
-pub fn split(losses: &[Loss]) -> (Vec<ServerId>, Vec<(ServerId, DiskNumber)>) {
-    let servers = losses.iter().filter(|it| it.disk.is_none()).map(|it| it.server);
-    (servers.collect(), losses.iter().filter_map(|it| Some((it.server, it.disk?))).collect())
+impl Losses {
+    /// Refuses what is plainly not lost. A server that answers stands for its empty disks. Those of
+    /// `declared` are empty no longer, and pass so that the command can be repeated.
+    pub fn check(
+        named: &[Loss],
+        census: &Census,
+        declared: &[(ServerId, DiskNumber)],
+    ) -> Result<Losses> {
+        let mut losses = Losses::default();
+        for loss @ &Loss { server, disk } in named {
+            if !census.map.members.contains_key(&server) {
+                return Err(Error::UnknownServer).context(server);
+            }
+            let was_emptied =
+                |it: &DescribedDisk| it.is_empty || declared.contains(&(server, it.number));
+            let is_disputed = |disk| {
+                census.servers.keys().any(|&it| census.disputed_disks(it, server).contains(&disk))
+            };
+            match (census.servers.get(&server).map(|it| &it.disks), disk) {
+                (None, None) => losses.servers.push(server),
+                (Some(disks), None) if disks.iter().all(was_emptied) => {
+                    losses.disks.extend(disks.iter().map(|it| (server, it.number)));
+                }
+                (Some(_), None) => {
+                    return Err(bad_input(format_args!(
+                        "{loss} answers, so it is not lost; name one failed disk like {loss}/disk:1"
+                    )));
+                }
+                (Some(disks), Some(disk))
+                    if disks.iter().any(|it| it.number == disk && !was_emptied(it))
+                        && !is_disputed(disk) =>
+                {
+                    return Err(bad_input(format_args!("{loss} works, so it is not lost")));
+                }
+                (_, Some(disk)) => losses.disks.push((server, disk)),
+            }
+        }
+        Ok(losses)
+    }
+
+    /// The servers that have lost any disk.
+    pub fn owners(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.iter().copied().chain(self.disks.iter().map(|&(server, _)| server))
+    }
 }
 
 impl FromStr for Loss {

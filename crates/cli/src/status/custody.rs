@@ -68,14 +68,14 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     }
     if !recovery.missing_disks.is_empty() {
         reasons.push(format!(
-            "failed or did not open, and may have a chunk's last copy: {}. Mend them and restart \
-             their servers, {REMEDY}",
+            "empty, failed or did not open, and may stand for a chunk's last copy: {}. Mount or \
+             mend them and restart their servers, {REMEDY}",
             output::list(missing_disks(status))
         ));
     }
     if recovery.count_is_in_doubt {
         reasons.push(format!(
-            "too few servers are left to know whether the cluster had more than these {0}. List \
+            "the lost servers may have been the last to know of more than these {0}. List \
              any others in the cluster file, and give the count: `chunkcast recover --servers {0}`",
             cluster.servers.len()
         ));
@@ -119,7 +119,8 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     if !status.foreign.is_empty() {
         lines.push(format!(
             "Foreign  {} hold chunks of another founding, so nothing is listed or called not-found. \
-             Was `init` run twice? See docs/operate/runbooks.md",
+             Was `init` run twice? See docs/operate/runbooks.md, or give their chunks up: stop them, \
+             and name them in `chunkcast recover --lost`",
             output::list(&status.foreign)
         ));
     }
@@ -164,6 +165,8 @@ mod tests {
             reporting: Vec::new(),
             unheard: Vec::new(),
             missing_disks: vec![(ServerId(1), 1)],
+            lost: Vec::new(),
+            lost_disks: Vec::new(),
             count_is_in_doubt: false,
             outlived: Vec::new(),
         };

@@ -113,7 +113,10 @@ fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
     lab.kill(&holder);
     lab.run("dev fault . wipe server:0,server:1,server:2,server:3,server:4").ok();
     (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
-    lab.run("recover --yes --lost server:5 --servers 7").ok();
+    lab.run(
+        "recover --yes --servers 7 --lost server:0,server:1,server:2,server:3,server:4,server:5",
+    )
+    .ok();
     lab.put("run/early", b"frame");
     lab.put(&late, b"other bytes");
 

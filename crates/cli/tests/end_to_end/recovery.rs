@@ -21,6 +21,11 @@ fn names(servers: std::ops::Range<u16>) -> String {
     Vec::from_iter(servers.map(|number| format!("server:{number}"))).join(",")
 }
 
+/// The options for a cluster of `count` servers, of which these have lost their disks.
+fn declaring(lost: std::ops::Range<u16>, count: u16) -> String {
+    format!("--servers {count} --lost {}", names(lost))
+}
+
 /// Nine servers, of which the first five vote, with a run that is kept and one that is retired.
 struct Site {
     lab: Lab,
@@ -107,7 +112,15 @@ fn recovers_from_the_loss_of(voters: u16) {
     site.lab.run("recover --yes --key keys/writer.key").fails(9, "admin");
     site.lab.run("recover").fails(2, "--yes");
 
-    let report = site.lab.run("recover --yes --json").ok().json();
+    let report = site.lab.run("recover --yes --json").exits(4).json();
+    let empty = Vec::from_iter((0..voters).map(|n| format!("server:{n}/disk:0")));
+    assert_eq!(report["missing_disks"], Value::from(empty));
+    let recover = format!("recover --yes --json {}", declaring(0..voters, 9));
+    let report = site.lab.run(&recover).ok().json();
+    // The refused write is withheld if a server had stored it.
+    let withheld = report["withheld_chunks"].as_array().unwrap();
+    assert!(withheld.iter().all(|id| id == "refused/0"), "{withheld:?}");
+    site.lab.run(&format!("{recover} --adopt refused/")).ok();
     let (survivors, lost) = site.split_by_copy_on(voters..9);
     // Only a surviving voter knows the names of the chunks that lost every copy.
     let (named, listed) = match voters {
@@ -150,7 +163,7 @@ fn unknown_ids_wait_for_three_unheard_servers_and_a_late_server_is_adopted() {
     site.wipe(0..5);
     site.start(0..9);
     lab.run("dev fault . kill server:6,server:7,server:8").ok();
-    let report = lab.run("recover --yes --json").exits(4).json();
+    let report = lab.run(&format!("recover --yes --json {}", declaring(0..5, 9))).exits(4).json();
     assert_eq!(report["unheard_servers"], Value::from(["server:6", "server:7", "server:8"]));
     assert_eq!(lab.run("status --json").ok().json()["health"], "recovering");
     for line in ["get run/never", "ls", "put new/0 -"] {
@@ -162,7 +175,7 @@ fn unknown_ids_wait_for_three_unheard_servers_and_a_late_server_is_adopted() {
     }
 
     lab.run("recover --lost server:5").fails(2, "not lost");
-    lab.run("recover --lost server:6,server:7,server:8").ok();
+    lab.run(&format!("recover {}", declaring(6..9, 9))).ok();
     lab.run("get run/never").fails(3, "not-found");
     site.start(6..9);
     let (survivors, _) = site.split_by_copy_on(5..9);
@@ -233,9 +246,9 @@ fn each_wait_for_servers_names_the_command_that_ends_it() {
 
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..7);
-    lab.run("recover --yes --timeout 3").exits(4);
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).exits(4);
     assert_names_the_command(lab, CALLS, 4, "is being recovered", LOST);
-    lab.run("recover --yes --timeout 3 --lost server:7").ok();
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(7..8, 8))).ok();
     lab.put("new/0", b"other bytes");
 }
 
@@ -271,7 +284,7 @@ fn one_server_that_is_switched_off_is_waited_for() {
     lab.kill("server:7");
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..5);
-    lab.run("recover --yes --timeout 3").fails(4, "server:7");
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).fails(4, "server:7");
     assert!(lab.run("status").ok().text().contains("last copy: server:7"));
     assert_neither_denied_nor_changed(lab, &id);
 
@@ -373,9 +386,13 @@ fn of_two_successors_one_yields() {
     lab.run("recover --yes --timeout 3").exits(4);
     lab.kill("server:4");
     start_together(lab, (0..4).chain(5..8));
-    lab.run("recover --yes --timeout 3");
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..4, 8)));
 
     start_together(lab, 4..5);
+    // If the first successor wins, it has yet to be told.
+    eventually("the log opens", || {
+        lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..4, 8))).code == 0
+    });
     lab.await_status("all eight are in one log", |status| {
         status["custody"]["recovering"] == false
             && status["servers"].as_array().unwrap().iter().all(|server| server["up"] == true)
@@ -387,7 +404,7 @@ fn of_two_successors_one_yields() {
 fn init_is_refused_beside_a_recovered_cluster() {
     let lab = &Lab::up("--servers 8 --repair-after 600");
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    lab.run(&format!("recover --yes --timeout 3 --lost {}", names(0..5))).ok();
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).ok();
     lab.run("init server-0/server.toml").fails(2, "only for a new cluster");
 }
 
@@ -413,7 +430,7 @@ fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
     let lab = &Lab::up("--servers 6 --repair-after 600");
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..5);
-    lab.run("recover --yes").fails(4, "--servers 6");
+    lab.run(&format!("recover --yes --lost {}", names(0..5))).fails(4, "--servers 6");
     lab.run("recover --yes").fails(4, "--servers 6");
     lab.run("get run/never --timeout 2").exits(4);
     lab.run("recover --servers 9").fails(2, "cluster file");
@@ -421,7 +438,7 @@ fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
     lab.run("get run/never").fails(3, "not-found");
 }
 
-/// By then the emptied servers belong to the successor, and look as if they remembered the old log.
+/// By then the emptied servers name the successor, as those that remember the old log do.
 #[test]
 fn the_operator_must_say_so_too_if_recover_was_killed_just_after_founding_the_successor() {
     let lab = &Lab::up("--servers 6 --repair-after 600");
@@ -436,7 +453,8 @@ fn the_operator_must_say_so_too_if_recover_was_killed_just_after_founding_the_su
     lab.await_status("the successor runs", |status| status["leader"].is_string());
     lab.run("recover --yes").fails(4, "--servers 6");
     lab.run("get run/never --timeout 2").exits(4);
-    lab.run("recover --yes --servers 6").ok();
+    lab.run("recover --yes --servers 6").fails(4, "server:4/disk:0");
+    lab.run(&format!("recover --yes {}", declaring(0..5, 6))).ok();
     lab.run("get run/never").fails(3, "not-found");
 }
 
@@ -455,6 +473,16 @@ fn a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten(
     let notes = Vec::from_iter(notes.map(Result::unwrap));
     assert!(recover.wait().unwrap().success(), "{notes:?}");
     assert!(is_draining(&lab.run("status --json").ok().json()));
+}
+
+/// The three may be the only ones that knew of a server which was added later, and is off.
+#[test]
+fn the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    lab.run(&format!("dev fault . wipe {}", names(0..3))).ok();
+    lab.run(&format!("recover --yes --timeout 3 --lost {}", names(0..2))).exits(4);
+    lab.run("recover --yes --timeout 3 --lost server:2").fails(4, "--servers 8");
+    lab.run("recover --yes --timeout 3 --servers 8").ok();
 }
 
 /// Three voters are only cut off, `recover` is run with `options`, and their log retires `run`.
@@ -490,7 +518,7 @@ fn a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals() {
 
 #[test]
 fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks() {
-    let lab = &retire_behind_a_cut(&format!("--lost {}", names(0..3)));
+    let lab = &retire_behind_a_cut(&declaring(0..3, 8));
     lab.put("run/new", b"frame");
     lab.run("dev heal .").ok();
     await_all_reports(lab);
@@ -501,7 +529,7 @@ fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks(
 
 #[test]
 fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost() {
-    let lab = &retire_behind_a_cut(&format!("--lost {}", names(0..3)));
+    let lab = &retire_behind_a_cut(&declaring(0..3, 8));
     lab.put("run/new", b"frame");
     // Servers save their maps four times a second.
     std::thread::sleep(Duration::from_secs(2));
@@ -513,9 +541,7 @@ fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_
     lab.assert_holds("run/new", b"frame");
 }
 
-// Known issue: an empty folder in a disk's place is taken for the disk's replacement.
 #[test]
-#[should_panic(expected = "was denied or changed")]
 fn a_disk_that_is_only_not_mounted_is_waited_for() {
     let lab = &Lab::up("--servers 7 --repair-after 600");
     let id = chunk_held_by(lab, |holders| beyond_the_voters(holders) == ["server:6"]);
@@ -524,15 +550,47 @@ fn a_disk_that_is_only_not_mounted_is_waited_for() {
     fs::rename(&folder, &aside).unwrap();
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..7);
-    lab.run("recover --yes --servers 7");
-    let was_denied = lab.run(&format!("get {id} --timeout 20")).code == 3;
+    // Neither a restart nor another successor makes the folder pass for the disk.
+    for again in ["", "--force"] {
+        let recover = format!("recover --yes {again} {}", declaring(0..5, 7));
+        lab.run(&recover).fails(4, "server:6/disk:0");
+        assert_neither_denied_nor_changed(lab, &id);
+        lab.kill("server:6");
+        start_together(lab, 6..7);
+    }
 
     lab.kill("server:6");
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(aside, folder).unwrap();
     start_together(lab, 6..7);
-    eventually("the chunk is back", || lab.run(&format!("get {id}")).stdout == id.as_bytes());
-    assert!(!was_denied, "{id} was denied or changed");
+    lab.await_status("it has reported", |status| status["custody"]["recovering"] == false);
+    lab.assert_holds(&id, id.as_bytes());
+}
+
+#[test]
+fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).is_empty());
+    // A writer sends nothing until it has met a voter, which it does while it waits for its input.
+    let mut put = lab.command(&format!("put {id} - --timeout 5"));
+    let mut put = put.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    put.stdin.take().unwrap().write_all(b"rival").unwrap();
+    assert!(!put.wait().unwrap().success());
+    let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));
+    assert_eq!(lab.run(&recover).ok().text(), format!("{id}\n"));
+    lab.run(&format!("get {id} --timeout 2")).exits(4);
+
+    lab.run(&format!("dev fault . kill {}", names(5..8))).ok();
+    start_together(lab, 5..8);
+    lab.put("other/0", b"writes are back");
+    lab.run(&format!("get {id} --timeout 2")).exits(4);
+    lab.run("recover --adopt other/ --timeout 3").ok();
+    lab.run(&format!("get {id} --timeout 2")).exits(4);
+    assert_eq!(lab.run("recover --adopt run/ --timeout 3").ok().text(), "");
+    lab.await_status("it has three copies", |status| status["healing"]["short_of_copies"] == 0);
+    lab.assert_holds(&id, b"rival");
 }
 
 /// The voters are emptied and founded anew. Returns a chunk that is left on the last two servers, which

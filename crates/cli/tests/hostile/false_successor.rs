@@ -142,8 +142,7 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, Str
             at.addr,
             RecoveryReply::Server {
                 map: Box::new(map.clone()),
-                disks: vec![0],
-                own_sites: vec![],
+                disks: vec![Default::default()],
                 known_sites: vec![],
             },
         ),

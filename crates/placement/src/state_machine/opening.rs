@@ -14,6 +14,17 @@ use serde::{Deserialize, Serialize};
 use super::StateMachine;
 use crate::Records;
 
+/// The rules under which a log was founded. It keeps them, so that its entries replay as they ran.
+/// The first two are stored as `false` and `true` were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum Edition {
+    First,
+    /// A successor does not take one server's word for a chunk's bytes.
+    CountsWitnesses,
+    /// Only an admin gives up an empty disk, or the doubt about an unmarked copy.
+    PresumesNothing,
+}
+
 /// A log from a release before this rule has none, and applies its entries as that release did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Opening {

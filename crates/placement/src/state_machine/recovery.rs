@@ -12,14 +12,14 @@ use std::io;
 use std::ops::Range;
 
 use chunkcast_wire::{
-    ChunkId, ClaimKind, ClusterMap, Digest, DiskState, Founding, Holder, Location, MAX_DISKS,
-    Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
+    ChunkId, ClaimKind, ClusterMap, Digest, DiskNumber, DiskState, Founding, Holder, Location,
+    MAX_DISKS, Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
     Registration, Retirable, ServerId, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
-use super::custody::Custody;
-use super::opening::Opening;
+use super::opening::{Edition, Opening};
+use super::withheld::withhold;
 use super::{Counters, StateMachine, tell};
 use crate::account::Account;
 use crate::entry::Evidence;
@@ -93,7 +93,7 @@ impl StateMachine {
             first_cursor: founding.first_cursor(),
             ..Opening::default()
         };
-        let Counters { chunks, bytes, .. } = self.counters;
+        let (Counters { chunks, bytes, .. }, retirements) = (self.counters, self.retirements());
         let mut successor = StateMachine {
             counters: Counters {
                 commits: opening.first_cursor,
@@ -102,12 +102,12 @@ impl StateMachine {
                 ..Counters::default()
             },
             ever_flagged: true,
-            custody: Custody { retirements: self.retirements(), recovery, ..Custody::default() },
             opening: Some(opening),
-            counts_witnesses: true,
+            edition: Edition::PresumesNothing,
             sites: self.sites,
             ..StateMachine::found(seed)
         };
+        (successor.custody.retirements, successor.custody.recovery) = (retirements, recovery);
         // Servers have the seed as version 1, and the groups may just have been planned anew.
         successor.map_history.set_founding(founding);
         successor
@@ -142,19 +142,24 @@ impl StateMachine {
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
         let (recovery, none) = (self.custody.recovery.as_ref()?, Opening::default());
-        let Opening { lost, missing_disks, .. } = self.opening.as_ref().unwrap_or(&none);
+        let Opening { lost, lost_disks, missing_disks, .. } =
+            self.opening.as_ref().unwrap_or(&none);
         let owing = recovery.owing.keys().filter(|server| !lost.contains(server));
         let (mut reporting, mut unheard): (Vec<_>, Vec<_>) =
             owing.partition(|server| recovery.awaited.contains(server));
         let is_held_up = recovery.stage == RecoveryStage::AdoptingCommitted;
         reporting.retain(|server| !is_held_up || recovery.owing[server] == Owes::AllCopies);
-        unheard.retain(|&server| !self.lacks_a_disk(server) || !self.session(server).1);
+        // One that has only been refused for an empty disk has no session.
+        let has_left = |server| matches!(self.session(server), (1.., false));
+        unheard.retain(|&server| !self.lacks_a_disk(server) || has_left(server));
         let missing_disks = missing_disks.iter().filter(|(server, _)| !lost.contains(server));
         Some(RecoveryStatus {
             stage: recovery.stage,
             reporting,
             unheard,
             missing_disks: missing_disks.copied().collect(),
+            lost: lost.iter().copied().collect(),
+            lost_disks: lost_disks.iter().copied().collect(),
             count_is_in_doubt: self.map().count_is_in_doubt,
             outlived: self.map().outlived.iter().copied().collect(),
         })
@@ -223,6 +228,8 @@ impl StateMachine {
             (RecoveryStep::RecallSites(page), _) => {
                 is_over || page.iter().all(|it| self.sites_with(it).is_none())
             }
+            // Only the records can tell.
+            (RecoveryStep::AdoptWithheld(_), _) => false,
             (_, None) => true,
         }
     }
@@ -265,6 +272,29 @@ impl StateMachine {
                 incarnations.chain(unnamed).filter(of_sibling).fold(base, u32::max);
         }
         account
+    }
+
+    /// An empty disk may be the folder beneath one that is not mounted, so a shut successor admits
+    /// its server only once it is declared lost. With no session it stays empty, so a later
+    /// successor asks about it too. Returns the first such disk.
+    pub(super) fn refuse_empty_disks(&mut self, request: &Registration) -> Option<DiskNumber> {
+        let server = request.location.server;
+        let is_awaited = self.recovery_stage() != RecoveryStage::Complete
+            && (self.owes_report(server) || !self.map().members.contains_key(&server));
+        let opening = self.opening.as_mut().filter(|_| self.edition >= Edition::PresumesNothing)?;
+        let disks = (0..).map(|number| (server, number)).zip(request.disks.iter().take(MAX_DISKS));
+        let lacking = disks.filter(|(_, state)| state.is_none_or(|it| it.mark.session == 0));
+        if opening.lost.contains(&server) {
+            opening.lost_disks.extend(lacking.filter_map(|(disk, state)| state.and(Some(disk))));
+            return None;
+        }
+        let missing = Vec::from_iter(lacking.filter(|(it, _)| !opening.lost_disks.contains(it)));
+        let &((_, empty), _) = missing.iter().find(|(_, state)| is_awaited && state.is_some())?;
+        opening.missing_disks.retain(|&(owner, _)| owner != server);
+        opening.missing_disks.extend(missing.into_iter().map(|(disk, _)| disk));
+        self.introduce(vec![request.location]);
+        self.set_in_touch(server, false);
+        Some(empty)
     }
 
     pub(super) fn on_registered(
@@ -435,7 +465,11 @@ impl StateMachine {
         if marked.is_none() && recovery.stage < RecoveryStage::AdoptingUnmarked {
             return Ok(Outcome::Pending);
         }
-        let evidence = if self.counts_witnesses { Evidence::Lone } else { Evidence::Enough };
+        let evidence = match self.edition {
+            Edition::First => Evidence::Enough,
+            _ if marked.is_none() && self.may_have_lost_whole_chunks() => Evidence::Unmarked,
+            _ => Evidence::Lone,
+        };
         let Some(entry) = self.reported_entry(claim, kind, evidence) else {
             return Ok(Outcome::Pending);
         };
@@ -443,6 +477,11 @@ impl StateMachine {
         let overtaken = self.pending.take_id(&id);
         notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
         self.insert(id.clone(), entry, records)?;
+        if evidence == Evidence::Unmarked {
+            notices
+                .push(Notice::Changed { id: id.clone(), condition: entry.condition(self.map()) });
+            return Ok(withhold((id, entry), claim, kind, records));
+        }
         Ok(self.revise(id, entry, claim, kind, records, notices))
     }
 

@@ -11,6 +11,7 @@ use std::io;
 use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, ServerId};
 
 use super::StateMachine;
+use super::withheld::withhold;
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records};
@@ -21,7 +22,7 @@ impl StateMachine {
         match entry.evidence() {
             Evidence::Enough => false,
             Evidence::Lone => self.awaits_witnesses(),
-            Evidence::Disputed => true,
+            Evidence::Disputed | Evidence::Unmarked => true,
         }
     }
 
@@ -66,6 +67,10 @@ impl StateMachine {
         let is_inherited = entry.placement.generation < self.first_generation();
         let revised = match entry.evidence() {
             Evidence::Enough => Some(entry),
+            Evidence::Unmarked if testifies && self.owes_report(server) => {
+                self.reported_entry(claim, kind, Evidence::Lone)
+            }
+            Evidence::Unmarked => return Ok(withhold((id, entry), claim, kind, records)),
             Evidence::Lone if server == first => Some(entry),
             // A liar can have had its bytes written to other servers, but not marked there.
             _ if !testifies && self.awaits_witnesses() => {

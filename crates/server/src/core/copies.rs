@@ -471,6 +471,13 @@ impl Copies {
                 copy.phase = Phase::Noting { record, verdict };
                 return;
             }
+            Outcome::Withheld => {
+                let Chunk { id, size, digest } = &chunk;
+                tracing::warn!(%id, size, %digest, "keeping a copy that may never have been committed");
+                let mut tickets = std::mem::take(&mut copy.tickets);
+                self.table.remove(&chunk);
+                return self.tell_last(&mut tickets, Stage::Failed(Refusal::Unavailable));
+            }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
             Outcome::Retired => Stage::Decided(Verdict::Retired),

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    ChunkId, Founding, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut, Record,
-    RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
+    ChunkId, DescribedDisk, Founding, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut,
+    Record, RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -81,10 +81,14 @@ impl ServerCore {
                 let founding = self.custody.log_bindings.founding();
                 let mut map = MapUpdate { founding, ..self.attachment.map().whole() };
                 map.members.extend(self.strangers().map(Member::unregistered));
+                let describe = |number| DescribedDisk {
+                    number,
+                    site: self.config.sites.get(usize::from(number)).copied().flatten(),
+                    is_empty: self.session_manager.mark(number).session == 0,
+                };
                 Reply::Recovery(RecoveryReply::Server {
                     map: Box::new(map),
-                    disks: self.custody.log_bindings.disks(),
-                    own_sites: self.config.sites.iter().flatten().copied().collect(),
+                    disks: self.custody.log_bindings.disks().into_iter().map(describe).collect(),
                     known_sites: self.reporting.sites(),
                 })
             }

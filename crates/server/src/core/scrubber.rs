@@ -191,8 +191,10 @@ impl Scrubber {
         }
         // A copy with no note has just been verified. After a session expiry it is claimed again
         // all the same, because the verdict that it is about to note may be of the old session.
-        let reclaiming = matches!(walk.scrub_reason, ScrubReason::Reclaim { .. });
-        let wanted = copies.into_iter().filter(|copy| reclaiming || copy.noted.is_some());
+        // Or it is withheld, and a new log must hear of it.
+        let takes_all =
+            matches!(walk.scrub_reason, ScrubReason::Reclaim { .. } | ScrubReason::Report { .. });
+        let wanted = copies.into_iter().filter(|copy| takes_all || copy.noted.is_some());
         walk.page.extend(wanted);
     }
 
@@ -244,8 +246,12 @@ impl Scrubber {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
                 ScrubReason::Report { .. } => {
-                    let report = |placement| Want::Report { placement, is_noted: true };
-                    (noted.map_or(Want::Reclaim, report), u64::MAX)
+                    let Some(placement) = noted else {
+                        // The walk must not wait for it, since the log settles marked copies first.
+                        copies.report_unmarked(chunk, jobs);
+                        continue;
+                    };
+                    (Want::Report { placement, is_noted: true }, u64::MAX)
                 }
             };
             self.pace.charge(now, chunk.size.max(MIN_CHARGE_BYTES), rate);

@@ -21,6 +21,8 @@ pub struct SessionManager {
     state: State,
     /// The log's refusal, until it is taken.
     pub not_mounted: Option<(DiskNumber, Site)>,
+    /// The last such refusal that was logged.
+    refused_as_empty: Option<DiskNumber>,
 }
 
 /// One disk's identity with the log.
@@ -58,7 +60,7 @@ impl SessionManager {
         let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
         let disks = disks.iter().map(|disk| disk.as_ref().map(disk_sessions)).collect();
         let state = State::Asking { replaces, ask_at: Time::ZERO };
-        SessionManager { location, disks, nonce, state, not_mounted: None }
+        SessionManager { location, disks, nonce, state, not_mounted: None, refused_as_empty: None }
     }
 
     /// The session in which the server may claim, if it may.
@@ -114,6 +116,14 @@ impl SessionManager {
         match admission {
             Admission::Outdated { newest } => self.ask_anew(newest),
             Admission::NotMounted { disk, earlier } => self.not_mounted = Some((disk, earlier)),
+            Admission::Empty { disk } if self.refused_as_empty.replace(disk) != Some(disk) => {
+                let server = self.location.server;
+                tracing::warn!(
+                    "disk {disk} is empty. Mount it and restart this server, or if its chunks are \
+                     gone, run `chunkcast recover --lost {server}/disk:{disk}`"
+                );
+            }
+            Admission::Empty { .. } => {}
             Admission::Welcome { session, incarnations, expiries } => {
                 tracing::info!(session, expiries, "registered");
                 for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {

@@ -113,6 +113,7 @@ impl Connection {
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
                 Admission::NotMounted { .. } => unreachable!("no guest loses a mount"),
+                Admission::Empty { .. } => unreachable!("each takes the mark that the log names"),
                 Admission::Welcome { session, incarnations, .. } => {
                     let incarnation = incarnations.first();
                     (self.session, self.newest, self.incarnation) =

@@ -7,6 +7,12 @@ const UNMARKED: ClaimKind = ClaimKind::Inherited { marked: None, damaged: false 
 const MARKED: ClaimKind =
     ClaimKind::Inherited { marked: Some([ServerId(0), ServerId(1), ServerId(2)]), damaged: false };
 
+/// A disk that an earlier log has admitted.
+const USED: Option<DiskState> =
+    Some(DiskState { incarnation: 0, mark: Mark { session: 1, writes: 0 } });
+const EMPTY: Option<DiskState> =
+    Some(DiskState { incarnation: 0, mark: Mark { session: 0, writes: 0 } });
+
 struct Log {
     state_machine: StateMachine,
     records: MemoryRecords,
@@ -58,6 +64,15 @@ impl Log {
         log
     }
 
+    /// No table survives, the servers from `lost` on are gone, and the others have no marked copy.
+    fn after_losing(lost: std::ops::Range<u16>) -> Log {
+        let mut log = Log::successor(0..lost.start);
+        log.records = MemoryRecords::default();
+        log.report(0..lost.start, false);
+        log.apply(Command::Recover(RecoveryStep::DeclareLost(servers(lost))));
+        log
+    }
+
     fn seat(&mut self, voters: u16) {
         let first = self.state_machine.map().seats[0].id.0;
         let seat =
@@ -88,7 +103,7 @@ impl Log {
     }
 
     fn register(&mut self, server: u16) {
-        self.register_with(server, vec![Some(DiskState::default())]);
+        self.register_with(server, vec![USED]);
     }
 
     fn register_with(&mut self, server: u16, disks: Vec<Option<DiskState>>) {
@@ -225,7 +240,7 @@ fn one_unheard_server_keeps_the_successor_shut() {
 
 #[test]
 fn a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost() {
-    let disk = Some(DiskState::default());
+    let disk = USED;
     for comes_back in [true, false] {
         let mut log = Log::successor(0..SERVERS);
         log.register_with(3, vec![disk, None]);
@@ -303,7 +318,7 @@ fn an_inherited_retirement_deletes_nothing_once_its_name_has_been_free() {
 fn a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there() {
     let mut log = Log::successor(0..3);
     let had = log.state_machine.counter_base() + 5;
-    let disks = vec![Some(DiskState { incarnation: had, mark: Mark::default() })];
+    let disks = vec![Some(DiskState { incarnation: had, ..USED.unwrap() })];
     let location = location(4);
     log.apply(Command::Register(Registration { location, nonce: 1, replaces: had, disks }));
     let incarnation = log.state_machine.map().members[&ServerId(4)].incarnations.first();
@@ -312,7 +327,7 @@ fn a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there() {
 
 #[test]
 fn a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have_given() {
-    let nameless = Some(DiskState::default());
+    let nameless = USED;
     for disks in [vec![nameless], vec![None, nameless]] {
         let mut log = Log::successor(0..3);
         let base = log.state_machine.counter_base();
@@ -341,6 +356,38 @@ fn only_a_foreign_server_that_never_registered_has_a_say_in_which_ids_are_free()
 }
 
 #[test]
+fn an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost() {
+    // The last is in no map.
+    for (server, is_lost) in [(7, false), (7, true), (20, false), (20, true)] {
+        let (mut log, id) = (Log::successor(0..7), ServerId(server));
+        log.register_with(server, vec![USED, EMPTY]);
+        assert_eq!(log.state_machine.session(id).0, 0);
+        assert_eq!(log.status().missing_disks, [(id, 1)]);
+        assert!(!log.status().unheard.contains(&id));
+        if server != 7 {
+            log.register(7);
+        }
+        log.report(0..SERVERS, true);
+        assert!(log.is_shut());
+        if is_lost {
+            log.apply(Command::Recover(RecoveryStep::DeclareDisksLost(vec![(id, 1)])));
+        }
+        log.register_with(server, vec![USED, if is_lost { EMPTY } else { USED }]);
+        log.report(server..server + 1, true);
+        assert!(log.state_machine.knows_every_chunk());
+    }
+}
+
+#[test]
+fn a_successor_of_the_release_before_admits_an_empty_disk_and_adopts_an_unmarked_copy() {
+    let mut log = Log::after_losing(5..8);
+    log.state_machine.edition = codec::decode(&codec::encode(&true)).unwrap();
+    assert!(matches!(log.claim(3, "old/1", b"rival", UNMARKED), Outcome::Holder { .. }));
+    log.register_with(20, vec![EMPTY]);
+    assert!(log.state_machine.session(ServerId(20)).1);
+}
+
+#[test]
 fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
     let mut log = Log::first(Command::FoundAnew);
     (0..SERVERS - 3).for_each(|server| log.register(server));
@@ -359,16 +406,39 @@ fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
     );
 }
 
-// Known issue: with every copy and table of a chunk gone, nothing tells a refused rival from the last
-// copy of a chunk that was read. See journal/bugs/recovery/bug-recover-adopts-a-rival.md.
 #[test]
-#[should_panic(expected = "a rival took the ID")]
 fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {
-    let mut log = Log::successor(0..SERVERS);
-    log.records = MemoryRecords::default();
-    log.report(0..SERVERS, false);
-    let outcome = log.claim(3, "old/1", b"rival", UNMARKED);
-    assert!(!matches!(outcome, Outcome::Holder { .. }), "a rival took the ID");
+    let mut log = Log::after_losing(5..8);
+    assert_eq!(log.claim(3, "old/1", b"rival", UNMARKED), Outcome::Withheld, "a rival took the ID");
+    log.report(0..5, true);
+    for (server, bytes) in [(2, b"rival"), (3, b"rival"), (4, b"rival"), (1, b"third")] {
+        assert_eq!(log.claim(server, "old/1", bytes, ClaimKind::Holds), Outcome::Withheld);
+    }
+    assert!(log.state_machine.knows_every_chunk() && log.shows("old/1", b"rival").is_none());
+    let listed = log.records.list("", None, 1).unwrap().0.remove(0);
+    assert_eq!((listed.chunk.digest, listed.chunk.size), (WITHHELD_DIGEST, 0));
+
+    log.register(7);
+    assert!(matches!(log.claim(7, "old/1", b"old", MARKED), Outcome::Holder { .. }));
+    assert_eq!(log.shows("old/1", b"old"), Some(true));
+    assert_eq!(log.claim(3, "old/1", b"rival", ClaimKind::Holds), Outcome::Conflict);
+}
+
+#[test]
+fn an_unmarked_last_copy_is_adopted_after_two_losses_or_on_the_admins_word() {
+    let outcome = Log::after_losing(6..8).claim(3, "old/1", b"old", UNMARKED);
+    assert!(matches!(outcome, Outcome::Holder { .. }));
+
+    let mut log = Log::after_losing(5..8);
+    [3, 4].into_iter().for_each(|server| _ = log.claim(server, "old/1", b"old", UNMARKED));
+    log.apply(Command::Recover(RecoveryStep::AdoptWithheld(vec!["old/1".parse().unwrap()])));
+    assert_eq!(log.shows("old/1", b"old"), Some(true));
+    for server in [3, 4] {
+        assert_eq!(log.state_machine.replaced_copies(ServerId(server)).count(), 1);
+        let outcome = log.claim(server, "old/1", b"old", ClaimKind::Holds);
+        assert!(matches!(outcome, Outcome::Holder { .. }));
+    }
+    assert_eq!(log.state_machine.pending_claims(), 0);
 }
 
 #[test]
@@ -469,8 +539,7 @@ fn a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers
     let at = |mount_depth| vec![Some(Site { mount_depth, ..Site::default() })];
     let admits = |log: &mut Log, mount_depth| {
         let session = log.state_machine.session(ServerId(7)).0;
-        let (replaces, disks) =
-            (session.max(log.state_machine.counter_base()), vec![Some(Default::default())]);
+        let (replaces, disks) = (session.max(log.state_machine.counter_base()), vec![USED]);
         let request = Registration { location: location(7), nonce: 1, replaces, disks };
         log.apply(Command::RegisterAt(request, at(mount_depth)));
         log.state_machine.session(ServerId(7)).0 > session
@@ -514,7 +583,7 @@ fn a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_los
     for (session_on_disk, owes_again) in [(Some(1), true), (Some(0), false), (None, false)] {
         let log = &mut Log::successor(0..7);
         assert_eq!(doubts(log), (true, false));
-        register(log, 1, 0);
+        register(log, 1, 1);
         log.report(1..8, true);
         assert_eq!(doubts(log), (false, true));
         match session_on_disk {

@@ -35,6 +35,13 @@ impl Copies {
         }
     }
 
+    /// For one that the walk has found. Unless an earlier log has withheld it, it is claimed already.
+    pub fn report_unmarked(&mut self, chunk: Chunk, jobs: &mut Jobs) {
+        if !self.table.contains_key(&chunk) {
+            self.want(chunk, Want::Reclaim, jobs);
+        }
+    }
+
     pub fn end_report(&mut self) {
         self.is_reporting = false;
     }
