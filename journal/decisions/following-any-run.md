@@ -23,6 +23,19 @@ Commits that do not fill a segment now wait in one row, the tail, which each che
 **What stays.** A retired run's name stays in the rows of the runs around it, about 12 bytes for each segment that it was in. With ten runs at once and IDs of 18 bytes, that is 0.01 bytes a commit by arithmetic, or 3 GB for a whole year at 10,000 a second,
 and a follower of the empty prefix reads through it. Removing those names would make a retirement's cost grow with the run, so it would need a sweep in the background. None is built.
 
+## Measured
+
+One voter with no network (`fill DIR 5 retire`, release build, table in memory, four cores of a shared machine, two runs each):
+
+| | The ring | Rows for each run |
+|---|---|---|
+| Decisions a second | 414,000 to 468,000 | 453,000 to 472,000 |
+| The table with 5 million records | 371 MB | 284 MB |
+| Left after retiring them | 110 MB | 0 MB |
+
+On three servers, with 8.5 million other commits between a run's first five frames and its last five, a follower gave all ten in order in 0.03 s, and the last five from a saved cursor.
+A run of 500,000 chunks took 0.8 s. Both are from a development build, once.
+
 ## Data from before
 
 An upgraded table keeps its ring, unwritten, so every cursor that worked goes on working exactly. The order of older chunks is gone. They are given first, by a scan in order of ID.
