@@ -156,7 +156,7 @@ pub enum OpenError {
     OtherCluster(ClusterId),
     #[error("the voter's log has format {0}; run the release that wrote it")]
     Version(u8),
-    #[error("the voter's log is damaged ({0}); remove its folder and the cluster will replace it")]
+    #[error("the voter's log is damaged ({0}); the other voters will replace its seat")]
     Damaged(String),
 }
 

@@ -26,6 +26,7 @@ pub use folder::{SEAT_FILE, abandon, found, join, seat_on};
 pub use log::LogId;
 pub use message::PeerMessage;
 pub use note::{BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes};
+pub use recovery_round::Basis;
 pub use replica::Replica;
 pub use seats::Seats;
 pub use segments::{LogWriter, Work, Worked};

@@ -25,6 +25,9 @@ pub(crate) const TERMS_SKIPPED: Range<u64> = 1 << 20..1 << 32;
 /// Gathers reports from a *cover*: enough other voters that every majority has one among them whose
 /// disk is good. Of five, those are three that have themselves recovered, or else all four.
 ///
+/// Two empty folders of five leave no cover. If no voter is silent, the other three go on all the same:
+/// a third bad disk among them is for the servers to notice, so the log must then hear from every one.
+///
 /// A cover alone is not enough. An acknowledgement from before the restart may still be on its
 /// way, and commit an entry that none of the cover has seen yet. So the recovery round must also shut
 /// such acknowledgements out, in one of two ways:
@@ -39,7 +42,7 @@ pub(crate) struct RecoveryRound {
     reports: BTreeMap<SeatId, Report>,
     /// When each of those last reported.
     heard: BTreeMap<SeatId, Time>,
-    /// The voters' servers that have said that their folders hold no seat.
+    /// The voters' servers that have said that their folders are empty or damaged.
     emptied: BTreeSet<ServerId>,
     fence: Fence,
 }
@@ -60,8 +63,21 @@ enum Fence {
 pub(crate) struct Finding {
     pub term: u64,
     pub floor: LogId,
-    /// It took the word of voters that had not recovered either, so a third old disk can make it wrong.
-    pub rests_on_trust: bool,
+    pub basis: Basis,
+}
+
+/// What a voter's knowledge of its own promises rests on, from the firmest to the weakest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Basis {
+    /// Its note, or a cover of voters that had recovered.
+    #[default]
+    Proof,
+    /// An operator's word, or a cover of voters that had not recovered either. A third bad disk can
+    /// make it wrong.
+    Trust,
+    /// All the voters that have logs, though too many folders are empty for those to be a cover. One
+    /// old disk can make it wrong.
+    NoCover,
 }
 
 impl RecoveryRound {
@@ -128,7 +144,7 @@ impl RecoveryRound {
         }
     }
 
-    /// The silent voters, if those that answer are a majority and yet no cover.
+    /// The silent voters, if those that answer are a majority and yet too few.
     pub fn awaited(&self, now: Time, own: &Report, timing: &Timing) -> Vec<ServerId> {
         let electorates = self.electorates(own);
         let answers = |seat: SeatId| {
@@ -139,8 +155,9 @@ impl RecoveryRound {
         {
             return Vec::new();
         }
-        let uncovered = electorates.iter().filter(|it| !self.covers(it, |seat, _| answers(seat)));
-        let silent = uncovered.flat_map(|it| &it.voters).filter(|(seat, _)| !answers(**seat));
+        let lacking = electorates.iter().filter(|it| !self.suffices(it, |seat, _| answers(seat)));
+        let voters = lacking.flat_map(|it| &it.voters);
+        let silent = voters.filter(|(seat, it)| !answers(**seat) && !self.emptied.contains(it));
         BTreeSet::from_iter(silent.map(|(_, server)| *server)).into_iter().collect()
     }
 
@@ -154,10 +171,10 @@ impl RecoveryRound {
         if planted(Flaw::OldDisksVouchAfterGrace) && waited >= timing.grace {
             self.reports.values_mut().for_each(|report| report.whole = true);
         }
-        let has_cover = |least_term: u64| {
-            electorates.iter().all(|seats| self.covers(seats, |_, it| it.term >= least_term))
+        let has_heard_enough = |least_term: u64| {
+            electorates.iter().all(|seats| self.suffices(seats, |_, it| it.term >= least_term))
         };
-        if !has_cover(0) {
+        if !has_heard_enough(0) {
             return None;
         }
         // What was committed under pending seats either has a majority of these too, or is held only
@@ -169,15 +186,23 @@ impl RecoveryRound {
         let floor = logs.chain(informed.map(|report| report.commit)).max().unwrap_or_default();
         let reports = || electorates.iter().flat_map(|seats| self.reports_of(seats));
         let term = reports().map(|report| report.term).fold(floor.term, u64::max);
-        let rests_on_trust = !electorates.iter().all(|seats| self.covers(seats, |_, it| it.whole));
+        let has_cover = |counts: &dyn Fn(&Report) -> bool| {
+            electorates.iter().all(|seats| self.covers(seats, |_, it| counts(it)))
+        };
+        let rests_on_trust = !has_cover(&|it| it.whole);
         // A leader that was resumed from a snapshot would give new entries the names of forgotten ones.
         // Voters that have recovered tell it so. If there are too few, its term must end.
         if !rests_on_trust && reports().any(|report| report.leading && report.term == term) {
-            return Some(Finding { term, floor, rests_on_trust });
+            return Some(Finding { term, floor, basis: Basis::Proof });
         }
         if let Some(promise) = self.promise() {
             let term = term.max(promise);
-            return has_cover(promise).then_some(Finding { term, floor, rests_on_trust });
+            let basis = match has_cover(&|it| it.term >= promise) {
+                false => Basis::NoCover,
+                true if rests_on_trust => Basis::Trust,
+                true => Basis::Proof,
+            };
+            return has_heard_enough(promise).then_some(Finding { term, floor, basis });
         }
         // A promise ends any term in progress, so first give a leader time to answer or emerge.
         let may_vote = |seat: SeatId| match self.reports.get(&seat) {
@@ -228,6 +253,16 @@ impl RecoveryRound {
 
     fn reports_of<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Report> {
         seats.voters.keys().filter_map(|seat| self.reports.get(seat))
+    }
+
+    /// Whether the reports that count are a cover of `seats`, or else all that there can be, and with
+    /// this voter a majority. Unless one of their disks is old, that majority has every commit.
+    fn suffices(&self, seats: &Seats, counts: impl Fn(SeatId, &Report) -> bool) -> bool {
+        let has_log =
+            |seat| seat == self.me || self.reports.get(&seat).is_some_and(|it| counts(seat, it));
+        let has_answered = |(&seat, server)| has_log(seat) || self.emptied.contains(server);
+        self.covers(seats, &counts)
+            || seats.voters.iter().all(has_answered) && seats.is_majority(has_log)
     }
 
     /// Whether the reports that count are a cover of `seats`.
@@ -313,18 +348,22 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_folder_is_one_of_the_two_bad_disks() {
-        let seats = seats(5);
+    fn empty_folders_are_bad_disks_and_are_not_waited_for() {
+        let (seats, timing) = (seats(5), Timing::new(Duration::from_millis(50)));
         let unsure = Report { whole: false, ..report(&seats, 2, 5) };
-        for (emptied, reporting, floor) in [
-            (&[5][..], &[2, 3, 4][..], Some(5)),
-            (&[5], &[2, 3], None),
-            (&[4, 5], &[2, 3], None),
-            (&[6], &[2, 3, 4], None),
+        for (emptied, reporting, basis, awaited) in [
+            (&[5][..], &[2, 3, 4][..], Some(Basis::Trust), None),
+            (&[5], &[2, 3], None, Some(4)),
+            (&[4, 5], &[2, 3], Some(Basis::NoCover), None),
+            (&[4, 5], &[2], None, None),
+            (&[3, 4, 5], &[2], None, None),
+            (&[6], &[2, 3, 4], None, Some(5)),
         ] {
-            let mut recovery_round = RecoveryRound::again(ME, 0, Time::ZERO, 2);
-            emptied.iter().for_each(|it| recovery_round.on_empty_folder(ServerId(*it), &unsure));
-            assert_eq!(tell(&mut recovery_round, &seats, reporting, &unsure), floor);
+            let mut round = RecoveryRound::again(ME, 0, Time::ZERO, 2);
+            emptied.iter().for_each(|it| round.on_empty_folder(ServerId(*it), &unsure));
+            tell(&mut round, &seats, reporting, &unsure);
+            assert_eq!(round.conclude(LATE, &unsure, &timing).map(|it| it.basis), basis);
+            assert_eq!(round.awaited(LATE, &unsure, &timing), awaited.map(ServerId).as_slice());
         }
     }
 

@@ -10,6 +10,9 @@
 //!
 //! If the seats change, the entry of term 1 is the change, and it concerns the last voter. The log does
 //! not grow while a change is uncommitted, so what follows it is again one entry for each leader.
+//!
+//! An empty folder stands for a damaged one too. The servers are left out: what is checked is that a
+//! leader which may lack a commit asks every one of them.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -95,6 +98,8 @@ struct Voter {
     /// The same, but it stays so until no disk is old.
     was_old: bool,
     knows_of_change: bool,
+    /// It went on without a cover, or has heard from a voter that did. This is only in memory.
+    wants_full_roll_call: bool,
     /// For each term, the last entries' terms with which it has asked for votes.
     requests: [u8; TERMS],
     role: Role,
@@ -112,6 +117,8 @@ struct World {
     committed: Log,
     /// The terms whose leaders knew the change of seats to be committed. Their appends say so.
     informed: Log,
+    /// The entries that begin a roll call of every server.
+    full_roll_calls: Log,
     two_leaders_in_a_term: bool,
     restarts: u8,
     candidacies: u8,
@@ -156,6 +163,10 @@ enum Omission {
     /// Without it, voters that have not recovered vouch for each other, as if a wait had run out.
     RecoveredWitnesses,
     JointMajorities,
+    /// Without it, voters go on beside empty folders although another voter is silent.
+    EveryVoterAnswers,
+    /// Without it, only a voter that went on without a cover knows that all servers must be asked.
+    DoubtTravels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -181,6 +192,8 @@ struct Rule {
     measures_again: bool,
     /// Whether all restarts come at one moment, before anyone stands against the first leader.
     restarts_together: bool,
+    /// If not empty, what the restarts find, in turn, in place of `disks`. No voter restarts twice.
+    mix: &'static [Disk],
     change: Option<Change>,
     omits: Option<Omission>,
 }
@@ -246,6 +259,10 @@ impl Rule {
         self.omits != Some(part)
     }
 
+    fn has_a_bad_disk_too_many(&self) -> bool {
+        self.mix.iter().filter(|disk| **disk != Disk::Intact).count() > self.old_disks
+    }
+
     /// The voter that comes or goes, if any.
     fn mover(&self) -> Voters {
         self.change.map_or(0, |_| bit(self.voters - 1))
@@ -281,14 +298,28 @@ impl Rule {
     }
 
     /// Whether every majority has a voter that has reported and whose disk is good, if two are bad.
-    fn is_cover(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
-        self.electorates(recovery_round.change).iter().all(|all| {
-            let useless = all & !recovery_round.reported;
-            let second_may_be_old = all & recovery_round.unsure != 0
-                && all & recovery_round.emptied == 0
-                && self.has(Omission::RecoveredWitnesses);
-            useless & !bit(me) == 0
-                || useless.count_ones() + u32::from(second_may_be_old) <= all.count_ones() / 2
+    fn is_cover(&self, recovery_round: &RecoveryRound, me: usize, all: Voters) -> bool {
+        let useless = all & !recovery_round.reported;
+        let second_may_be_old = all & recovery_round.unsure != 0
+            && all & recovery_round.emptied == 0
+            && self.has(Omission::RecoveredWitnesses);
+        useless & !bit(me) == 0
+            || useless.count_ones() + u32::from(second_may_be_old) <= all.count_ones() / 2
+    }
+
+    fn has_cover(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
+        let electorates = self.electorates(recovery_round.change);
+        electorates.iter().all(|&all| self.is_cover(recovery_round, me, all))
+    }
+
+    /// Whether each set of seats has a cover, or else no silent voter and a majority with logs.
+    fn has_heard_enough(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
+        let RecoveryRound { reported, emptied, .. } = *recovery_round;
+        self.electorates(recovery_round.change).iter().all(|&all| {
+            let silent = all & !(reported | emptied | bit(me));
+            let may_go_on = (silent == 0 || !self.has(Omission::EveryVoterAnswers) && emptied != 0)
+                && (all & (reported | bit(me))).count_ones() > all.count_ones() / 2;
+            self.is_cover(recovery_round, me, all) || may_go_on
         })
     }
 
@@ -334,6 +365,8 @@ impl Rule {
                 let still_votes = voters[me].term == voters[candidate].term
                     && (voters[me].accepts(last_term(voters[candidate].log))
                         || !self.has(Omission::LogInConfirmation));
+                voters[candidate].wants_full_roll_call |=
+                    voters[me].wants_full_roll_call && self.has(Omission::DoubtTravels);
                 let Role::Confirming { asked, confirmed } = &mut voters[candidate].role else {
                     return None;
                 };
@@ -348,6 +381,7 @@ impl Rule {
                 voter.role = Role::Leader { acknowledged: 0 };
                 voter.log |= bit(voter.term);
                 world.informed |= if voter.knows_of_change { bit(voter.term) } else { 0 };
+                world.full_roll_calls |= u8::from(voter.wants_full_roll_call) << voter.term;
                 let earlier =
                     std::mem::replace(&mut world.leaders[usize::from(voter.term)], voter.log);
                 world.two_leaders_in_a_term |= earlier != 0;
@@ -362,11 +396,13 @@ impl Rule {
                 (is_asked && !self.is_finished(&recovery_round, to)).then_some(())?;
                 self.report(&mut voters[me], me, to, &mut recovery_round);
                 *voters[to].recovery_round()? = recovery_round;
+                voters[to].wants_full_roll_call |=
+                    voters[me].wants_full_roll_call && self.has(Omission::DoubtTravels);
             }
             Action::AskForPromise(me) => {
                 let own_term = voters[me].term;
                 let recovery_round = voters[me].recovery_round()?;
-                (!recovery_round.has_promise() && self.is_cover(recovery_round, me))
+                (!recovery_round.has_promise() && self.has_heard_enough(recovery_round, me))
                     .then_some(())?;
                 let term = Some(recovery_round.term.max(own_term) + 1)
                     .filter(|&it| it <= self.last_term)?;
@@ -411,7 +447,7 @@ impl Rule {
 
     /// Whether further reports could only raise the term and the floor.
     fn is_finished(&self, recovery_round: &RecoveryRound, me: usize) -> bool {
-        self.is_cover(recovery_round, me)
+        self.has_cover(recovery_round, me)
             && (self.change.is_none() || recovery_round.change == Progress::Committed)
     }
 
@@ -469,6 +505,8 @@ impl Rule {
         let others_old = (0..self.voters).filter(|&it| it != me && world.voters[it].was_old);
         let is_allowed = match (disk, world.voters[me].recovery_state) {
             (_, RecoveryState::Empty) => false,
+            (_, recovery_state) if !self.mix.is_empty() => recovery_state == RecoveryState::Whole,
+            (Disk::Noted, _) if world.voters[me].wants_full_roll_call => false,
             (Disk::Noted, recovery_state) => recovery_state == RecoveryState::Whole,
             (Disk::Intact, _) => true,
             _ => others_old.count() < self.old_disks,
@@ -486,7 +524,7 @@ impl Rule {
         if matches!(voter.role, Role::Leader { acknowledged } if acknowledged & bit(me) == 0) {
             voter.log &= !bit(voter.term);
         }
-        voter.role = Role::Follower;
+        (voter.role, voter.wants_full_roll_call) = (Role::Follower, false);
         match disk {
             Disk::Noted | Disk::Intact | Disk::WithoutItsVote => {}
             Disk::WithoutItsLastEntry => voter.log = voter.log & !bit(last_term(voter.log)) | 1,
@@ -511,10 +549,11 @@ impl Rule {
     }
 
     fn conclude(&self, voter: &mut Voter, me: usize) -> Option<()> {
-        let recovery_round =
-            *voter.recovery_round().filter(|recovery_round| self.is_cover(recovery_round, me))?;
+        let recovery_round = *voter.recovery_round().filter(|it| self.has_heard_enough(it, me))?;
+        let has_cover = self.has_cover(&recovery_round, me);
+        voter.wants_full_roll_call |= !has_cover;
         let old_boot_is_shut_out =
-            recovery_round.leader_of_term_reported || recovery_round.has_promise();
+            has_cover && recovery_round.leader_of_term_reported || recovery_round.has_promise();
         (old_boot_is_shut_out || !self.has(Omission::LeaderOrPromise)).then_some(())?;
         let mover_votes = self.electorates(recovery_round.change)[0] & self.mover() != 0;
         let newest_log =
@@ -593,6 +632,7 @@ impl Model for Rule {
             is_old: false,
             was_old: false,
             knows_of_change: false,
+            wants_full_roll_call: false,
             requests: [0; TERMS],
             role: Role::Follower,
             recovery_state: RecoveryState::Whole,
@@ -603,6 +643,7 @@ impl Model for Rule {
             leaders: [0; TERMS],
             committed: 1,
             informed: 0,
+            full_roll_calls: 0,
             two_leaders_in_a_term: false,
             restarts: 0,
             candidacies: 0,
@@ -622,7 +663,9 @@ impl Model for Rule {
             actions.extend(own.map(|action| action(voter)));
             actions.extend(self.change.map(|_| LearnOfChange(voter)));
             if world.restarts < self.restarts {
-                actions.extend(self.disks.iter().map(|disk| Restart(voter, *disk)));
+                let turn = usize::from(world.restarts);
+                let disks = self.mix.get(turn..=turn).unwrap_or(self.disks);
+                actions.extend(disks.iter().map(|disk| Restart(voter, *disk)));
             }
             let led = (1..=self.last_term).filter(|&term| world.leaders[usize::from(term)] != 0);
             actions.extend(led.map(|term| AppendArrives { voter, term }));
@@ -676,10 +719,18 @@ impl Model for Rule {
             Property::always("a term has one leader", |_, world: &World| {
                 !world.two_leaders_in_a_term
             }),
-            Property::always("a leader has all earlier commits", |_, world: &World| {
+            // With a disk too many, it is enough that the leader asks every server.
+            Property::always("a leader has all earlier commits", |rule: &Rule, world: &World| {
                 let earlier = |term: usize| world.committed & (bit(term) - 1);
+                let excuses =
+                    if rule.has_a_bad_disk_too_many() { world.full_roll_calls } else { 0 };
                 let mut leaders = world.leaders.iter().enumerate().filter(|(_, log)| **log != 0);
-                leaders.all(|(term, log)| earlier(term) & !log == 0)
+                leaders.all(|(term, log)| earlier(term) & !log == 0 || log & excuses != 0)
+            }),
+            Property::sometimes("a leader follows the restarts", |rule: &Rule, world: &World| {
+                let has_followed =
+                    world.restarts > 0 && world.leaders[2..].iter().any(|&it| it != 0);
+                rule.mix.is_empty() || has_followed
             }),
         ]
     }
@@ -704,6 +755,7 @@ fn rule([voters, last_term, candidacies, restarts]: [u8; 4], omits: Option<Omiss
         starts_led: false,
         measures_again: true,
         restarts_together: false,
+        mix: &[],
         change: None,
         omits,
     }
@@ -721,7 +773,8 @@ fn verify(size: [u8; 4]) {
 
 fn refute(rule: Rule) {
     let checker = search(rule.clone());
-    let steps = checker.discoveries().into_values().map(|it| it.into_actions().len()).min();
+    let failures = checker.discoveries().into_iter().filter(|(name, _)| !name.contains("follows"));
+    let steps = failures.map(|(_, path)| path.into_actions().len()).min();
     let steps = steps.unwrap_or_else(|| panic!("nothing goes wrong with {rule:?}"));
     println!("{steps} steps break a promise with {rule:?}");
 }
@@ -747,6 +800,39 @@ fn five_voters_survive_two_old_disks_unless_those_vouch_for_each_other() {
 fn four_voters_survive_two_old_or_empty_disks_at_any_two_moments() {
     let rule = Rule { disks: &[Disk::AsFounded, Disk::Empty], ..narrow_rule([4, 3, 2, 2]) };
     verify_with_need_of(Omission::RecoveredWitnesses, rule);
+}
+
+/// These disks are what as many voters find at one moment.
+fn mix_rule(voters: u8, mix: &'static [Disk]) -> Rule {
+    Rule { mix, restarts_together: true, ..narrow_rule([voters, 3, 2, mix.len() as u8]) }
+}
+
+#[test]
+fn after_a_power_cut_a_majority_goes_on_beside_empty_folders_and_loses_nothing() {
+    use Disk::*;
+    verify_rule(mix_rule(5, &[Empty, Empty, Intact, Intact, Intact]));
+    verify_rule(mix_rule(3, &[Empty, Intact, Intact]));
+}
+
+#[test]
+fn an_empty_folder_and_an_old_disk_are_safe_only_if_no_voter_is_silent() {
+    let rule = mix_rule(5, &[Disk::Empty, Disk::AsFounded]);
+    verify_with_need_of(Omission::EveryVoterAnswers, rule);
+}
+
+#[test]
+fn a_leader_that_lacks_a_commit_beside_two_empty_folders_asks_every_server() {
+    use Disk::*;
+    verify_with_need_of(Omission::DoubtTravels, mix_rule(5, &[Empty, Empty, AsFounded]));
+    verify_rule(mix_rule(5, &[Empty, Empty, AsFounded, Intact, Intact]));
+    verify_rule(mix_rule(5, &[Empty, Empty, AsFounded, AsFounded, AsFounded]));
+    verify_rule(mix_rule(3, &[Empty, AsFounded, Intact]));
+}
+
+/// So the voters alone cannot make this mix safe, and the servers must be asked.
+#[test]
+fn two_empty_folders_and_an_old_disk_can_lose_a_commit() {
+    refute(Rule { old_disks: 3, ..mix_rule(5, &[Disk::Empty, Disk::Empty, Disk::AsFounded]) });
 }
 
 #[test]

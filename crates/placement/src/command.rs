@@ -72,6 +72,7 @@ pub enum Command {
     Inherit(Retirement),
     /// A leader's first command, which begins an epoch of this name. It begins another whenever it
     /// hears of a voter's doubt: a random number that stands for a start on disks that may be old.
+    /// [`Command::CALL_EVERY_SERVER`] may be among them.
     Begin {
         epoch: u64,
         doubts: Vec<u64>,
@@ -95,6 +96,9 @@ pub enum Command {
 }
 
 impl Command {
+    /// Among the doubts of a `Begin`, this is none itself. It asks for a roll call that excuses nobody.
+    pub const CALL_EVERY_SERVER: u64 = u64::MAX;
+
     /// Whether the command counts only in an entry that the leader made after verifying it.
     pub fn needs_verifying(&self) -> bool {
         matches!(self, Command::Retire(_) | Command::Inherit(_))

@@ -40,6 +40,7 @@ pub use chunkcast_consensus::{
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterCertificateSigner};
 pub use folder::{Genesis, found, inherit, join, succeed};
 pub use node::VoterCore;
+pub use scrubber::{is_damage, is_unreadable};
 pub use work::{LOG_WORKER, VoterDisk, WORKERS, Work, Worked};
 
 #[derive(Clone, Debug)]

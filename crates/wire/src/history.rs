@@ -44,7 +44,8 @@ pub struct HistoryStatus {
     pub went_back: bool,
     /// Servers that know of an entry which the log lacks.
     pub ahead: Vec<ServerId>,
-    /// The log stays closed until all but two of these have shown their positions.
+    /// The log stays closed until all but two of these have shown their positions, or all of them if
+    /// the voters went on beside two empty folders.
     pub awaited: Vec<ServerId>,
 }
 

@@ -100,7 +100,7 @@ pub enum Message {
     /// The log has committed the end of the server's report.
     ReportTaken,
     /// From a server that has a seat by the map, to each voter that has no leader: its folder holds
-    /// no voter, so there is no use in waiting for one.
+    /// no voter or a damaged one, so there is no use in waiting for one.
     SeatIsEmpty,
     /// From a server, whenever its route to the log, its session or its position's epoch changes.
     Progress(ServerProgress),
@@ -167,8 +167,8 @@ pub enum Wait {
     )]
     Founding,
     #[error(
-        "the log restarted on disks that could be old, and waits until all but two of the servers \
-         confirm it. Start those that `status` names, or name any that are gone for good in \
+        "the log restarted on disks that could be old, and waits for the servers to confirm it. \
+         `status` names the silent ones. Start any that is off, or name those that are gone for good in \
          `chunkcast recover --lost`"
     )]
     RollCall,

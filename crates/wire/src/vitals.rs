@@ -46,6 +46,8 @@ pub enum VoterState {
     /// The server's user may not use the voter's files.
     Forbidden,
     Failed,
+    /// Its folder is corrupt or unreadable, so it counts as an empty one until its seat is replaced.
+    Damaged,
 }
 
 /// Counts since the server started.

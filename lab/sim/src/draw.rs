@@ -5,10 +5,10 @@
 //!
 //! Draws stay within what a cluster must get over with no operator. Only two servers ever lose
 //! copies. One of them may lose its disk again and again, whatever else fails; both do so only in
-//! runs where no other voter restarts, as that one would then find too few to vouch for it. The one
+//! runs where no other voter restarts, or in a theme of their own. The one
 //! exception is a storyline in which three servers that do not vote lose their disks together.
 //!
-//! Almost half of the seeds also have a [`Theme`], and one of those does need an operator.
+//! Almost half of the seeds also have a [`Theme`].
 //!
 //! Seeds from [`FIRST_HEAVY_SEED`] on also draw frames of 4 MB, dozens of writers, and link rates that
 //! nobody is told. Lower seeds draw what they always did, since tests and the journal name them.
@@ -86,14 +86,9 @@ pub fn draw(seed: u64) -> Workload {
 /// A quarter of the seeds have no hazards.
 pub fn draw_hazards(seed: u64) -> Hazards {
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
-    // The three servers that lose their disks together start without seats, but may have gained some.
-    let wipes_three =
-        |fault: &FaultSpec| fault.kind == FaultKind::Wipe && fault.target.0.len() == 3;
-    let operator = Theme::of(seed) == Theme::TwoLostDisksAndARestart
-        || draw(seed).faults.iter().any(wipes_three);
     let untold = |salt, percent| seed >= FIRST_HEAVY_SEED && mix(&[seed, salt]) % 100 < percent;
     let (untold_servers, untold_writers) = (untold(31, 50), untold(32, 30));
-    let least = Hazards { operator, untold_servers, untold_writers, ..Hazards::default() };
+    let least = Hazards { untold_servers, untold_writers, ..Hazards::default() };
     if dice.0.random_bool(0.25) {
         return least;
     }

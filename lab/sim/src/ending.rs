@@ -30,10 +30,6 @@ impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
         self.restart_servers_whose_disks_hung();
-        if self.hazards.operator && self.voters_that_lost_disks() >= 2 && self.a_voter_may_be_old()
-        {
-            self.vouch_for_disks_if_leaderless();
-        }
         self.history.healed_ns = Some(self.elapsed());
         if self.workload.disk_bytes().is_some() {
             self.make_room();
@@ -74,51 +70,6 @@ impl World {
                 self.start_processes(number);
                 self.run_to(self.now + OPERATOR_WAITS);
             }
-        }
-    }
-
-    /// How many servers had their disks wiped or rolled back while they had seats. With fewer than two,
-    /// the cluster must elect a leader without help.
-    fn voters_that_lost_disks(&self) -> usize {
-        let faults = self.history.faults.iter();
-        let losses = faults.filter(|it| matches!(it.kind, FaultKind::Wipe | FaultKind::Rollback));
-        let voters = losses.flat_map(|fault| {
-            fault.voters.iter().filter(|&&voter| fault.targets.contains(&Host::Server(voter)))
-        });
-        BTreeSet::from_iter(voters).len()
-    }
-
-    /// A voter whose process merely restarted knows that its disk is not old, and needs no help.
-    fn a_voter_may_be_old(&self) -> bool {
-        self.history.faults.iter().any(|fault| {
-            matches!(fault.kind, FaultKind::PowerLoss | FaultKind::Rollback)
-                && fault.voters.iter().any(|&voter| fault.targets.contains(&Host::Server(voter)))
-        })
-    }
-
-    fn vouch_for_disks_if_leaderless(&mut self) {
-        // A leader that has just woken from a pause may have no majority, so the operator asks
-        // something that only a majority can answer.
-        let question = Request::Locate(ChunkId::new("operator/1").expect("the ID is valid"));
-        let deadline = self.now + OPERATOR_WAITS;
-        while self.now < deadline {
-            let call = Call::AskVoter(question.clone());
-            if self.call(Host::Conductor, call, deadline - self.now).is_ok() {
-                return;
-            }
-            self.run_to(deadline.min(self.now + LOOK_EVERY));
-        }
-        // An operator runs that command only when the cluster names it.
-        if !self.status().is_ok_and(|status| !status.awaited_voters.is_empty()) {
-            return;
-        }
-        for number in self.voters().map(|(number, _)| number).collect::<Vec<_>>() {
-            tracing::info!("an operator vouches for the disk of server:{number}");
-            self.end_voter(number);
-            self.machine(number).voter_folder.kill();
-            self.machine(number).voter_folder.revive();
-            self.machine(number).trust_disk = true;
-            self.start_processes(number);
         }
     }
 

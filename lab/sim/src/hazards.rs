@@ -40,9 +40,6 @@ pub struct Hazards {
     pub extra_disks: u8,
     /// Each reader also follows the log's commits.
     pub followers: bool,
-    /// If there is still no leader well after the faults, an operator restarts the voters and vouches
-    /// for their disks. That is needed after two have lost their disks and a third has restarted.
-    pub operator: bool,
     /// Servers are not told the rates of their links, as by default in a deployment.
     pub untold_servers: bool,
     /// Nor are writers, so they have no bound unless the workload gives them a limit.

@@ -45,8 +45,6 @@ pub struct Machine {
     pub full: bool,
     /// Whether the voter has had work done on a full disk since its last turn, and so may fail.
     pub met_full_disk: bool,
-    /// Whether an operator vouches for the voter's disk at its next start.
-    pub trust_disk: bool,
     pub ailments: Ailments,
     /// A share of the disk's normal speed.
     pub disk_speed: f64,
@@ -111,7 +109,6 @@ impl World {
             paused: false,
             full: false,
             met_full_disk: false,
-            trust_disk: false,
             ailments: Ailments::default(),
             disk_speed: 1.0,
             backups: VecDeque::new(),
@@ -208,7 +205,7 @@ impl World {
             configured: seed_map(&self.workload),
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
-            trust_disk: std::mem::take(&mut self.machine(number).trust_disk),
+            trust_disk: false,
             note: Some(self.machine(number).note.shared()),
         };
         let (folder, clock) = (self.machine(number).voter_folder.shared(), self.new_clock());

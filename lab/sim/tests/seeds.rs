@@ -273,7 +273,6 @@ fn a_write_whose_three_keepers_all_hang_turns_to_others() {
     }
 }
 
-/// This must need no operator, though until the two are replaced, a restart would find too few to vouch for it.
 const TWO_WIPES_THEN_A_POWER_CUT: &str = r#"
 duration_s = 10
 cluster = { servers = 7, repair_after_s = 2 }
@@ -302,15 +301,14 @@ fault = [
 ]"#;
 
 #[test]
-fn the_operator_is_not_misled_by_a_leader_that_wakes_without_a_majority() {
+fn a_leader_that_wakes_beside_two_wiped_voters_and_a_restarted_one_needs_no_operator() {
     // Whichever voter leads, two of these runs spare it.
     for (first, kind) in (0..5).flat_map(|first| [(first, "kill"), (first, "power_loss")]) {
         let [a, b, c] = [0, 1, 2].map(|offset| format!("server:{}", (first + offset) % 5));
         let text = A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY.replace("WIPED", &format!("{a},{b}"));
         let workload =
             Workload::parse(&text.replace("KILLED", &c).replace("KIND", kind), &[]).unwrap();
-        let hazards = Hazards { operator: true, ..Hazards::default() };
-        let (report, _) = run_with(&workload, Transport::Multicast, hazards).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
         assert_eq!(report.first_violations, [], "with {a} and {b} wiped");
     }
 }
@@ -423,6 +421,13 @@ fault = [
 fn a_voters_disk_that_is_lost_in_a_power_cut_needs_no_operator() {
     let workload = Workload::parse(A_WIPE_IN_A_POWER_CUT, &[]).unwrap();
     let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
+}
+
+#[test]
+fn two_voters_disks_that_are_lost_in_a_power_cut_need_no_operator() {
+    let text = A_WIPE_IN_A_POWER_CUT.replace("server:2", "server:2,server:4");
+    let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
     assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
 }
 

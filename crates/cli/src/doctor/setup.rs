@@ -20,6 +20,11 @@ pub fn examine(file: &ClusterFile, vitals: &[Vitals]) -> Vec<Finding> {
         let found = format!("the voter of {names} cannot run");
         findings.push(Finding::failed("voters", found, "That server's log says why."));
     }
+    if let Some(names) = with(VoterState::Damaged) {
+        let found = format!("the voter's folder of {names} is damaged");
+        let remedy = "A majority replaces it by itself. That server's log says what is wrong.";
+        findings.push(Finding::failed("voters", found, remedy));
+    }
     // If any server has ever met a leader, an empty folder is a lost disk, and `init` would be wrong.
     let is_new = vitals.iter().all(|it| !it.knows_founding);
     let lacks_log =

@@ -111,8 +111,8 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     }
     if !awaited.is_empty() {
         lines.push(format!(
-            "Log      restarted on disks that could be old, and takes no writes until all but two of \
-             {} confirm it. Start them, or name those that are gone in `chunkcast recover --lost`",
+            "Log      restarted on disks that could be old, and waits for {} to confirm it: all but two of \
+             them, or all if two voters have lost their logs. Start any that is off, or name those that are gone in `chunkcast recover --lost`",
             names(awaited)
         ));
     }

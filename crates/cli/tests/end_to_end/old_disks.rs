@@ -135,6 +135,68 @@ fn after_a_power_cut_three_voters_say_what_they_wait_for_and_an_operator_ends_it
     ids.iter().for_each(|id| site.assert_holds(id));
 }
 
+fn flip_a_byte(path: PathBuf, at: usize) {
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[at] ^= 0xFF;
+    fs::write(path, bytes).unwrap();
+}
+
+fn damage_log(data: PathBuf) {
+    let files = fs::read_dir(data.join("voter")).unwrap().map(|it| it.unwrap());
+    let logs = files.filter(|it| it.file_name().to_string_lossy().starts_with("log-"));
+    flip_a_byte(logs.map(|it| it.path()).min().unwrap(), 40);
+}
+
+/// Spoils the data folders of the first two voters during a power cut of seven servers.
+fn power_cut_with(spoilers: [fn(PathBuf); 2]) {
+    let lab = Lab::up("--servers 7 --repair-after 5");
+    let ids = Vec::from_iter((0..10).map(|index| format!("run/{index}")));
+    ids.iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
+    let voters = lab.run("status --json").json()["voters"].clone();
+    lab.run("dev fault . power_loss all").ok();
+    (0..2).for_each(|at| spoilers[at](lab.data(voters[at].as_str().unwrap())));
+    (0..7).for_each(|number| drop(lab.run(&format!("dev start . server:{number}")).ok()));
+
+    eventually("a write is taken", || lab.feed("put run/new -", b"new").code == 0);
+    ids.iter().for_each(|id| lab.assert_holds(id, id.as_bytes()));
+    lab.await_status("five voters are sound again", |it| it["health"] == "healthy");
+}
+
+#[test]
+fn after_a_power_cut_two_emptied_voters_need_no_operator() {
+    power_cut_with([|data| fs::remove_dir_all(data).unwrap(); 2]);
+}
+
+#[test]
+fn after_a_power_cut_a_damaged_log_and_a_damaged_seat_need_no_operator() {
+    power_cut_with([damage_log, |data| flip_a_byte(data.join("voter/seat"), 6)]);
+}
+
+#[test]
+fn after_a_power_cut_a_damaged_table_and_a_missing_one_need_no_operator() {
+    let damage_table = |data: PathBuf| {
+        let files = walkdir::WalkDir::new(data.join("voter/placements-a.table"));
+        for file in files.into_iter().map(Result::unwrap).filter(|it| it.file_type().is_file()) {
+            fs::write(file.path(), vec![0x5A; file.metadata().unwrap().len() as usize]).unwrap();
+        }
+    };
+    power_cut_with([damage_table, |it| {
+        fs::remove_file(it.join("voter/use-placements-a")).unwrap()
+    }]);
+}
+
+#[test]
+fn after_a_power_cut_status_waits_only_for_the_voter_that_is_off() {
+    let lab = Lab::up("--servers 5 --repair-after 600");
+    lab.put("run/1", b"frame");
+    lab.run("dev fault . power_loss all").ok();
+    damage_log(lab.data("server:3"));
+    (0..4).for_each(|number| drop(lab.run(&format!("dev start . server:{number}")).ok()));
+    eventually("status names it alone", || lab.run("status").text().contains("for server:4:"));
+    lab.run("dev start . server:4").ok();
+    eventually("a write is taken", || lab.feed("put run/2 -", b"frame").code == 0);
+}
+
 // Known issue: after a real power cut, three voters cannot tell whether a commit is missing. The
 // proof is in journal/bugs/consensus/bug-15-restart-with-two-dead-voters.md.
 #[test]

@@ -7,8 +7,8 @@ use raft::StateRole;
 use raft::eraftpb::MessageType;
 
 use super::Replica;
+use super::Sender;
 use super::engine::{Echo, raft_message};
-use super::inbox::Sender;
 use super::recovery::RecoveryState;
 use crate::ballot::Ballot;
 use crate::log::LogId;

@@ -5,22 +5,14 @@ use raft::eraftpb::MessageType;
 
 use super::engine::{Echo, raft_message};
 use super::recovery::RecoveryState;
-use super::{Contact, Kept, Replica};
+use super::{Contact, Kept, Replica, Sender};
 use crate::Output;
 use crate::log::{LogId, Mark};
-use crate::message::{Body, Boot, PeerMessage};
+use crate::message::{Body, PeerMessage};
 use crate::reads::Question;
 
 /// Beyond this, those that have no known seat are forgotten.
 const MAX_CONTACTS: usize = 64;
-
-/// Who sent a message, and in which term.
-#[derive(Clone, Copy)]
-pub(super) struct Sender {
-    pub seat: SeatId,
-    pub boot: Boot,
-    pub term: u64,
-}
 
 impl Replica {
     /// `from` is the authenticated sender. What no voter could have sent is dropped.

@@ -8,8 +8,8 @@ use raft::eraftpb::{self, MessageType};
 use raft::{Progress, StateRole};
 
 use super::Replica;
+use super::Sender;
 use super::engine::{Echo, MAX_APPEND_BYTES, MAX_APPENDS_IN_FLIGHT, raft_message};
-use super::inbox::Sender;
 use crate::log::{Entry, LogId, NO_DIGEST};
 use crate::message::Body;
 use crate::proof::{Answered, MajorityProof};

@@ -24,11 +24,19 @@ use crate::folder::SeatFile;
 use crate::log::{Log, LogId, RaftStore};
 use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::{Question, Reads};
-use crate::recovery_round::RecoveryRound;
+use crate::recovery_round::{Basis, RecoveryRound};
 use crate::segments::HardState;
 use crate::timing::{AwakeClock, HeartbeatGaps, Timing};
 use crate::writes::Writes;
 use crate::{Committed, Config, LogWriter, OpenError, Output, Position, Seats, Worked};
+
+/// Who sent a message, and in which term.
+#[derive(Clone, Copy)]
+struct Sender {
+    seat: SeatId,
+    boot: Boot,
+    term: u64,
+}
 
 /// A voter or learner.
 ///
@@ -49,7 +57,7 @@ pub struct Replica {
     contacts: BTreeMap<SeatId, Contact>,
     epochs: u64,
     recovery_state: RecoveryState,
-    rests_on_trust: bool,
+    basis: Basis,
     note_is_withheld: bool,
     election: Election,
     leading: Option<Leading>,
@@ -145,7 +153,7 @@ impl Replica {
             epochs: 0,
             recovery_state,
             note_is_withheld: false,
-            rests_on_trust: config.trust_disk && !is_intact,
+            basis: if config.trust_disk && !is_intact { Basis::Trust } else { Basis::Proof },
             election: Election::default(),
             leading: None,
             reads: Reads::default(),

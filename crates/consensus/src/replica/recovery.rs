@@ -3,11 +3,10 @@
 use chunkcast_wire::{ServerId, Time};
 use rand::Rng;
 
-use super::Replica;
-use super::inbox::Sender;
+use super::{Replica, Sender};
 use crate::log::LogId;
 use crate::message::{Body, Report};
-use crate::recovery_round::{Finding, RecoveryRound, TERMS_SKIPPED};
+use crate::recovery_round::{Basis, Finding, RecoveryRound, TERMS_SKIPPED};
 
 pub(super) enum RecoveryState {
     /// Takes no part, but answers the surveys of others.
@@ -45,7 +44,12 @@ impl Replica {
 
     /// Whether this start went on by an operator's word, or by that of voters which had not recovered.
     pub fn rests_on_trust(&self) -> bool {
-        self.rests_on_trust
+        self.basis > Basis::Proof
+    }
+
+    /// The weakest that this start has gone on by.
+    pub fn basis(&self) -> Basis {
+        self.basis
     }
 
     /// For a voter that starts on an operator's word. It moves to a random term, as a recovery round does that
@@ -80,7 +84,7 @@ impl Replica {
         }
     }
 
-    /// `server` says that its folder holds no seat.
+    /// `server` says that its folder holds no seat, or a damaged one.
     pub fn on_empty_folder(&mut self, server: ServerId) {
         if self.is_recovering() {
             let own = self.report();
@@ -158,8 +162,8 @@ impl Replica {
         wake
     }
 
-    fn adopt_finding(&mut self, Finding { term, mut floor, rests_on_trust }: Finding) {
-        self.rests_on_trust |= rests_on_trust;
+    fn adopt_finding(&mut self, Finding { term, mut floor, basis }: Finding) {
+        self.basis = self.basis.max(basis);
         match self.recovery_state {
             // Each floor is safe by itself.
             RecoveryState::Below { floor: earlier, .. } if floor >= earlier => floor = earlier,

@@ -5,7 +5,8 @@
 //!
 //! Voters know when they *may* have lost commits: one of them took part on the word of disks that
 //! could all be old, or on an operator's. The log then holds a *roll call*, and is in doubt until
-//! fewer than three servers are unheard. No wait ends that, and neither does a fence.
+//! fewer than three servers are unheard. No wait ends that, and neither does a fence. If the voters
+//! went on beside two empty folders, two holders may have lost their disks too, so every server must answer.
 //!
 //! Each server has one say in a roll call, early or late, and one position that the log lacks
 //! closes it for good. At other times that takes three servers, so one stolen key cannot do it.
@@ -16,6 +17,7 @@ use chunkcast_wire::{HistoryStatus, LogPosition, REPLICAS, ServerId, ServerProgr
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
+use crate::Command;
 
 /// A position from before so many epochs is taken to be in the log.
 const MAX_EPOCHS: usize = 1024;
@@ -34,11 +36,20 @@ pub(crate) struct History {
     doubts: VecDeque<u64>,
     /// The entry that began the last roll call, or 0.
     called_at: u64,
-    /// The servers that have yet to answer it, and whether each counts towards the three.
-    unheard: BTreeMap<ServerId, bool>,
+    /// The servers that have yet to answer it.
+    unheard: BTreeMap<ServerId, Awaited>,
     /// The servers whose last position was one that this log lacks.
     ahead: BTreeSet<ServerId>,
     went_back: bool,
+}
+
+/// How much a roll call needs a server's answer. Older tables have the first two as false and true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Awaited {
+    No,
+    /// It counts towards the three.
+    WithOthers,
+    EvenAlone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,11 +62,12 @@ struct Epoch {
 
 impl History {
     fn awaited(&self) -> impl Iterator<Item = ServerId> {
-        self.unheard.iter().filter(|(_, counts)| **counts).map(|(server, _)| *server)
+        self.unheard.iter().filter(|(_, it)| **it > Awaited::No).map(|(server, _)| *server)
     }
 
     fn is_calling(&self) -> bool {
         self.awaited().nth(REPLICAS - 1).is_some()
+            || self.unheard.values().any(|it| *it == Awaited::EvenAlone)
     }
 
     pub(super) fn has_begun(&self) -> bool {
@@ -73,13 +85,13 @@ impl History {
     }
 
     pub(super) fn awaits(&self, server: ServerId) -> bool {
-        self.unheard.get(&server) == Some(&true)
+        self.unheard.get(&server) > Some(&Awaited::No)
     }
 
     /// They keep their say, in case they do return.
     pub(super) fn stop_awaiting(&mut self, servers: &[ServerId]) {
         for server in servers {
-            self.unheard.entry(*server).and_modify(|counts| *counts = false);
+            self.unheard.entry(*server).and_modify(|it| *it = Awaited::No);
         }
     }
 
@@ -182,7 +194,9 @@ impl StateMachine {
         })
     }
 
-    pub(super) fn begin_epoch(&mut self, name: u64, doubts: Vec<u64>) {
+    pub(super) fn begin_epoch(&mut self, name: u64, mut doubts: Vec<u64>) {
+        let calls_all = doubts.extract_if(.., |it| *it == Command::CALL_EVERY_SERVER).count() > 0;
+        let awaited = if calls_all { Awaited::EvenAlone } else { Awaited::WithOthers };
         let history = &mut self.history;
         history.epochs.push_back(Epoch { name, last: self.index });
         if history.epochs.len() > MAX_EPOCHS
@@ -210,8 +224,10 @@ impl StateMachine {
             // Servers that are gone for good stay in the map, fenced. But one that was fenced during
             // a roll call which is still open may be the very one that knows.
             if self.accounts.contains_key(&server) {
-                let counts = !member.fenced || (was_calling && history.awaits(server));
-                history.unheard.insert(server, counts);
+                let earlier = history.unheard.get(&server).copied().filter(|_| was_calling);
+                let earlier = earlier.unwrap_or(Awaited::No);
+                let counts = !member.fenced || earlier > Awaited::No;
+                history.unheard.insert(server, if counts { awaited.max(earlier) } else { earlier });
             }
         }
     }
@@ -220,7 +236,7 @@ impl StateMachine {
     /// not waited for, but has its say in the last roll call.
     pub(super) fn include_in_roll_call(&mut self, server: ServerId) {
         if self.history.called_at > 0 && !self.accounts.contains_key(&server) {
-            self.history.unheard.insert(server, false);
+            self.history.unheard.insert(server, Awaited::No);
         }
     }
 
@@ -264,5 +280,18 @@ impl StateMachine {
         self.history.epochs.iter().filter_map(|&Epoch { name, last }| {
             Some(LogPosition { founding: self.founding()?, epoch: name, index: last })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_roll_call_that_was_saved_with_booleans_opens() {
+        let saved = codec::encode(&[false, true]);
+        assert_eq!(codec::decode(&saved).ok(), Some([Awaited::No, Awaited::WithOthers]));
     }
 }

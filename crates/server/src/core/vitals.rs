@@ -14,9 +14,10 @@ impl ServerCore {
         self.attachment.map().seats.iter().any(|seat| seat.server == self.config.location.server)
     }
 
-    /// Whether the map gives this server a seat, and its folder is known to hold none.
+    /// Whether the map gives this server a seat, and its folder is known to hold none that can be read.
     pub(super) fn seat_is_empty(&self) -> bool {
-        self.voter_state == Some(VoterState::Absent) && self.has_seat()
+        matches!(self.voter_state, Some(VoterState::Absent | VoterState::Damaged))
+            && self.has_seat()
     }
 
     pub fn vitals(&self, now: Time) -> Vitals {

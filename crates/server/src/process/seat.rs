@@ -10,7 +10,8 @@ use chunkcast_disk::{Disk, OpenFolder, is_shortage};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
-    BootNote, LOG_WORKER, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS, Work,
+    BootNote, LOG_WORKER, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS,
+    Work, is_damage, is_unreadable,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
@@ -75,6 +76,12 @@ fn open_parent(folder: &Path) -> io::Result<OpenFolder> {
     OpenFolder::open(parent)
 }
 
+/// Whether the folder's contents are lost, as opposed to out of reach for want of room or a lock.
+fn is_damaged(error: &ServerError) -> bool {
+    matches!(error, ServerError::Voter(OpenError::Damaged(_)))
+        || error.io_error().is_some_and(|it| is_damage(it) || is_unreadable(it))
+}
+
 impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
@@ -113,7 +120,7 @@ impl SeatHost {
             }
             Err(error) => {
                 tracing::error!("this server cannot vote now: {error}");
-                VoterState::Failed
+                if is_damaged(&error) { VoterState::Damaged } else { VoterState::Failed }
             }
         });
     }

@@ -3,10 +3,12 @@
 //! A voter that takes part on trust has a *doubt*. It adds that to everything that it says about the
 //! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
 //! leads or reads with the help of such a voter knows of the doubt first.
+//!
+//! A doubt is *grave* if its voter went on with no cover. The roll call must then hear from every server.
 
 use std::collections::BTreeSet;
 
-use chunkcast_consensus::PeerMessage;
+use chunkcast_consensus::{Basis, PeerMessage};
 use chunkcast_placement::{Command, StateMachine};
 use chunkcast_wire::{
     Digest, LogPosition, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
@@ -23,7 +25,10 @@ const MAX_DOUBTS: usize = 16;
 pub(super) struct Doubts {
     /// Those for which the state machine has no roll call yet.
     open: BTreeSet<u64>,
-    own_is_raised: bool,
+    /// Those of them that are grave, or came together with one that is.
+    grave: BTreeSet<u64>,
+    /// The weakest basis of its own that this voter has raised a doubt for.
+    raised_for: Basis,
     /// The term in which this voter last began an epoch, and the doubts that it named.
     begun: Option<(u64, BTreeSet<u64>)>,
     log_was_in_doubt: bool,
@@ -40,8 +45,19 @@ impl Doubts {
     }
 
     pub fn add(&mut self, doubts: Vec<u64>) {
-        let room = MAX_DOUBTS.saturating_sub(self.open.len());
-        self.open.extend(doubts.into_iter().take(room));
+        let are_grave = doubts.contains(&Command::CALL_EVERY_SERVER);
+        for doubt in doubts.into_iter().filter(|&it| it != Command::CALL_EVERY_SERVER) {
+            if self.open.len() < MAX_DOUBTS || are_grave && self.grave.is_empty() {
+                self.open.insert(doubt);
+                self.grave.extend(are_grave.then_some(doubt));
+            }
+        }
+    }
+
+    /// The open doubts, as messages and the log have them.
+    fn list(&self) -> Vec<u64> {
+        let calls_all = (!self.grave.is_empty()).then_some(Command::CALL_EVERY_SERVER);
+        self.open.iter().copied().chain(calls_all).collect()
     }
 
     pub fn on_closed_log_heard(&mut self, last_read: u64) {
@@ -59,9 +75,7 @@ impl Doubts {
             self.closed_at.or(state_machine.position()).filter(|_| state_machine.is_in_doubt());
         let position = position.map(|at| (at, state_machine.went_back()));
         match self.any() || position.is_some() {
-            true => {
-                VoterMessage::RaftInDoubt(self.open.iter().copied().collect(), position, message)
-            }
+            true => VoterMessage::RaftInDoubt(self.list(), position, message),
             false => VoterMessage::Raft(message),
         }
     }
@@ -71,10 +85,15 @@ impl VoterCore {
     /// Call before the replica is polled, and again before its outputs are carried out.
     pub(super) fn review_doubts(&mut self) {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
-        if self.replica.rests_on_trust() && !std::mem::replace(&mut doubts.own_is_raised, true) {
-            doubts.open.insert(random_name(self.config.seed, 0, 0));
+        let basis = self.replica.basis();
+        if std::mem::replace(&mut doubts.raised_for, basis) < basis {
+            let is_grave = basis == Basis::NoCover;
+            let doubt = random_name(self.config.seed, 0, is_grave.into());
+            doubts.open.insert(doubt);
+            doubts.grave.extend(is_grave.then_some(doubt));
         }
         doubts.open.retain(|&doubt| !state_machine.has_doubt(doubt));
+        doubts.grave.retain(|doubt| doubts.open.contains(doubt));
         // Doubts live in memory, so a restart must raise them anew. Recovering may end in one.
         self.replica.withhold_note(doubts.any() || self.replica.is_recovering());
         doubts.closed_at =
@@ -101,8 +120,7 @@ impl VoterCore {
         }
         let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
         let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
-        Command::Begin { epoch, doubts: doubts.open.iter().copied().collect() }
-            .append_to(&mut batch);
+        Command::Begin { epoch, doubts: doubts.list() }.append_to(&mut batch);
         let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
             doubts.begun = Some((term, doubts.open.clone()));

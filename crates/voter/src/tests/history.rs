@@ -94,6 +94,64 @@ fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent()
     assert_closed(&mut cluster);
 }
 
+/// The power fails, and voters 3 and 4 come back with nothing.
+fn cut_power_and_empty_two(cluster: &mut Cluster) {
+    (0..5).for_each(|voter| cluster.stop_voter(voter));
+    (0..3).for_each(|voter| cluster.open_voter(voter));
+    for _ in 0..10 {
+        cluster.run(SECOND / 2);
+        for (server, voter) in [3, 4].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let voter = location(voter).voter_addr();
+            cluster.connection(server).say_aside(voter, Message::SeatIsEmpty);
+        }
+    }
+}
+
+#[test]
+fn beside_two_empty_voters_the_log_opens_once_every_server_has_confirmed_it() {
+    let mut cluster = Cluster::start_with(9, 21, HOUR);
+    cluster.write(0..3, &[5, 6, 7]);
+    cluster.paused.insert(8);
+    cut_power_and_empty_two(&mut cluster);
+    assert_eq!(cluster.status().custody.history.awaited, [ServerId(8)]);
+    cluster.paused.clear();
+    cluster.write(3..4, &[5, 6, 7]);
+    assert_eq!(cluster.list(0).len(), 4);
+
+    // The next roll call is an ordinary one again.
+    cluster.until_status("five seats", |it| it.seats.len() == 5 && it.absent_voters.is_empty());
+    let voters = Vec::from_iter(cluster.voters.keys().copied());
+    cluster.paused.extend((0..9).rev().find(|it| !voters.contains(it)));
+    voters.iter().for_each(|&voter| cluster.stop_voter(voter));
+    voters.iter().for_each(|&voter| cluster.open_voter(voter));
+    cluster.run(SECOND * 5);
+    assert_eq!(cluster.list(voters[0]).len(), 4);
+}
+
+/// Only voters 2, 3 and 4 had the commit. Of the chunk's holders, only one has kept its disk, and is slow.
+#[test]
+fn two_empty_voters_and_an_old_one_deny_no_chunk_while_one_server_knows_of_it() {
+    let mut cluster = Cluster::start_with(9, 22, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2]);
+    cluster.deaf.extend(0..6);
+    cluster.write(0..1, &[6, 7, 8]);
+    cluster.paused.extend([6, 7, 8]);
+    [3, 4].into_iter().for_each(|voter| cluster.stop_voter(voter));
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    for server in [6, 7] {
+        cluster.connection(server).position = None;
+        cluster.paused.remove(&server);
+    }
+    cut_power_and_empty_two(&mut cluster);
+    assert_closed(&mut cluster);
+
+    cluster.paused.clear();
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+    assert_closed(&mut cluster);
+}
+
 #[test]
 fn a_restored_log_neither_ends_a_followers_feed_nor_calls_its_cursor_mistyped() {
     let mut cluster = lose_a_commit(Cluster::start_with(9, 12, HOUR));

@@ -95,7 +95,7 @@ impl Dice {
         workload.faults.push(FaultSpec { for_s: Some(for_s), every_s: 0.0, ..fault });
     }
 
-    /// No other disk is lost or old, so the operator is right to vouch for those that are left.
+    /// No other disk is lost or old, so the three voters that are left must go on by themselves.
     fn lose_two_disks_and_restart(&mut self, workload: &mut Workload) {
         use FaultKind::*;
         workload.cluster.servers = workload.cluster.servers.max(5);
