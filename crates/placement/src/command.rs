@@ -59,7 +59,7 @@ pub enum Command {
     },
     /// A voter signs for another. Those who are shown the voter certificate check its signature.
     VoterCertificate(VoterCertificate),
-    /// `Found`, for a log that then waits to hear from its servers. Old logs have `Found`.
+    /// `FoundWithAll`, but the log does without two of its servers. Old logs have it.
     FoundAnew(Founding),
     /// `Reported`, for the disks with which the server opened this session. Old logs have that.
     Report {
@@ -93,6 +93,8 @@ pub enum Command {
     Reserved,
     /// `Register`, with the site of each disk's store. It is refused if a mount is missing.
     RegisterAt(Registration, Vec<Option<Site>>),
+    /// `Found`, for a log that then waits for every server of the cluster file.
+    FoundWithAll(Founding),
 }
 
 impl Command {

@@ -259,7 +259,8 @@ impl StateMachine {
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
             Command::Found(founding) => self.set_founding(founding, records),
-            Command::FoundAnew(founding) => self.found_anew(founding, records),
+            Command::FoundAnew(founding) => self.found_anew(founding, Edition::First, records),
+            Command::FoundWithAll(it) => self.found_anew(it, Edition::PresumesNothing, records),
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
             Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
             Command::Retire(it) if is_pinned(records, &it.target)? => {}

@@ -161,7 +161,7 @@ pub struct LeaderStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Wait {
     #[error(
-        "a new log cannot know that it is the first until all but two of its servers have started. \
+        "a new log cannot know that it is the first until all of its servers have started. \
          Start those that `status` names, or name any that are gone for good in \
          `chunkcast recover --lost`"
     )]

@@ -10,27 +10,25 @@ A new log took itself for the first. Foreign servers stopped its `not-found` but
 
 ## Fix
 
-A log that `init` made refuses unknown IDs while three or more servers are unheard or foreign (`placement/src/ledger/opening.rs`). `status` says `founding` and names them, and `recover --lost` strikes them off.
+A log that `init` made refuses unknown IDs until every server of the cluster file has registered (`placement/src/state_machine/opening.rs`), and later while three or more are foreign. `status` says `founding` and names them, and `recover --lost` strikes them off.
 A voter says on each stream which log it belongs to, and is not heard by another log's voters. One that does not know yet is heard as a follower, but not as a leader with less than its peer has applied.
 
-One or two of the awaited servers may come back with disks of another founding. The voters then name them to writers, and each write asks them about its ID before it is sent (`client/src/core/foreign.rs`). It is refused if one holds other bytes, and
-waits while one is silent. Other IDs are taken. A server that has ever registered with this log is not asked, so the stolen key of a server in service stops no write. That of one which never started can, until `recover --lost` names it:
-nothing tells a thief from a server that does hold those IDs.
+At first the log did without two servers, and we called the rest unfixable: with two off, a second `init` looks like a first start that two are late for. But no promise says that a first start must do without any.
+A chunk with one copy on the emptied voters and two on those servers took other bytes. Waiting for all costs one wait, before there is any ingest to stop.
+
+A log keeps the rule under which it was founded, so that its entries replay as they ran. One from an earlier release may thus be open when a server that it never heard comes back foreign.
+The voters then name that server to writers, and each write asks it about its ID first (`client/src/core/foreign.rs`).
 
 ## Cost
 
-While such a server is foreign, each write takes one more round trip, and none is taken if it is off again. Not measured. Streams have a new version.
+A new cluster takes writes only once every server in its file has started, or is named in `--lost`. Three foreign servers stop ingest. There are new commands in the log, and one new message between voters.
 
-A new cluster takes writes only once all but two of the servers in its file have started. Three foreign servers stop ingest. A chunk with copies on the emptied voters, and the rest on two servers or fewer, is still at risk:
-the log cannot tell that from an ordinary first start with two servers late. There is one new command in the log, and one new message between voters.
+The log cannot wait for a server that its cluster file [does not list](bug-26-servers-that-nobody-knows.md#what-cannot-be-fixed), nor tell an emptied server from a new one.
+If every listed server is emptied, the second `init` is a first one to all who take part.
 
 ## Test
 
-`a_first_log_is_shut_while_three_servers_are_unheard_or_foreign`, `a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off`, `voters_of_two_foundings_never_form_one_group`, and `scripts/repro/second-init-changes-a-chunk`.
-
-`after_a_second_init_only_the_ids_that_a_foreign_server_holds_are_refused` and `only_a_foreign_server_that_never_registered_has_a_say_in_which_ids_are_free` are for one or two that are back.
-
-`a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers` is expected to fail, and shows what is left. While those two are off, the five have the same disks and hear the same as at a first start with two servers late. So no fix is possible
-unless a first start needs every server. Nor is a server asked that the cluster file does not list, or that first registered with an empty folder and got its old disk back later.
+`a_first_log_is_shut_until_every_listed_server_has_registered_or_is_lost`, `a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers`, `a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off`,
+`voters_of_two_foundings_never_form_one_group`, and `scripts/repro/second-init-changes-a-chunk`. For older logs, `an_old_first_log_is_shut_while_three_servers_are_unheard_or_foreign`.
 
 Reviewed independently: the guest of the voter rig now leaves a voter of another founding, as a real node does, and still fails on any other map that does not apply.

@@ -605,66 +605,24 @@ fn init_again(lab: &Lab) -> String {
 }
 
 #[test]
-fn after_a_second_init_only_the_ids_that_a_foreign_server_holds_are_refused() {
+fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
     let lab = &Lab::up("--servers 7 --repair-after 600");
     let id = init_again(lab);
-    let (put, why) = (format!("put {id} -"), "from before a second `init`");
-    let assert_refused = |line: &str| {
-        eventually("the write is refused for that reason", || {
-            let ran = lab.feed(&format!("{line} --timeout 2"), b"other bytes");
-            assert_ne!(ran.code, 0, "{line} was taken");
-            ran.code == 4 && ran.stderr.contains(why) && ran.stderr.contains(LOST)
-        });
-    };
+    assert_names_the_command(lab, CALLS, 4, "cannot know that it is the first", LOST);
+    assert_neither_denied_nor_changed(lab, &id);
     for count in 1..=2 {
         start_together(lab, 4 + count..5 + count);
         let has_count = |it: &Value| it.as_array().unwrap().len() == usize::from(count);
         lab.await_status("they are foreign", |status| {
             has_count(&status["custody"]["foreign_servers"])
         });
-        lab.put(&format!("run/new-{count}"), b"frame");
-        assert_refused(&put);
+        assert_neither_denied_nor_changed(lab, &id);
     }
+    assert_names_the_command(lab, CALLS, 4, "from before a second `init`", LOST);
     lab.run(&format!("dev fault . kill {}", names(5..7))).ok();
-    assert_refused(&put);
+    assert_neither_denied_nor_changed(lab, &id);
     lab.run(&format!("recover --yes --timeout 3 --lost {}", names(5..7))).ok();
     lab.put("run/last", b"frame");
-}
-
-#[test]
-fn a_foreign_server_that_lacks_a_disk_calls_no_id_free() {
-    let lab = &Lab::up("--servers 7 --repair-after 600");
-    lab.run("dev down .").ok();
-    add_second_disk(lab, 5);
-    lab.run("dev up .").ok();
-    let is_held = |id: &String| lab.put(id, id.as_bytes()).contains(&"server:5".into());
-    let ids = Vec::from_iter((0..2000).map(|n| format!("held/{n}")).filter(is_held).take(12));
-    init_again(lab);
-    set_second_disk(lab, 5, false);
-    start_together(lab, 5..6);
-    lab.await_status("it is foreign", |status| status["health"] == "foreign-servers");
-    // A voter that does not lead may hear of that a little later.
-    eventually("a new ID waits for the disk", || {
-        lab.feed("put new/0 - --timeout 1", b"frame").stderr.contains("a second `init`")
-    });
-    std::thread::scope(|scope| {
-        ids.iter().for_each(|id| _ = scope.spawn(|| assert_neither_denied_nor_changed(lab, id)));
-    });
-
-    lab.kill("server:5");
-    set_second_disk(lab, 5, true);
-    start_together(lab, 5..6);
-    lab.put("new/1", b"frame");
-}
-
-// Known issue: while the two are off, this looks exactly like a first start that they are late for.
-#[test]
-#[should_panic(expected = "was denied or changed")]
-fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
-    let lab = &Lab::up("--servers 7 --repair-after 600");
-    let id = init_again(lab);
-    let put = lab.feed(&format!("put {id} - --timeout 60"), b"other bytes");
-    assert_ne!(put.code, 0, "{id} was denied or changed");
 }
 
 // Known issue: nothing can tell a server that is declared lost from one that is only cut off.

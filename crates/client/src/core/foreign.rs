@@ -1,7 +1,7 @@
 //! Keeping a write off the IDs of servers that hold chunks from before a second `init`.
 //!
-//! The log cannot tell such a founding from a first one while one or two servers are off. When they
-//! come back it knows, but has no record of their chunks. So each write asks them before it is sent,
+//! A log that an earlier release founded has opened while one or two servers were off. If they come
+//! back foreign, it has no record of their chunks. So each write asks them before it is sent,
 //! and waits while one is silent, lacks a disk or holds other bytes under its ID.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -126,5 +126,38 @@ impl ForeignServers {
                 (server.asked, server.next_at) = (asked, now + timeouts::STANDBY_STUCK);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Holder, Placement, Record};
+
+    use super::*;
+
+    #[test]
+    fn a_write_goes_on_only_once_the_foreign_server_has_no_other_bytes_for_it() {
+        let chunk = |id: &str, bytes: &[u8]| Chunk::of(id.parse().unwrap(), bytes).unwrap();
+        let writes = [chunk("run/0", b"other"), chunk("run/1", b"same"), chunk("run/2", b"new")];
+        let (server, stream) = (ServerId(5), StreamId::Accepted(0));
+        let mut servers = ForeignServers(Some([(server, Foreign::default())].into()));
+        let allowed = |servers: &mut ForeignServers| {
+            [0, 1, 2].map(|token| servers.allow(token, &writes[token as usize]))
+        };
+        let answer = |servers: &mut ForeignServers, held: &[Chunk]| {
+            let foreign = servers.0.as_mut().unwrap().get_mut(&server).unwrap();
+            foreign.stream = Some(stream);
+            foreign.asked = foreign.unanswered.keys().copied().collect();
+            let holders = [Holder { server, incarnation: 1 }; 3];
+            let record = |it: &Chunk| Record::new(it.clone(), Placement { generation: 1, holders });
+            let reply = Reply::Unconfirmed(held.iter().map(record).collect());
+            let event = StreamEvent::Message(Message::Reply { number: 0, reply });
+            servers.on_stream(Time::ZERO, stream, event, &mut NetOut::default());
+        };
+        assert_eq!(allowed(&mut servers), [false; 3]);
+        answer(&mut servers, &[chunk("run/0", b"first"), writes[1].clone()]);
+        assert_eq!(allowed(&mut servers), [false, true, false], "a disk may not have been asked");
+        answer(&mut servers, &[]);
+        assert_eq!(allowed(&mut servers), [false, true, true]);
     }
 }

@@ -1,10 +1,10 @@
 //! What a new log must hear before it is *open*: before it calls an ID `not-found`, lists a run, or
 //! takes bytes under an ID that it has no record of.
 //!
-//! A log that `init` made cannot know that it is the first. But an earlier one put each chunk on
-//! three servers, and those would never register here. So it waits until fewer than three servers
-//! are unheard or of another founding. A successor waits for all, as [`recovery`](super::recovery)
-//! explains.
+//! A log that `init` made cannot know that it is the first. Any one server may have the last copy
+//! of an earlier log's chunk, and would never register here. So it waits until every server of the
+//! cluster file has registered or is declared lost. A successor waits for all too, as
+//! [`recovery`](super::recovery) explains.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +21,7 @@ pub(crate) enum Edition {
     First,
     /// A successor does not take one server's word for a chunk's bytes.
     CountsWitnesses,
-    /// Only an admin gives up an empty disk, or the doubt about an unmarked copy.
+    /// Only an admin gives up a listed server, an empty disk, or the doubt about an unmarked copy.
     PresumesNothing,
 }
 
@@ -45,8 +45,8 @@ pub(crate) struct Opening {
 }
 
 impl StateMachine {
-    /// Whether bytes may be committed under an ID that has no record. One or two foreign servers do
-    /// not prevent it, or a forgotten machine from a test installation could stop all ingest.
+    /// Whether bytes may be committed under an ID that has no record. Once the log is open, one or two
+    /// foreign servers do not prevent it, or a machine from a test installation could stop all ingest.
     pub fn takes_new_ids(&self) -> bool {
         self.recovery_stage() == RecoveryStage::Complete
             && !self.may_not_be_first()
@@ -74,7 +74,9 @@ impl StateMachine {
 
     fn may_not_be_first(&self) -> bool {
         let absent = |it: &Opening| it.unheard.union(&self.custody.foreign).take(REPLICAS).count();
-        self.opening.as_ref().is_some_and(|opening| absent(opening) == REPLICAS)
+        let awaits_all = self.edition >= Edition::PresumesNothing;
+        let is_shut = |it: &Opening| absent(it) == REPLICAS || awaits_all && !it.unheard.is_empty();
+        self.opening.as_ref().is_some_and(is_shut)
     }
 
     /// The servers of the cluster file that have not been heard from, while they keep the log shut.
@@ -83,10 +85,16 @@ impl StateMachine {
         opening.flat_map(|it| it.unheard.difference(&self.custody.foreign)).copied().collect()
     }
 
-    pub(super) fn found_anew(&mut self, founding: Founding, records: &mut impl Records) {
+    pub(super) fn found_anew(
+        &mut self,
+        founding: Founding,
+        edition: Edition,
+        records: &mut impl Records,
+    ) {
         if self.founding().is_none() && self.accounts.is_empty() {
             let unheard = self.map().members.keys().copied().collect();
             self.opening = Some(Opening { unheard, ..Opening::default() });
+            self.edition = edition;
         }
         self.set_founding(founding, records);
     }

@@ -356,6 +356,23 @@ fn only_a_foreign_server_that_never_registered_has_a_say_in_which_ids_are_free()
 }
 
 #[test]
+fn a_first_log_is_shut_until_every_listed_server_has_registered_or_is_lost() {
+    for is_lost in [false, true] {
+        let (mut log, late) = (Log::first(Command::FoundWithAll), ServerId(SERVERS - 1));
+        (0..late.0).for_each(|server| log.register(server));
+        assert!(log.is_shut() && log.state_machine.custody_status().unheard == [late]);
+        log.apply(Command::Foreign(late));
+        assert!(log.is_shut() && log.state_machine.wait() == Some(Wait::Foreign));
+        match is_lost {
+            true => _ = log.apply(Command::Recover(RecoveryStep::DeclareLost(vec![late]))),
+            false => log.register(late.0),
+        }
+        log.apply(Command::Foreign(ServerId(20)));
+        assert!(log.state_machine.takes_new_ids(), "a stray machine stops ingest");
+    }
+}
+
+#[test]
 fn an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost() {
     // The last is in no map.
     for (server, is_lost) in [(7, false), (7, true), (20, false), (20, true)] {
@@ -388,7 +405,7 @@ fn a_successor_of_the_release_before_admits_an_empty_disk_and_adopts_an_unmarked
 }
 
 #[test]
-fn a_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
+fn an_old_first_log_is_shut_while_three_servers_are_unheard_or_foreign() {
     let mut log = Log::first(Command::FoundAnew);
     (0..SERVERS - 3).for_each(|server| log.register(server));
     log.apply(Command::Foreign(ServerId(SERVERS - 1)));
