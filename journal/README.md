@@ -87,8 +87,11 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## Other decisions
 
 - [CI's stages run side by side](decisions/parallel-ci.md)
+- [Following a run of any age](decisions/following-any-run.md)
 - [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
 - [Telling a bucket from the gateway's name](decisions/s3-host-names.md)
+- [Timing one writer, one server or one reader](decisions/timing-one-part.md)
+- [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
 
 ## Runs
 
@@ -104,6 +107,7 @@ Measurements and checks of past commits.
 - [The baseline](runs/baseline.md)
 - [The congestion matrix](runs/congestion-matrix.md)
 - [The three failures that bite at scale](runs/three-failures.md)
+- [What the fixes between fcecef5 and f7c1d65 cost](runs/cost-of-the-fixes.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
 - [Why goodput sank under overload on 40 machines](runs/overload-on-many-machines.md)

@@ -44,14 +44,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Interfaces
 
-- [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](interfaces/bug-get-of-a-run.md)
-- [`ls --missing --pattern` passed a run that lacked a whole series](interfaces/bug-pattern-hides-an-absent-series.md)
-- [`ls --missing` passed a grid scan that lacked frames](interfaces/bug-36-gaps-in-a-grid.md)
-- [`open_array` gave the frames of two series as one](interfaces/bug-45-array-mixes-two-series.md)
-- [`put` of a changing file stored bytes that it never held](interfaces/bug-39-put-of-a-changing-file.md)
-- [`put` of a folder started over each time](interfaces/bug-51-folder-put-never-resumes.md)
-- [`put` stored half a file whose writer paused](interfaces/bug-paused-writer.md)
-- [`retire` listed parts that another file needed](interfaces/bug-37-retire-lists-a-shared-part.md)
 - [A bucket in the host's name bound the wrong ID](interfaces/bug-s3-bucket-in-the-hosts-name.md)
 - [A call outlived its timeout while it waited for its turn](interfaces/bug-59-call-outlives-its-timeout.md)
 - [A client's cache hid a writer on the file server](interfaces/bug-cache-hides-a-remote-writer.md)
@@ -65,6 +57,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A receiver that was killed beside a hung disk kept its share of the frames](interfaces/bug-killed-receiver-keeps-its-share.md)
 - [A receiver that was short of processor time spooled images seconds late](interfaces/bug-starved-receiver-spools-late.md)
 - [A receiver that was told to stop first sent its whole spool](interfaces/bug-stop-waits-for-the-spool.md)
+- [A retired run listed as empty, so `rclone sync` deleted the archive's copy](interfaces/bug-retired-run-lists-as-empty.md)
 - [A retired series stopped the receiver for good](interfaces/bug-43-retired-series-wedges-receiver.md)
 - [A series that awaited its trigger was called incomplete](interfaces/bug-armed-series-is-given-up.md)
 - [A series that was cut short by a kill got no verdict](interfaces/bug-42-no-verdict-after-a-kill.md)
@@ -77,19 +70,30 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Behind a TLS proxy, boto3's uploads got 411](interfaces/bug-50-streamed-uploads.md)
 - [Ctrl-C in `close()` lost the frames that it was handing back](interfaces/bug-47-ctrl-c-loses-failed-frames.md)
 - [Files that had lost a part passed every check after `recover`](interfaces/bug-25-files-with-lost-parts.md)
-- [No bug: `status` says `healthy` while a large file lacks a part](interfaces/bug-healthy-with-a-lost-part.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
+- [No bug: `status` says `healthy` while a large file lacks a part](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
 - [One failed read set a spooled message aside](interfaces/bug-one-failed-read-of-the-spool.md)
 - [One request with no key exhausted the S3 gateway's memory](interfaces/bug-30-form-exhausts-memory.md)
+- [One unreadable manifest stopped a whole listing](interfaces/bug-unreadable-manifest-stops-a-listing.md)
 - [Python exited with 0 and dropped a writer's frames in silence](interfaces/bug-46-exit-drops-frames.md)
 - [Python's `download` replaced links and pipes, and opened private files](interfaces/bug-download-replaces-links-and-pipes.md)
-- [The gateway answered 200 to writes that it did not carry out](interfaces/bug-44-s3-ignored-requests.md)
+- [Stream V1 images joined the wrong series, or none](interfaces/bug-stream-v1-joins-the-wrong-series.md)
 - [The Rust client's defaults ended it on a unicast cluster](interfaces/bug-63-default-client-without-multicast.md)
+- [The gateway answered 200 to writes that it did not carry out](interfaces/bug-44-s3-ignored-requests.md)
 - [Two answers of the S3 gateway were not well-formed XML](interfaces/bug-s3-malformed-xml.md)
 - [Valid form uploads got 400](interfaces/bug-49-form-refuses-binary-files.md)
 - [While the log waited for servers, the client's error did not say so](interfaces/bug-errors-name-no-command.md)
 - [With two threads on one Python writer, `flush()` returned with nothing stored](interfaces/bug-38-shared-flush-says-saved.md)
+- [`follow` gave only part of a run, and saved cursors expired](interfaces/bug-follow-forgets.md)
+- [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](interfaces/bug-get-of-a-run.md)
+- [`ls --missing --pattern` passed a run that lacked a whole series](interfaces/bug-pattern-hides-an-absent-series.md)
+- [`ls --missing` passed a grid scan that lacked frames](interfaces/bug-36-gaps-in-a-grid.md)
+- [`open_array` gave the frames of two series as one](interfaces/bug-45-array-mixes-two-series.md)
+- [`put` of a changing file stored bytes that it never held](interfaces/bug-39-put-of-a-changing-file.md)
+- [`put` of a folder started over each time](interfaces/bug-51-folder-put-never-resumes.md)
+- [`put` stored half a file whose writer paused](interfaces/bug-paused-writer.md)
+- [`retire` listed parts that another file needed](interfaces/bug-37-retire-lists-a-shared-part.md)
 
 ## Laboratory
 
@@ -100,11 +104,13 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Network
 
-- [`status` said `healthy` while no write or read could succeed](network/bug-healthy-behind-closed-ports.md)
+- [A brief MTU fault turned batching off until a restart](network/bug-batching-never-came-back.md)
 - [A client whose machine got another address never wrote again](network/bug-65-client-gets-new-address.md)
 - [A network device that was made anew never heard multicast again](network/bug-64-device-made-anew.md)
 - [A server that started before its address existed was never started again](network/bug-53-address-late-at-boot.md)
 - [A server whose address changed went on running, out of reach](network/bug-server-gets-new-address.md)
+- [Without a route to the first server, clients failed](network/bug-first-servers-route.md)
+- [`status` said `healthy` while no write or read could succeed](network/bug-healthy-behind-closed-ports.md)
 
 ## Placement
 
@@ -122,13 +128,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Recovery
 
-- [`drain --wait` called a server drained whose last copies the log did not know](recovery/bug-drained-before-its-report.md)
-- [`init` was accepted beside a recovered cluster](recovery/bug-21-init-beside-a-recovered-cluster.md)
-- [`recover --force` forgot a drain](recovery/bug-recover-forgets-a-drain.md)
-- [`recover` denied the chunks of a server that was switched off](recovery/bug-17-recover-denies-an-absent-servers-chunks.md)
-- [`recover` did not wait for servers that no answering server knew](recovery/bug-26-servers-that-nobody-knows.md)
-- [`recover` failed once the map had about 2,000 names](recovery/bug-27-recover-with-many-names.md)
-- [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](recovery/bug-killed-recover-skips-the-count.md)
 - [A disk that was mounted under a running server was overwritten](recovery/bug-04-late-mount.md)
 - [A foreign server that lacked a disk called that disk's IDs free](recovery/bug-foreign-server-lacks-a-disk.md)
@@ -153,6 +152,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Open: a shut successor gives generations above those of a log that is still live](recovery/bug-shut-successors-generation.md)
 - [Open: after a disk has failed, `recover` can name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
 - [Two successors of one log both stayed live](recovery/bug-19-two-successors.md)
+- [`drain --wait` called a server drained whose last copies the log did not know](recovery/bug-drained-before-its-report.md)
+- [`init` was accepted beside a recovered cluster](recovery/bug-21-init-beside-a-recovered-cluster.md)
+- [`recover --force` forgot a drain](recovery/bug-recover-forgets-a-drain.md)
+- [`recover` chose a full server to found the log, or to be its second voter](recovery/bug-full-server-is-chosen-first.md)
+- [`recover` denied the chunks of a server that was switched off](recovery/bug-17-recover-denies-an-absent-servers-chunks.md)
+- [`recover` did not wait for servers that no answering server knew](recovery/bug-26-servers-that-nobody-knows.md)
+- [`recover` failed once the map had about 2,000 names](recovery/bug-27-recover-with-many-names.md)
+- [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 
 ## Security
 
@@ -173,8 +180,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Storage
 
-- [`discard` said `unavailable` just after a server's start, even to a key that may never use it](storage/bug-discard-just-after-a-start.md)
-- [`failure-at-peak.toml` loses frames on a real disk, because the device slows](storage/bug-failure-at-peak-on-disk.md)
 - [A bad sector in a hint stopped the store from opening](storage/bug-66-bad-sector-in-a-hint.md)
 - [A chunk could stay on two disks of one server for good](storage/bug-68-duplicates-on-two-disks.md)
 - [A disk that failed and then hung held up its server's reads for ever](storage/bug-failed-disk-that-then-hangs.md)
@@ -195,6 +200,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Under steady writes no scrub ever ended](storage/bug-08-scrub-never-ends.md)
 - [With only three servers, one whose fsyncs took 3 s stopped writes](storage/bug-slow-disk-among-three-servers.md)
 - [With three servers, a write never ended if one disk took over 30 s for it](storage/bug-write-never-ends-on-a-very-slow-disk.md)
+- [`discard` said `unavailable` just after a server's start, even to a key that may never use it](storage/bug-discard-just-after-a-start.md)
+- [`failure-at-peak.toml` loses frames on a real disk, because the device slows](storage/bug-failure-at-peak-on-disk.md)
+- [`status` overstated the room, and hid a dead disk](storage/bug-status-overstates-the-room.md)
 
 ## Transport
 
