@@ -63,7 +63,11 @@ fn the_log_alone_decides_every_chunk_on_top_of_its_old_records() {
 
 #[track_caller]
 fn bench(room: &Room, options: &str) -> Value {
-    let report = run(room.dir(), &format!("bench w.toml --json {options}")).ok().json();
+    all_acknowledged(room, run(room.dir(), &format!("bench w.toml --json {options}")).ok().json())
+}
+
+#[track_caller]
+fn all_acknowledged(room: &Room, report: Value) -> Value {
     assert_eq!((&report["violations"], &report["unsettled"]), (&0.into(), &0.into()));
     assert_eq!(report["acked"], report["offered"]);
     assert!(report["acked"].as_u64() > Some(20));
@@ -92,11 +96,18 @@ fn discarding_commits_every_chunk_keeps_no_bytes_and_says_so() {
     let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
                     [writers]\ncount = 1\nchunks_per_s = 20\nsizes = [[4000000, 3], [5000, 1]]";
     fs::write(room.dir().join("w.toml"), workload).unwrap();
-    let report = bench(&room, "");
+    // A writer whose host holds it up asks for its copies to be read, which rightly voids the figures.
+    let sound_or_void = |options: &str| {
+        let ran = run(room.dir(), &format!("bench w.toml {options}"));
+        let incidents = ran.stderr.split_once("the run had incidents:\n").map(|it| it.1);
+        let is_void = incidents.is_some_and(|it| it.lines().all(|it| it.contains("are void")));
+        ran.exits(is_void.into())
+    };
+    let report = all_acknowledged(&room, sound_or_void("--json").json());
     assert_eq!((&report["durable"], &report["readback_mb_s"]), (&false.into(), &Value::Null));
     let journal_only = report["disk_bytes_per_byte"].as_f64().unwrap();
     assert!(0.0 < journal_only && journal_only < 0.1, "{journal_only}");
-    let text = run(room.dir(), "bench w.toml --set duration_s=0.2").ok().text();
+    let text = sound_or_void("--set duration_s=0.2").text();
     assert!(text.starts_with("NOT DURABLE") && !text.contains("Every promise held"), "{text}");
 
     for option in ["--fabric sim", "--set readers.count=1", "--set duration_s=60"] {
