@@ -173,8 +173,8 @@ impl Core for Worker {
         }
     }
 
-    fn on_data(&mut self, _: Time, _: Source, pieces: &[Data<'_>], _: &mut NetOut) {
-        self.summary.bytes += pieces.iter().map(|data| data.payload.len()).sum::<usize>();
+    fn on_data(&mut self, _: Time, _: Source, pieces: &Pieces<'_>) {
+        self.summary.bytes += pieces.bytes();
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<()>) -> Time {

@@ -14,7 +14,6 @@ mod error;
 pub mod keys;
 mod random;
 mod route;
-mod spin;
 mod stream;
 
 use chunkcast_sys as sys;

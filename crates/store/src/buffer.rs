@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use chunkcast_disk::{Aligned, BLOCK_BYTES};
 use chunkcast_sys::{PrefixBuffer, copy_streaming};
-use chunkcast_wire::{Assembler, Assembly};
+use chunkcast_wire::{Assembler, Assembly, SharedAssembly};
 
 use crate::lock;
 
@@ -24,7 +24,9 @@ pub fn assembler() -> Assembler {
     let buffers = Buffers::default();
     Box::new(move |size| match size < LARGE_BYTES {
         true => Box::new(vec![0; size]),
-        false => Box::new(LargeAssembly(PrefixBuffer::new(buffers.take(size)))),
+        false => {
+            Box::new(LargeAssembly(Arc::new(SharedBuffer(PrefixBuffer::new(buffers.take(size))))))
+        }
     })
 }
 
@@ -92,32 +94,57 @@ impl AsRef<[u8]> for Buffer {
     }
 }
 
-struct LargeAssembly(PrefixBuffer);
+struct LargeAssembly(Arc<SharedBuffer>);
+
+struct SharedBuffer(PrefixBuffer);
+
+impl SharedAssembly for SharedBuffer {
+    fn put_run(&self, offset: usize, pieces: &[&[u8]]) {
+        let end = offset + pieces.iter().map(|piece| piece.len()).sum::<usize>();
+        self.0.write_once(offset..end, |start, target| {
+            let end = start + target.len();
+            let parts = pieces.iter().scan(offset, move |at, piece| {
+                let within = |place: usize| place.saturating_sub(*at).min(piece.len());
+                let part = &piece[within(start)..within(end)];
+                *at += piece.len();
+                Some(part)
+            });
+            copy_streaming(target, parts);
+        });
+    }
+}
 
 impl Assembly for LargeAssembly {
-    fn put(&mut self, offset: usize, piece: &[u8]) {
-        self.0.range_mut(offset, piece.len()).copy_from_slice(piece);
+    fn put(&mut self, offset: usize, bytes: &[u8]) {
+        self.0.put_run(offset, &[bytes]);
     }
 
     fn prefix(&mut self, len: usize) -> Bytes {
-        self.0.freeze_prefix(len)
-    }
-
-    fn put_all(&mut self, pieces: &[(usize, &[u8])]) {
-        for run in pieces.chunk_by(|(offset, piece), (next, _)| offset + piece.len() == *next) {
-            let bytes = run.iter().map(|(_, piece)| piece.len()).sum();
-            copy_streaming(self.0.range_mut(run[0].0, bytes), run.iter().map(|&(_, piece)| piece));
-        }
+        self.0.0.freeze_prefix(len)
     }
 
     fn finish(self: Box<Self>) -> Bytes {
-        self.0.freeze()
+        self.0.0.freeze()
+    }
+
+    fn shared(&self) -> Option<Weak<dyn SharedAssembly>> {
+        Some(Arc::<SharedBuffer>::downgrade(&self.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_fills_only_what_no_other_has() {
+        let mut assembly = assembler()(LARGE_BYTES);
+        assembly.put(100, &[1; 100]);
+        let shared = assembly.shared().unwrap().upgrade().unwrap();
+        shared.put_run(0, &[&[2; 100], &[3; 100], &[4; 100]]);
+        assembly.put(200, &[5; 200]);
+        assert_eq!(assembly.finish()[..400], [[2; 100], [1; 100], [4; 100], [5; 100]].concat());
+    }
 
     #[test]
     fn buffers_are_used_again_and_idle_ones_are_bounded() {

@@ -4,9 +4,7 @@ pub mod send_lanes;
 
 use std::time::Duration;
 
-use bytes::Bytes;
-
-use crate::{Addr, Burst, Control, Data, KeyId, Message, Role, Time, TransferId};
+use crate::{Addr, Burst, Control, Destination, KeyId, Message, Pieces, Role, Time, TransferId};
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
 ///
@@ -31,11 +29,15 @@ pub trait Core {
 
     fn on_control(&mut self, _now: Time, _from: Source, _control: Control, _net: &mut NetOut) {}
 
-    /// Takes one or more pieces of one transfer, in the order in which they arrived.
-    fn on_data(&mut self, _now: Time, _from: Source, _pieces: &[Data<'_>], _net: &mut NetOut) {}
+    fn on_data(&mut self, _now: Time, _from: Source, _pieces: &Pieces<'_>) {}
 
-    /// The event loop has just spent `busy` on receiving datagrams. A core reads no clock, so this is
-    /// how it learns that its thread is near its limit.
+    /// Where the driver may copy the pieces of a transfer that has just been offered.
+    fn destination(&self, _from: Source, _transfer: TransferId) -> Option<Destination> {
+        None
+    }
+
+    /// For the last `busy`, one thread or more has been receiving datagrams. A core reads no clock, so
+    /// this is how it learns what receiving costs.
     fn on_receive_time(&mut self, _now: Time, _busy: Duration) {}
 
     /// More of a message has come on this stream, and it is not whole yet. A driver need not say so.
@@ -182,38 +184,5 @@ pub struct Outbox<E> {
 impl<E> Default for Outbox<E> {
     fn default() -> Outbox<E> {
         Outbox { net: NetOut::default(), effects: Vec::new() }
-    }
-}
-
-/// Memory in which a chunk is put together. The shell supplies it, so that a server can receive
-/// straight into buffers fit for direct I/O, and the simulator can do without the bytes.
-pub trait Assembly: Send {
-    /// `offset + piece.len()` is within the size that the assembly was made for.
-    fn put(&mut self, offset: usize, piece: &[u8]);
-
-    /// Puts each piece at its offset. Pieces that follow each other can be cheaper to copy together.
-    fn put_all(&mut self, pieces: &[(usize, &[u8])]) {
-        pieces.iter().for_each(|&(offset, piece)| self.put(offset, piece));
-    }
-
-    /// The first `len` bytes, all of which have been put. None of them is put again.
-    fn prefix(&mut self, len: usize) -> Bytes;
-    fn finish(self: Box<Self>) -> Bytes;
-}
-
-/// Makes an [`Assembly`] for a chunk of the given size.
-pub type Assembler = Box<dyn FnMut(usize) -> Box<dyn Assembly> + Send>;
-
-impl Assembly for Vec<u8> {
-    fn put(&mut self, offset: usize, piece: &[u8]) {
-        self[offset..offset + piece.len()].copy_from_slice(piece);
-    }
-
-    fn prefix(&mut self, len: usize) -> Bytes {
-        Bytes::copy_from_slice(&self[..len])
-    }
-
-    fn finish(self: Box<Self>) -> Bytes {
-        Bytes::from(*self)
     }
 }

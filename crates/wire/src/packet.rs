@@ -1,12 +1,14 @@
 //! What travels in datagrams.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Kind;
 use crate::{
-    Addr, Chunk, ChunkId, Digest, GroupId, Nack, Offer, PieceSet, Poll, Record, ServerId, Stamp,
-    Status, TransferId, Vitals,
+    Addr, Chunk, ChunkId, DestinationId, Digest, GroupId, Nack, Offer, PieceSet, Poll, Record,
+    ServerId, Stamp, Status, TransferId, Vitals,
 };
 
 /// One piece of a chunk, as it arrives.
@@ -20,6 +22,52 @@ pub struct Data<'a> {
     pub stamp: Stamp,
     pub held: Held,
     pub payload: &'a [u8],
+}
+
+/// A run: one or more consecutive pieces that arrived together. The fields that [`Data`] has too hold
+/// for each of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pieces<'a> {
+    pub transfer: TransferId,
+    pub indexes: Range<u32>,
+    /// The size of every piece but the last, which may be shorter.
+    pub piece_bytes: usize,
+    pub repair: bool,
+    pub stamp: Stamp,
+    pub held: Held,
+    pub content: Content<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Content<'a> {
+    /// The pieces, end to end.
+    Carried(&'a [u8]),
+    /// The driver has put them in this [`Destination`](crate::Destination).
+    Placed { destination: DestinationId, bytes: usize },
+}
+
+impl<'a> Pieces<'a> {
+    pub fn bytes(&self) -> usize {
+        match self.content {
+            Content::Carried(bytes) => bytes.len(),
+            Content::Placed { bytes, .. } => bytes,
+        }
+    }
+
+    /// The pieces one by one. There are none if they have been placed.
+    pub fn carried(&self) -> impl Iterator<Item = Data<'a>> + use<'a> {
+        let Pieces { transfer, piece_bytes, repair, stamp, held, content, .. } = *self;
+        let bytes = if let Content::Carried(bytes) = content { bytes } else { &[] };
+        let pieces = self.indexes.clone().zip(bytes.chunks(piece_bytes.max(1)));
+        pieces.map(move |(index, payload)| Data { transfer, index, repair, stamp, held, payload })
+    }
+}
+
+impl<'a> From<Data<'a>> for Pieces<'a> {
+    fn from(Data { transfer, index, repair, stamp, held, payload }: Data<'a>) -> Pieces<'a> {
+        let (indexes, content) = (index..index.saturating_add(1), Content::Carried(payload));
+        Pieces { transfer, indexes, piece_bytes: payload.len(), repair, stamp, held, content }
+    }
 }
 
 /// How much of its time since the stamp a packet spent waiting for the processes at either end to
@@ -43,6 +91,17 @@ pub struct Burst {
 }
 
 impl Burst {
+    /// Those of its `packets` that arrive together, counted from its first.
+    pub fn part(&self, packets: Range<u32>, held: Held) -> Pieces<'_> {
+        let Burst { transfer, first_index, repair, stamp, .. } = *self;
+        let piece_bytes = usize::from(self.piece_bytes);
+        let offset_of = |packet: u32| self.payload.len().min(packet as usize * piece_bytes);
+        let bytes = &self.payload[offset_of(packets.start)..offset_of(packets.end)];
+        let indexes = first_index + packets.start..first_index + packets.end;
+        let content = Content::Carried(bytes);
+        Pieces { transfer, indexes, piece_bytes, repair, stamp, held, content }
+    }
+
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
         (self.first_index..).zip(self.payload.chunks(self.piece_bytes.into())).map(

@@ -8,8 +8,7 @@ use chunkcast_fabric::Delivery;
 use chunkcast_server::ServerCore;
 use chunkcast_voter::VoterCore;
 use chunkcast_wire::{
-    Body, Core, Data, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
-    StreamOp, Time,
+    Body, Core, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId, StreamOp, Time,
 };
 use chunkcast_workload::Host;
 
@@ -198,12 +197,10 @@ impl Process {
                 core.on_control(local_now, from, control.clone(), &mut out.net);
             }
             Body::Burst(burst) => {
-                let (first, count) = (delivery.packets.start as usize, delivery.packets.len());
-                self.bill.add(Cost::Packet, count);
-                for data in burst.pieces().skip(first).take(count) {
-                    bytes += data.payload.len();
-                    core.on_data(local_now, from, &[Data { held, ..data }], &mut out.net);
-                }
+                let pieces = burst.part(delivery.packets.clone(), held);
+                self.bill.add(Cost::Packet, pieces.indexes.len());
+                bytes = pieces.bytes();
+                core.on_data(local_now, from, &pieces);
             }
         });
         if bytes > 0 {

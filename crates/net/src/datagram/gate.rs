@@ -1,4 +1,4 @@
-//! Lets in each genuine datagram for this node once, and nothing else.
+//! Of the datagrams whose seals are good, lets in each that is for this node, once.
 //!
 //! Within a flow, a [`Window`] of counts catches replays, with no clock. What a window cannot know
 //! is what came before it was opened: before a restart, or before its sender was forgotten. That
@@ -8,14 +8,11 @@
 //! All times here are stamps, in microseconds.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
-use super::seal::Subkey;
 use super::window::Window;
-use crate::keys::DatagramKeys;
 
 /// The most senders and flows remembered, together. Each takes up to about 2 KiB.
 const ENTRIES_MAX: usize = 12_288;
@@ -23,6 +20,13 @@ const FORGET_AFTER: u64 = 300 * SECOND;
 /// How far a datagram may fall behind its flow. One that is later counts as lost.
 const BULK_SPAN: usize = 16_384;
 const CONTROL_SPAN: usize = 2048;
+/// A sender's lanes may lag behind each other. So the span of a flow of data doubles whenever it
+/// passes in less than this time, up to a bound for the flow and a bound for all flows' growth.
+const SPAN_TIME: u64 = SECOND / 10;
+const GROWN_SPAN_MAX: usize = 1 << 20;
+const GROWTH_MAX: usize = 64 << 20;
+/// The most datagrams that are admitted together.
+pub const RUN_MAX: usize = u64::BITS as usize;
 /// How far ahead a sender's clock may seem before it is asked.
 const AHEAD_MAX: u64 = SECOND;
 /// The pause between queries to one sender doubles from the first of these to the second.
@@ -35,9 +39,9 @@ const SECOND: u64 = 1_000_000;
 pub type ClockPayload = [u8; 20];
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Admission<'a> {
-    /// For the core.
-    Fresh(Header, &'a [u8]),
+pub enum Admission {
+    /// For the core. Bit `n` is set if the run's datagram `n` is; the others are replays.
+    Fresh(u64),
     /// Not for the core. Send this to its sender.
     Reply(Header, ClockPayload),
     /// The gate's own business, or an echo of this node's multicast.
@@ -48,13 +52,14 @@ pub enum Admission<'a> {
 }
 
 pub struct Gate {
-    keys: DatagramKeys,
     addr: Addr,
     /// Sorted.
     joins: Vec<Addr>,
     /// By key as well, so that one client cannot move another's windows.
     peers: HashMap<(KeyId, SealerId), Peer>,
     entries: usize,
+    /// By how many counts the flows' spans have grown together.
+    growth: usize,
     /// Every datagram that was let in but is no longer remembered came before this.
     horizon: u64,
     swept: u64,
@@ -63,7 +68,6 @@ pub struct Gate {
 }
 
 struct Peer {
-    subkey: Subkey,
     flows: Vec<Flow>,
     /// Added to its stamps, gives ours. Once it has answered a query, this errs toward the past.
     offset: i128,
@@ -81,13 +85,24 @@ struct Flow {
     /// The horizon when the flow was opened, by the sender's clock.
     floor: i128,
     window: Window,
+    /// The count and the stamp at which the window last began to pass its span.
+    lap: (u64, u64),
 }
 
 impl Gate {
     /// `now` must be read after the socket at `addr` was bound, so its last owner is gone.
-    pub fn new(keys: DatagramKeys, addr: Addr, now: u64) -> Gate {
+    pub fn new(addr: Addr, now: u64) -> Gate {
         let (joins, peers) = (Vec::new(), HashMap::new());
-        Gate { keys, addr, joins, peers, entries: 0, horizon: now, swept: now, queries: (0, 0) }
+        Gate {
+            addr,
+            joins,
+            peers,
+            entries: 0,
+            growth: 0,
+            horizon: now,
+            swept: now,
+            queries: (0, 0),
+        }
     }
 
     /// The windows stay, so nothing that was let in before is let in again.
@@ -100,28 +115,26 @@ impl Gate {
         self.joins.sort_unstable();
     }
 
-    /// `me` is this node's own sealer.
-    pub fn admit<'a>(&mut self, now: u64, me: SealerId, datagram: &'a [u8]) -> Admission<'a> {
-        let Ok((header, payload)) = Header::decode(datagram) else { return Admission::Bad };
+    /// Takes a run of `datagrams` that have consecutive counts from `header`'s, or else one datagram
+    /// with its `payload`. `me` is this node's own sealer.
+    pub fn admit(
+        &mut self,
+        now: u64,
+        me: SealerId,
+        header: &Header,
+        datagrams: usize,
+        payload: &[u8],
+    ) -> Admission {
         if header.sealer == me {
             return Admission::Consumed;
         }
         if self.entries >= ENTRIES_MAX || now >= self.swept + FORGET_AFTER {
             self.sweep(now);
         }
-        let peer = match self.peers.entry((header.key, header.sealer)) {
-            Entry::Occupied(known) if known.get().subkey.verifies(&header, datagram) => {
-                known.into_mut()
-            }
-            Entry::Occupied(_) => return Admission::Bad,
-            Entry::Vacant(unknown) => match Subkey::derive(&self.keys, header.key, header.sealer) {
-                Some(subkey) if subkey.verifies(&header, datagram) => {
-                    self.entries += 1;
-                    unknown.insert(Peer::new(subkey, now))
-                }
-                _ => return Admission::Bad,
-            },
-        };
+        let peer = self.peers.entry((header.key, header.sealer)).or_insert_with(|| {
+            self.entries += 1;
+            Peer::new(now)
+        });
         let from = header.from.ip();
         let overreaches = header.kind.is_bulk() && !header.key.may_write();
         if overreaches || from.is_multicast() || from.is_broadcast() {
@@ -138,22 +151,25 @@ impl Gate {
             Admission::Reply(reply, payload)
         };
         if matches!(header.kind, Kind::ClockQuery | Kind::ClockAnswer) {
-            return match peer.on_clock(&header, payload.strip_prefix(&me.0)) {
+            return match peer.on_clock(header, payload.strip_prefix(&me.0)) {
                 None => Admission::Replay,
                 Some(Kind::ClockQuery) => reply(Kind::ClockAnswer, header.stamp),
                 Some(_) => Admission::Consumed,
             };
         }
         let flows = peer.flows.len();
-        let new = peer.flow(now, self.horizon, &header).map(|flow| flow.insert(&header));
+        let new = peer.flow(now, self.horizon, header).map(|flow| {
+            flow.follow_rate(header, &mut self.growth);
+            flow.insert(header, datagrams)
+        });
         self.entries += peer.flows.len() - flows;
         match new {
-            Some(true) => {
+            Some(fresh @ 1..) => {
                 peer.active = now;
-                Admission::Fresh(header, payload)
+                Admission::Fresh(fresh)
             }
             None if peer.may_query(now, &mut self.queries) => reply(Kind::ClockQuery, 0),
-            Some(false) | None => Admission::Replay,
+            Some(0) | None => Admission::Replay,
         }
     }
 
@@ -167,6 +183,7 @@ impl Gate {
         }
         for (_, peer) in self.peers.extract_if(|_, peer| peer.active <= cutoff) {
             self.entries -= 1 + peer.flows.len();
+            self.growth -= peer.flows.iter().map(Flow::growth).sum::<usize>();
             if !peer.flows.is_empty() {
                 // Its stamps may be ahead of ours, but a horizon near now would shut out everyone.
                 let margin = AHEAD_MAX.min((now - peer.active) / 2);
@@ -178,9 +195,9 @@ impl Gate {
 }
 
 impl Peer {
-    fn new(subkey: Subkey, now: u64) -> Peer {
+    fn new(now: u64) -> Peer {
         let (flows, query_pause) = (Vec::new(), QUERY_PAUSES.0);
-        Peer { subkey, flows, offset: 0, active: now, next_query: 0, query_pause, answered: (0, 0) }
+        Peer { flows, offset: 0, active: now, next_query: 0, query_pause, answered: (0, 0) }
     }
 
     /// The datagram's flow. Only a stamp between the horizon and the present opens a new one.
@@ -194,7 +211,8 @@ impl Peer {
             return None;
         }
         let window = Window::new(if bulk { BULK_SPAN } else { CONTROL_SPAN });
-        self.flows.push(Flow { to, bulk, floor: i128::from(horizon) - self.offset, window });
+        let (floor, lap) = (i128::from(horizon) - self.offset, (header.count, header.stamp));
+        self.flows.push(Flow { to, bulk, floor, window, lap });
         self.flows.last_mut()
     }
 
@@ -227,8 +245,30 @@ impl Peer {
 }
 
 impl Flow {
-    fn insert(&mut self, header: &Header) -> bool {
-        i128::from(header.stamp) >= self.floor && self.window.insert(header.count)
+    /// Returns a bit for each datagram that is new.
+    fn insert(&mut self, first: &Header, datagrams: usize) -> u64 {
+        if i128::from(first.stamp) < self.floor {
+            return 0;
+        }
+        (0..datagrams as u64).map(|n| u64::from(self.window.insert(first.count + n)) << n).sum()
+    }
+
+    fn follow_rate(&mut self, header: &Header, growth: &mut usize) {
+        let span = self.window.span();
+        // At half a span, so that the window grows before it has forgotten anything.
+        if !self.bulk || header.count < self.lap.0 + span as u64 / 2 {
+            return;
+        }
+        let is_fast = header.stamp < self.lap.1 + SPAN_TIME / 2;
+        self.lap = (header.count, header.stamp);
+        if is_fast && span < GROWN_SPAN_MAX && *growth + span <= GROWTH_MAX {
+            self.window.double();
+            *growth += span;
+        }
+    }
+
+    fn growth(&self) -> usize {
+        self.window.span().saturating_sub(BULK_SPAN)
     }
 }
 

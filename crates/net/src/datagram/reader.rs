@@ -1,178 +1,209 @@
-//! The two stages of receiving: reading and authenticating a batch of datagrams, which needs the
-//! sockets, and delivering it, which needs the core.
+//! The part of receiving that touches bytes, and that any thread can do: reading datagrams, checking
+//! their seals, and copying pieces into their chunks.
 
+use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
+use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
-use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SealerId};
+use chunkcast_wire::frame::{Header, SealerId};
 use chunkcast_wire::relay::Notice;
-use chunkcast_wire::{Addr, Control, Core, Data, Held, NetOut, Source, Time, codec};
+use chunkcast_wire::{Addr, Destination, DestinationId, KeyId, TransferId};
 
-use super::gate::{Admission, ClockPayload, Gate};
-use super::sockets::Sockets;
-use crate::sys::RecvBatch;
-use crate::{NetCounters, clock};
+use super::gate::RUN_MAX;
+use super::inlet::Inlet;
+use super::seal::Verifier;
+use crate::keys::DatagramKeys;
+use crate::sys::{Message, RecvBatch};
 
-/// The sockets, and all that is needed to tell which of their datagrams are for the core.
-pub struct Reader {
-    pub sockets: Sockets,
-    pub gate: Gate,
-    /// This node's own sealer, whose multicast comes back to it.
-    pub me: SealerId,
-    /// Only the fields about receiving are used.
-    pub counters: NetCounters,
-    /// Chunk bytes received so far.
-    pub bulk_bytes: u64,
-    /// What the event loop must handle itself. It takes them in every turn, so the turn's budget
-    /// bounds them.
-    pub asides: Vec<Aside>,
-    behind_relay: bool,
-    /// The socket that was read last. They take turns.
-    last_read: usize,
+/// What an arrival costs the event loop apart from its bytes, as so many bytes.
+const ARRIVAL_COST: usize = 1024;
+const POISONED: &str = "the event loop panicked";
+
+/// What has been read, on its way to the gate and the core.
+pub struct Arrival {
+    /// When the kernel got it.
+    pub at: SystemTime,
+    pub item: Item,
 }
 
-/// A datagram that is not for the core.
-pub enum Aside {
-    /// The gate wants this sent.
-    Reply(Header, ClockPayload),
+pub enum Item {
+    /// A datagram that is not chunk data, with its payload.
+    Single(Header, Vec<u8>),
+    Run(Run),
     /// A relay at this address sent this.
     Notice(Addr, Notice),
+    Bad,
 }
 
-/// Datagrams on their way from [`Reader::read`] to the core. The thread that read them delivers
-/// them, so their bytes stay in one processor's cache.
+/// Pieces whose headers differ only in their consecutive indexes and counts.
+pub struct Run {
+    pub first: Header,
+    pub pieces: usize,
+    /// The size of every piece but the last, and of all together.
+    pub piece_bytes: usize,
+    pub bytes: usize,
+    pub payload: Payload,
+}
+
+pub enum Payload {
+    Placed(DestinationId),
+    /// The transfer is small, or its offer has not reached the core.
+    Carried(Vec<u8>),
+}
+
+impl Arrival {
+    /// Its place in the order of arrival. One sender's counts settle a tie.
+    pub fn place(&self) -> (SystemTime, u64) {
+        match &self.item {
+            Item::Single(header, _) | Item::Run(Run { first: header, .. }) => {
+                (self.at, header.count)
+            }
+            Item::Notice(..) | Item::Bad => (self.at, 0),
+        }
+    }
+
+    /// The memory and the work that it stands for, in bytes.
+    pub fn cost(&self) -> usize {
+        match &self.item {
+            Item::Single(_, bytes) | Item::Run(Run { payload: Payload::Carried(bytes), .. }) => {
+                ARRIVAL_COST + bytes.len()
+            }
+            _ => ARRIVAL_COST,
+        }
+    }
+}
+
+/// The memory of the open transfers, for all readers.
+///
+/// A piece is copied there before the gate has seen it, so it may be a replay. That does no harm: the
+/// process that made the offer sealed it for that very place, and the core does not hear of it.
+#[derive(Clone, Default)]
+pub struct Destinations(Arc<RwLock<HashMap<TransferName, Destination>>>);
+
+type TransferName = (KeyId, SealerId, TransferId);
+
+impl Destinations {
+    /// The core's bound on its transfers bounds the table, as it drops the ended ones before it grows.
+    pub fn insert(&self, offer: &Header, transfer: TransferId, destination: Destination) {
+        let mut table = self.0.write().expect(POISONED);
+        if table.len() == table.capacity() {
+            table.retain(|_, destination| destination.memory.strong_count() > 0);
+            let open = table.len();
+            table.reserve(open);
+        }
+        table.insert((offer.key, offer.sealer, transfer), destination);
+    }
+
+    fn of(&self, piece: &Header) -> Option<Destination> {
+        self.0.read().expect(POISONED).get(&(piece.key, piece.sealer, piece.transfer)).cloned()
+    }
+}
+
+/// What all of a node's readers have in common.
+#[derive(Clone)]
+pub struct ReaderConfig {
+    pub keys: DatagramKeys,
+    pub destinations: Destinations,
+    pub behind_relay: bool,
+}
+
+/// One thread's means of reading. A batch is small enough to stay in that processor's cache.
+pub struct Reader {
+    batch: RecvBatch,
+    sorter: Sorter,
+}
+
+struct Sorter {
+    verifier: Verifier,
+    destinations: Destinations,
+    behind_relay: bool,
+    arrivals: Vec<Arrival>,
+    /// The chunk bytes among them.
+    data_bytes: usize,
+}
+
+/// What reading has cost, in bytes.
 #[derive(Default)]
-pub struct Batch {
-    raw: RecvBatch,
-    admitted: Vec<Admitted>,
-}
-
-enum Admitted {
-    Control(Source, Box<Control>),
-    Piece(Piece),
-}
-
-struct Piece {
-    header: Header,
-    /// Where its payload is in [`RecvBatch::buffer`].
-    payload: Range<usize>,
-    arrived: Option<SystemTime>,
+pub struct Spent {
+    pub all: usize,
+    pub on_data: usize,
 }
 
 impl Reader {
-    pub fn new(sockets: Sockets, gate: Gate, me: SealerId, behind_relay: bool) -> Reader {
-        let (counters, asides) = (NetCounters::default(), Vec::new());
-        Reader { sockets, gate, me, counters, bulk_bytes: 0, asides, behind_relay, last_read: 0 }
+    pub fn new(config: ReaderConfig) -> Reader {
+        let ReaderConfig { keys, destinations, behind_relay } = config;
+        let (verifier, arrivals) = (Verifier::new(keys), Vec::new());
+        let sorter = Sorter { verifier, destinations, behind_relay, arrivals, data_bytes: 0 };
+        Reader { batch: RecvBatch::new(), sorter }
     }
 
-    pub fn has_input(&self) -> bool {
-        self.sockets.ports.iter().any(|port| port.readable)
-    }
-
-    /// Fills `batch` from the next socket that has input. Returns what the batch cost, in bytes, or
-    /// nothing if no socket has any.
-    pub fn read(&mut self, batch: &mut Batch) -> io::Result<Option<usize>> {
-        let ports = &mut self.sockets.ports;
-        let mut in_turn = (1..=ports.len()).map(|step| (self.last_read + step) % ports.len());
-        let Some(next) = in_turn.find(|&n| ports[n].readable) else { return Ok(None) };
-        self.last_read = next;
-        let port = &mut ports[next];
-        port.readable = batch.raw.receive(&port.socket)?;
-        if let Some(drops) = batch.raw.drops {
-            self.counters.socket_drops += u64::from(drops.wrapping_sub(port.drops));
-            port.drops = drops;
+    /// Reads a batch from each of the `inlets` that has input and room for it.
+    pub fn read<'a>(&mut self, inlets: impl Iterator<Item = &'a Arc<Inlet>>) -> io::Result<Spent> {
+        let mut spent = Spent::default();
+        for inlet in inlets {
+            let Some(read) = inlet.begin_read() else { continue };
+            let has_more = self.batch.receive(&inlet.socket);
+            self.batch.messages().for_each(|message| self.sorter.take(&message));
+            let is_empty = matches!(has_more, Ok(false));
+            read.end(&mut self.sorter.arrivals, !is_empty, self.batch.drops);
+            has_more?;
+            spent.all += self.batch.cost();
+            spent.on_data += std::mem::take(&mut self.sorter.data_bytes);
         }
-        let stamp = clock::stamp(clock::now());
-        for message in batch.raw.messages() {
-            let mut offset = message.offset;
-            for datagram in message.datagrams() {
-                if self.behind_relay && Notice::is_notice(datagram) {
-                    let notice = Notice::decode(datagram).ok();
-                    self.asides.extend(notice.map(|notice| Aside::Notice(message.from, notice)));
-                } else {
-                    batch.admitted.extend(self.admit(stamp, datagram, offset, message.arrived));
-                }
-                offset += datagram.len();
-            }
-        }
-        Ok(Some(batch.raw.cost()))
-    }
-
-    fn admit(
-        &mut self,
-        stamp: u64,
-        datagram: &[u8],
-        offset: usize,
-        arrived: Option<SystemTime>,
-    ) -> Option<Admitted> {
-        let counters = &mut self.counters;
-        match self.gate.admit(stamp, self.me, datagram) {
-            Admission::Fresh(header, payload) if header.kind.is_bulk() => {
-                counters.datagrams_received += 1;
-                self.bulk_bytes += payload.len() as u64;
-                let payload = offset + HEADER_BYTES..offset + HEADER_BYTES + payload.len();
-                return Some(Admitted::Piece(Piece { header, payload, arrived }));
-            }
-            Admission::Fresh(header, payload) => match codec::decode(payload) {
-                Ok(control) => {
-                    counters.datagrams_received += 1;
-                    return Some(Admitted::Control(source_of(&header), control));
-                }
-                Err(_) => counters.bad_datagrams += 1,
-            },
-            Admission::Reply(header, payload) => {
-                counters.clock_queries += u64::from(header.kind == Kind::ClockQuery);
-                self.asides.push(Aside::Reply(header, payload));
-            }
-            Admission::Consumed => {}
-            Admission::Bad => counters.bad_datagrams += 1,
-            Admission::Misdirected => counters.misdirected += 1,
-            Admission::Replay => counters.replays += 1,
-        }
-        None
+        Ok(spent)
     }
 }
 
-impl Batch {
-    /// Hands the batch to `core`, which takes consecutive pieces of one transfer together.
-    pub fn deliver(&mut self, now: Time, core: &mut impl Core, net: &mut NetOut) {
-        let wall_clock = SystemTime::now();
-        let mut admitted = self.admitted.drain(..).peekable();
-        let mut run = Vec::new();
-        while let Some(next) = admitted.next() {
-            let piece = match next {
-                Admitted::Control(from, control) => {
-                    core.on_control(now, from, *control, net);
+impl Sorter {
+    fn take(&mut self, message: &Message<'_>) {
+        let at = message.arrived.unwrap_or_else(SystemTime::now);
+        let (mut first, mut pieces) = (None, [&[][..]; RUN_MAX]);
+        let mut count = 0;
+        for datagram in message.datagrams() {
+            if self.behind_relay && Notice::is_notice(datagram) {
+                let item = Notice::decode(datagram).map(|it| Item::Notice(message.from, it));
+                self.arrivals.extend(item.map(|item| Arrival { at, item }));
+                continue;
+            }
+            let item = match self.verifier.open(datagram) {
+                Some((header, payload)) if header.kind.is_bulk() => {
+                    let ended =
+                        first.take_if(|first| count == RUN_MAX || !follows(first, count, &header));
+                    if let Some(ended) = ended {
+                        self.end_run(at, ended, &pieces[..std::mem::take(&mut count)]);
+                    }
+                    first.get_or_insert(header);
+                    pieces[count] = payload;
+                    count += 1;
                     continue;
                 }
-                Admitted::Piece(piece) => piece,
+                Some((header, payload)) => Item::Single(header, payload.into()),
+                None => Item::Bad,
             };
-            run.push(piece.data(self.raw.buffer(), wall_clock));
-            if !matches!(admitted.peek(), Some(Admitted::Piece(next)) if next.continues(&piece)) {
-                core.on_data(now, source_of(&piece.header), &run, net);
-                run.clear();
-            }
+            self.arrivals.push(Arrival { at, item });
+        }
+        if let Some(first) = first {
+            self.end_run(at, first, &pieces[..count]);
         }
     }
-}
 
-impl Piece {
-    fn continues(&self, earlier: &Piece) -> bool {
-        self.header.transfer == earlier.header.transfer
-            && source_of(&self.header) == source_of(&earlier.header)
-    }
-
-    fn data<'a>(&self, buffer: &'a [u8], wall_clock: SystemTime) -> Data<'a> {
-        let Header { transfer, index, kind, sent, late_us, .. } = self.header;
-        let waited = self.arrived.and_then(|at| wall_clock.duration_since(at).ok());
-        let in_socket_us = waited.unwrap_or_default().as_micros() as u32;
-        let held = Held { by_writer_us: late_us.into(), in_socket_us };
-        let payload = &buffer[self.payload.clone()];
-        Data { transfer, index, repair: kind == Kind::Repair, stamp: sent, held, payload }
+    /// The pieces are of one message, so all but the last are of one size.
+    fn end_run(&mut self, at: SystemTime, first: Header, pieces: &[&[u8]]) {
+        let payload = match self.destinations.of(&first) {
+            Some(destination) if destination.put(first.index, pieces) => {
+                Payload::Placed(destination.id)
+            }
+            _ => Payload::Carried(pieces.concat()),
+        };
+        let (piece_bytes, bytes) = (pieces[0].len(), pieces.iter().map(|it| it.len()).sum());
+        self.data_bytes += bytes;
+        let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, payload };
+        self.arrivals.push(Arrival { at, item: Item::Run(run) });
     }
 }
 
-fn source_of(header: &Header) -> Source {
-    Source { addr: header.from, key: header.key }
+/// Whether `next` is the piece that comes `n` after `first` in a run.
+fn follows(first: &Header, n: usize, next: &Header) -> bool {
+    *next == Header { index: first.index + n as u32, count: first.count + n as u64, ..*first }
 }

@@ -10,6 +10,8 @@ use crate::keys::DatagramKeys;
 
 /// The most destinations whose counts a sealer keeps.
 const FLOWS_MAX: usize = 16_384;
+/// The most senders whose keys a verifier keeps. It can derive any of them again.
+const SUBKEYS_MAX: usize = 8192;
 /// Switches let control overtake a whole queue of data, so the two are counted apart.
 const BULK_COUNTS: u64 = 1 << 47;
 
@@ -53,6 +55,44 @@ fn nonce(header: &Header) -> Nonce {
     nonce[..6].copy_from_slice(&frame::encode_addr(header.to));
     nonce[6..12].copy_from_slice(&header.count.to_be_bytes()[2..]);
     nonce
+}
+
+/// Checks seals. Each thread that receives has its own.
+pub struct Verifier {
+    keys: DatagramKeys,
+    /// Only those that have verified a datagram, so that strangers cannot push any out.
+    subkeys: HashMap<(KeyId, SealerId), Subkey>,
+    /// Datagrams come in runs, so most of them touch only this.
+    latest: Option<((KeyId, SealerId), Subkey)>,
+}
+
+impl Verifier {
+    pub fn new(keys: DatagramKeys) -> Verifier {
+        Verifier { keys, subkeys: HashMap::new(), latest: None }
+    }
+
+    /// The header and payload of a datagram that is as a holder of its key made it.
+    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(Header, &'a [u8])> {
+        let (header, payload) = Header::decode(datagram).ok()?;
+        let sender = (header.key, header.sealer);
+        if let Some((_, subkey)) = self.latest.as_ref().filter(|(latest, _)| *latest == sender) {
+            return subkey.verifies(&header, datagram).then_some((header, payload));
+        }
+        let known = self.subkeys.get(&sender).cloned();
+        let is_new = known.is_none();
+        let subkey = known.or_else(|| Subkey::derive(&self.keys, header.key, header.sealer))?;
+        if !subkey.verifies(&header, datagram) {
+            return None;
+        }
+        if is_new {
+            if self.subkeys.len() >= SUBKEYS_MAX {
+                self.subkeys.clear();
+            }
+            self.subkeys.insert(sender, subkey.clone());
+        }
+        self.latest = Some((sender, subkey));
+        Some((header, payload))
+    }
 }
 
 /// Numbers and seals all that one endpoint sends.

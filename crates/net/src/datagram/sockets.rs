@@ -3,12 +3,14 @@
 use std::io;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use chunkcast_wire::Addr;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 
+use super::inlet::Inlet;
 use crate::sys;
 
 /// What we ask for. The kernel charges only for what is queued, and may grant less.
@@ -18,10 +20,7 @@ const SEND_BUFFER_BYTES: usize = 4 << 20;
 pub const SOCKETS_MAX: usize = 1024;
 
 pub struct Port {
-    pub socket: UdpSocket,
-    /// Epoll reports only changes, so this is set until a read finds the socket empty.
-    pub readable: bool,
-    pub drops: u32,
+    pub inlet: Arc<Inlet>,
     groups: Vec<Ipv4Addr>,
 }
 
@@ -39,14 +38,18 @@ impl Sockets {
     }
 
     pub fn own(&self) -> &UdpSocket {
-        &self.ports[0].socket
+        &self.ports[0].inlet.socket
+    }
+
+    pub fn inlets(&self) -> impl Iterator<Item = &Arc<Inlet>> {
+        self.ports.iter().map(|port| &port.inlet)
     }
 
     /// Puts a socket at `addr` in the place of the node's own. Returns a copy of it, and its address.
     pub fn rebind(&mut self, addr: Addr, registry: &Registry) -> io::Result<(UdpSocket, Addr)> {
         let port = Port::open(addr, false, registry, 0)?;
-        let bound = Addr::new(*addr.ip(), port.socket.local_addr()?.port());
-        let copy = port.socket.try_clone()?;
+        let bound = Addr::new(*addr.ip(), port.inlet.socket.local_addr()?.port());
+        let copy = port.inlet.socket.try_clone()?;
         std::mem::replace(&mut self.ports[0], port).close(registry);
         Ok((copy, bound))
     }
@@ -83,7 +86,7 @@ impl Sockets {
             return false;
         };
         // To join a group twice on one device is refused.
-        let again = SockRef::from(&port.socket).join_multicast_v4_n(group, device);
+        let again = SockRef::from(&port.inlet.socket).join_multicast_v4_n(group, device);
         let is_stale = !again.is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse);
         if is_stale {
             self.ports.drain(1..).for_each(|port| port.close(registry));
@@ -102,7 +105,7 @@ impl Sockets {
                 Ok(place) => missing.remove(place) == *group,
                 Err(_) => {
                     // This fails only if the membership is gone already.
-                    let _ = SockRef::from(&port.socket).leave_multicast_v4_n(group, device);
+                    let _ = SockRef::from(&port.inlet.socket).leave_multicast_v4_n(group, device);
                     false
                 }
             });
@@ -114,7 +117,7 @@ impl Sockets {
                 self.ports.push(Port::open(any, true, registry, n)?);
             }
             let port = &mut self.ports[n];
-            match SockRef::from(&port.socket).join_multicast_v4_n(&group, device) {
+            match SockRef::from(&port.inlet.socket).join_multicast_v4_n(&group, device) {
                 Ok(()) => port.groups.extend(missing.pop()),
                 Err(error) => {
                     let full = matches!(error.raw_os_error(), Some(libc::ENOBUFS | libc::ENOMEM));
@@ -149,11 +152,11 @@ impl Port {
         let _ = sys::set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMP, 1);
         socket.bind(&addr.into())?;
         registry.register(&mut SourceFd(&socket.as_raw_fd()), Token(token), Interest::READABLE)?;
-        Ok(Port { socket: socket.into(), readable: false, drops: 0, groups: Vec::new() })
+        Ok(Port { inlet: Arc::new(Inlet::new(socket.into())), groups: Vec::new() })
     }
 
     /// A copy of the descriptor, as in a forked child, would otherwise keep its events coming.
     fn close(self, registry: &Registry) {
-        let _ = registry.deregister(&mut SourceFd(&self.socket.as_raw_fd()));
+        let _ = registry.deregister(&mut SourceFd(&self.inlet.socket.as_raw_fd()));
     }
 }

@@ -9,7 +9,22 @@ pub struct Window {
 impl Window {
     /// A window that tells apart at least `span - 64` counts.
     pub fn new(span: usize) -> Window {
+        assert!(span.is_power_of_two());
         Window { words: vec![0; span / 64].into(), newest_word: 0 }
+    }
+
+    pub fn span(&self) -> usize {
+        self.words.len() * 64
+    }
+
+    /// The counts that it has forgotten are still taken as seen.
+    pub fn double(&mut self) {
+        let ring = self.words.len() as u64;
+        let mut words = vec![u64::MAX; 2 * self.words.len()];
+        for word in self.newest_word.saturating_sub(ring - 1)..=self.newest_word {
+            words[(word % (2 * ring)) as usize] = self.words[(word % ring) as usize];
+        }
+        self.words = words.into();
     }
 
     /// Marks `count` as seen, and returns whether it was new.
@@ -19,10 +34,10 @@ impl Window {
             return false;
         }
         for passed in (self.newest_word + 1..=word).take(self.words.len()) {
-            self.words[(passed % ring) as usize] = 0;
+            self.words[(passed & (ring - 1)) as usize] = 0;
         }
         self.newest_word = self.newest_word.max(word);
-        let (bits, bit) = (&mut self.words[(word % ring) as usize], 1 << (count % 64));
+        let (bits, bit) = (&mut self.words[(word & (ring - 1)) as usize], 1 << (count % 64));
         let new = *bits & bit == 0;
         *bits |= bit;
         new
@@ -40,6 +55,9 @@ mod tests {
         bolero::check!().with_type::<Vec<u16>>().for_each(|counts| {
             let (mut window, mut seen) = (Window::new(256), BTreeSet::new());
             for count in counts.iter().map(|&count| u64::from(count % 700)) {
+                if count % 50 == 0 && window.span() < 1024 {
+                    window.double();
+                }
                 let recent = seen.last().is_none_or(|&highest| count + 192 >= highest);
                 if window.insert(count) {
                     assert!(seen.insert(count));

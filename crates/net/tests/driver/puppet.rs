@@ -40,8 +40,8 @@ impl Core for Puppet {
         let _ = self.0.send(Heard::Control(from, control));
     }
 
-    fn on_data(&mut self, _: Time, _: Source, pieces: &[Data<'_>], _: &mut NetOut) {
-        for &Data { index, stamp, payload, .. } in pieces {
+    fn on_data(&mut self, _: Time, _: Source, pieces: &Pieces<'_>) {
+        for Data { index, stamp, payload, .. } in pieces.carried() {
             let _ = self.0.send(Heard::Data { index, stamp, payload: payload.into() });
         }
     }

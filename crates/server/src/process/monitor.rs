@@ -11,7 +11,8 @@ use std::time::Duration;
 use chunkcast_net::{Handle, NetCounters};
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{
-    Control, Core, Data, NetOut, Outbox, Refusal, Source, StreamEvent, StreamId, Time, Vitals,
+    Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Source, StreamEvent, StreamId,
+    Time, TransferId, Vitals,
 };
 
 use super::seat::SharedVoterState;
@@ -83,8 +84,12 @@ impl Core for Monitored {
         self.core.on_control(now, from, control, net);
     }
 
-    fn on_data(&mut self, now: Time, from: Source, pieces: &[Data<'_>], net: &mut NetOut) {
-        self.core.on_data(now, from, pieces, net);
+    fn on_data(&mut self, now: Time, from: Source, pieces: &Pieces<'_>) {
+        self.core.on_data(now, from, pieces);
+    }
+
+    fn destination(&self, from: Source, transfer: TransferId) -> Option<Destination> {
+        self.core.destination(from, transfer)
     }
 
     fn on_arriving(&mut self, now: Time, stream: StreamId) {

@@ -1,5 +1,6 @@
 //! Which pieces are missing, and when to ask for them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
@@ -117,17 +118,21 @@ impl Gaps {
         }
     }
 
-    /// Returns whether the piece is new. `index` is within the chunk.
-    pub fn on_piece(&mut self, now: Time, index: u32, stamp: Stamp, rng: &mut SmallRng) -> bool {
-        let new = self.have.insert(index);
+    pub fn has(&self, index: u32) -> bool {
+        self.have.contains(index)
+    }
+
+    /// Takes one or more pieces within the chunk. Returns whether any is new.
+    pub fn on_run(&mut self, now: Time, run: Range<u32>, stamp: Stamp, rng: &mut SmallRng) -> bool {
+        let new = run.clone().fold(false, |new, index| self.have.insert(index) | new);
         while self.have.contains(self.first_missing) {
             self.first_missing += 1;
         }
 
         // Other pieces with this very stamp may still follow.
         self.settle(Stamp(stamp.0.wrapping_sub(1)));
-        let skipped = index > self.frontier;
-        self.frontier = self.frontier.max(index + 1);
+        let skipped = run.start > self.frontier;
+        self.frontier = self.frontier.max(run.end);
         match &mut self.marker {
             Some(marker) if stamp.since(marker.stamp) > 0 => self.believe_marker(now, rng),
             Some(marker) => marker.believed_at = now + marker.quiet,
@@ -264,7 +269,7 @@ mod tests {
     fn a_wait_that_began_under_a_stretched_round_trip_shrinks_with_it() {
         let (mut gaps, rng) = (Gaps::new(4, Stamp(0)), &mut SmallRng::seed_from_u64(1));
         gaps.on_offer(at(0), &marker(500_000), 3, Duration::ZERO);
-        gaps.on_piece(at(0), 2, Stamp(1), rng);
+        gaps.on_run(at(0), 2..3, Stamp(1), rng);
         assert_eq!(gaps.poll(at(100), 8, rng), None);
         gaps.on_offer(at(100), &marker(1000), 3, Duration::ZERO);
         assert!(gaps.poll(at(102), 8, rng).is_some());

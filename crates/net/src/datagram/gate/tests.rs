@@ -1,8 +1,8 @@
 //! Forgeries and replays, as someone on the path would try them.
 
 use super::*;
-use crate::datagram::seal::Sealer;
-use crate::keys::Secret;
+use crate::datagram::seal::{Sealer, Verifier};
+use crate::keys::{DatagramKeys, Secret};
 
 const MASTER: Secret = Secret([7; 32]);
 const WRITER: KeyId = KeyId(1 << 31 | 5);
@@ -14,14 +14,15 @@ struct Node {
     /// How far its clock is ahead.
     skew: i64,
     sealer: Sealer,
+    verifier: Verifier,
     gate: Gate,
 }
 
 impl Node {
     fn start(keys: DatagramKeys, port: u16, skew: i64, now: u64) -> Node {
         let addr = Addr::new([10, 0, 0, 1].into(), port);
-        let gate = Gate::new(keys.clone(), addr, now.strict_add_signed(skew));
-        Node { addr, skew, sealer: Sealer::new(keys), gate }
+        let gate = Gate::new(addr, now.strict_add_signed(skew));
+        Node { addr, skew, verifier: Verifier::new(keys.clone()), sealer: Sealer::new(keys), gate }
     }
 
     fn server(port: u16, now: u64) -> Node {
@@ -42,8 +43,9 @@ impl Node {
         self.seal(now, Header { key: WRITER, ..Header::new(kind, to, self.addr) }, b"payload")
     }
 
-    fn admit<'a>(&mut self, now: u64, datagram: &'a [u8]) -> Admission<'a> {
-        self.gate.admit(now.strict_add_signed(self.skew), self.sealer.id(), datagram)
+    fn admit(&mut self, now: u64, datagram: &[u8]) -> Admission {
+        let Some((header, payload)) = self.verifier.open(datagram) else { return Admission::Bad };
+        self.gate.admit(now.strict_add_signed(self.skew), self.sealer.id(), &header, 1, payload)
     }
 
     fn takes(&mut self, now: u64, datagram: &[u8]) -> bool {
@@ -104,6 +106,24 @@ fn heavy_reordering_loses_nothing() {
     let sent: Vec<_> = (0..17_000).map(|n| writer.send(START + n, kind(n), server.addr)).collect();
     assert!(sent.iter().rev().all(|datagram| server.takes(START + SECOND, datagram)));
     assert!(!sent.iter().any(|datagram| server.takes(START + SECOND, datagram)));
+}
+
+#[test]
+fn a_fast_flow_may_lag_for_as_long_as_a_slow_one() {
+    let (mut writer, mut server) = (Node::client(WRITER, 0), Node::server(1, START));
+    let datagram = writer.send(START, Kind::Data, server.addr);
+    let (first, me) = (Header::decode(&datagram).unwrap().0, server.sealer.id());
+    // Eight datagrams a microsecond, as at 100 Gb/s with an MTU of 1500.
+    let mut admit = |us: u64| {
+        let header = Header { count: first.count + 8 * us, stamp: START + us, ..first };
+        server.gate.admit(START + us, me, &header, 8, b"")
+    };
+    let late = 50_000;
+    assert!((0..100_000).filter(|&us| us != late).all(|us| admit(us) == Admission::Fresh(0xff)));
+    assert_eq!(admit(late), Admission::Fresh(0xff));
+    assert!((0..100_000).all(|us| admit(us) == Admission::Replay));
+    server.gate.sweep(START + 2 * FORGET_AFTER);
+    assert_eq!(server.gate.growth, 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_transfer::Ticket;
-use chunkcast_wire::{Body, Control, Data, Ingest, Stage, Time, Transmit};
+use chunkcast_wire::{Body, Control, Ingest, Stage, Time, Transmit};
 
 use crate::core::copies::MAX_COPIES_IN_PROGRESS;
 
@@ -16,9 +16,9 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn on_data(&mut self, data: &Data<'_>) {
-        self.ingest.pieces += 1;
-        self.ingest.repairs += u64::from(data.repair);
+    pub fn on_pieces(&mut self, count: u64, are_repairs: bool) {
+        self.ingest.pieces += count;
+        self.ingest.repairs += count * u64::from(are_repairs);
     }
 
     pub fn on_sent(&mut self, transmits: &[Transmit]) {

@@ -22,8 +22,8 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, Chunk, Coalescing, Control, Data, Ingest, NetOut, Refusal, Reply, Source, Stage,
-    StreamId, Suspects, Time,
+    Assembler, Chunk, Coalescing, Control, Destination, Ingest, NetOut, Pieces, Refusal, Reply,
+    Source, Stage, StreamId, Suspects, Time, TransferId,
 };
 
 use self::metrics::Metrics;
@@ -82,9 +82,14 @@ impl DataPath {
     }
 
     /// A run of authenticated packets of one transfer.
-    pub fn on_pieces(&mut self, now: Time, from: Source, pieces: &[Data<'_>]) {
-        pieces.iter().for_each(|data| self.metrics.on_data(data));
+    pub fn on_pieces(&mut self, now: Time, from: Source, pieces: &Pieces<'_>) {
+        self.metrics.on_pieces(pieces.indexes.len() as u64, pieces.repair);
         self.receiver.on_pieces(now, from, pieces);
+    }
+
+    /// See [`chunkcast_wire::Core::destination`].
+    pub fn destination(&self, from: Source, transfer: TransferId) -> Option<Destination> {
+        self.receiver.destination(from, transfer)
     }
 
     /// A control datagram. Those that concern no transfer are ignored.

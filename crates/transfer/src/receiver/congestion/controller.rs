@@ -10,7 +10,7 @@ use chunkcast_wire::Time;
 /// bytes a second.
 pub trait Controller: Send {
     /// Takes packets of one open transfer that arrived together. `usage` belongs to that transfer.
-    fn on_run(&mut self, now: Time, run: &[Packet], usage: &mut Usage);
+    fn on_run(&mut self, now: Time, run: &Sample, usage: &mut Usage);
 
     /// Takes a packet of a transfer that has ended, or whose offer has not come. Its delay is unknown.
     fn on_stray_packet(&mut self, now: Time, wire_bytes: usize, skipped: u32);
@@ -41,20 +41,22 @@ pub trait Controller: Send {
     fn loses_steadily(&self) -> bool;
 }
 
-/// What one data packet shows of the path.
+/// What a run of data packets shows of the path.
 #[derive(Clone, Copy)]
-pub struct Packet {
+pub struct Sample {
+    pub packets: u32,
+    /// Of all of them together.
     pub wire_bytes: usize,
-    /// Its time in the network's queues. It is unknown for a short packet, which crosses each link
-    /// sooner than the others.
+    /// Their time in the network's queues. It is unknown for a lone short packet, which crosses each
+    /// link sooner than the others.
     pub delay_us: Option<u32>,
-    /// Its time in the writer's host and in our socket.
+    /// Their time in the writer's host and in our socket.
     pub in_hosts_us: u32,
-    /// How many pieces before it are now taken for lost.
+    /// How many pieces before them are now taken for lost.
     pub skipped: u32,
-    /// It had been taken for lost itself, and was only late.
-    pub was_overtaken: bool,
-    /// It is a repair or a whole chunk, so no gap could have come before it.
+    /// How many of them had been taken for lost, and were only late.
+    pub overtaken: u32,
+    /// They are repairs, or a chunk's only piece, so no gap could have come before them.
     pub is_blind: bool,
 }
 

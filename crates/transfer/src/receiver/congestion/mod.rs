@@ -3,5 +3,5 @@
 mod controller;
 mod rate;
 
-pub use self::controller::{Controller, Packet, Usage};
+pub use self::controller::{Controller, Sample, Usage};
 pub use self::rate::RateController;

@@ -27,7 +27,7 @@ use std::time::Duration;
 use chunkcast_wire::Time;
 
 use self::signal::{CongestionSignal, PathMonitor};
-use super::controller::{Controller, Packet, Usage};
+use super::controller::{Controller, Sample, Usage};
 use crate::LEAST_BURST_BYTES;
 
 const LEAST_RATE: f64 = 64e3;
@@ -190,19 +190,19 @@ impl RateController {
 }
 
 impl Controller for RateController {
-    fn on_run(&mut self, now: Time, run: &[Packet], usage: &mut Usage) {
-        for packet in run {
-            self.on_packet(now, packet.wire_bytes, packet.delay_us, packet.skipped);
-            if packet.was_overtaken {
+    fn on_run(&mut self, now: Time, run: &Sample, usage: &mut Usage) {
+        let wire_bytes = run.wire_bytes / run.packets.max(1) as usize;
+        for n in 0..run.packets {
+            self.on_packet(now, wire_bytes, run.delay_us, if n == 0 { run.skipped } else { 0 });
+            if n < run.overtaken {
                 self.path.note_overtaken();
             }
-            self.path
-                .note_lateness(packet.in_hosts_us.saturating_add(packet.delay_us.unwrap_or(0)));
-            if packet.is_blind {
+            self.path.note_lateness(run.in_hosts_us.saturating_add(run.delay_us.unwrap_or(0)));
+            if run.is_blind {
                 self.path.note_blind();
             }
-            self.path.attribute(usage, packet.wire_bytes);
         }
+        self.path.attribute(usage, run.wire_bytes);
     }
 
     fn on_stray_packet(&mut self, now: Time, wire_bytes: usize, skipped: u32) {

@@ -1,0 +1,226 @@
+//! The event loop's side of receiving. It reads too, calls lanes when it falls behind, and passes all
+//! that has been read through the gate to the core. No other thread touches those two.
+
+use std::io;
+use std::ops::Range;
+use std::time::SystemTime;
+
+use chunkcast_wire::frame::{Header, Kind, SealerId};
+use chunkcast_wire::relay::Notice;
+use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
+
+use super::gate::{Admission, ClockPayload, Gate};
+use super::reader::{Arrival, Destinations, Item, Payload, Reader, ReaderConfig, Run};
+use super::receiving_lanes::ReceivingLanes;
+use super::sockets::Sockets;
+use crate::keys::DatagramKeys;
+use crate::{NetCounters, clock};
+
+/// One turn of the event loop reads about this much, which stands for a few hundred microseconds.
+const BYTES_PER_TURN: usize = 1 << 20;
+
+pub struct Intake {
+    pub sockets: Sockets,
+    pub gate: Gate,
+    /// What the event loop must handle itself. It takes them in every turn, so the inlets' queues
+    /// bound them.
+    pub asides: Vec<Aside>,
+    /// Chunk bytes received so far.
+    pub bulk_bytes: u64,
+    /// Whether the last turn left input in the sockets.
+    pub has_input: bool,
+    /// Whether lanes may have read more since. They do not wake the event loop.
+    pub has_busy_lanes: bool,
+    reader: Reader,
+    lanes: ReceivingLanes,
+    destinations: Destinations,
+    /// It is kept only to reuse its memory.
+    released: Vec<Arrival>,
+}
+
+/// A datagram that is not for the core.
+pub enum Aside {
+    /// The gate wants this sent.
+    Reply(Header, ClockPayload),
+    /// A relay at this address sent this.
+    Notice(Addr, Notice),
+}
+
+/// The core, and what goes with a delivery to it.
+struct Delivery<'a, C> {
+    /// This node's own sealer, whose multicast comes back to it.
+    me: SealerId,
+    now: Time,
+    core: &'a mut C,
+    net: &'a mut NetOut,
+    counters: &'a mut NetCounters,
+}
+
+impl Intake {
+    pub fn new(sockets: Sockets, keys: &DatagramKeys, addr: Addr, behind_relay: bool) -> Intake {
+        let (keys, destinations) = (keys.clone(), Destinations::default());
+        let config = ReaderConfig { keys, destinations: destinations.clone(), behind_relay };
+        Intake {
+            sockets,
+            gate: Gate::new(addr, clock::stamp(clock::now())),
+            asides: Vec::new(),
+            bulk_bytes: 0,
+            has_input: false,
+            has_busy_lanes: false,
+            reader: Reader::new(config.clone()),
+            lanes: ReceivingLanes::new(config),
+            destinations,
+            released: Vec::new(),
+        }
+    }
+
+    pub fn on_ready(&self, socket: usize) {
+        self.sockets.ports[socket].inlet.on_ready();
+    }
+
+    /// Delivers what has arrived, until the sockets are empty or the turn's budget is spent. Returns
+    /// whether there was anything.
+    pub fn receive(
+        &mut self,
+        me: SealerId,
+        core: &mut impl Core,
+        net: &mut NetOut,
+        counters: &mut NetCounters,
+    ) -> io::Result<bool> {
+        // Before the queues are emptied, so that a lane's last read is not missed.
+        self.has_busy_lanes = self.lanes.are_busy();
+        let mut delivery = Delivery { me, now: Time::ZERO, core, net, counters };
+        let (mut spent, mut on_data, mut received) = (0, 0, false);
+        loop {
+            // In small steps, so that the core knows of an offer before most of its data is read.
+            let step = self.reader.read(self.sockets.inlets())?;
+            (spent, on_data) = (spent + step.all, on_data + step.on_data);
+            received |= self.deliver(&mut delivery);
+            self.has_input = self.sockets.inlets().any(|inlet| inlet.is_readable());
+            if !self.has_input || spent >= BYTES_PER_TURN {
+                break;
+            }
+        }
+        if self.has_input && 2 * on_data > spent {
+            self.lanes.call(self.sockets.inlets().cloned().collect());
+            self.has_busy_lanes = true;
+        }
+        Ok(received)
+    }
+
+    /// Returns whether there was anything.
+    fn deliver(&mut self, to: &mut Delivery<'_, impl Core>) -> bool {
+        let mut released = std::mem::take(&mut self.released);
+        for inlet in self.sockets.inlets() {
+            to.counters.socket_drops += u64::from(inlet.release(&mut released));
+        }
+        let (any, wall_clock) = (!released.is_empty(), SystemTime::now());
+        to.now = clock::now();
+        for Arrival { at, item } in released.drain(..) {
+            match item {
+                Item::Single(header, payload) => self.deliver_single(&header, &payload, to),
+                Item::Run(run) => {
+                    let waited = wall_clock.duration_since(at).unwrap_or_default();
+                    self.deliver_run(&run, waited.as_micros() as u32, to);
+                }
+                Item::Notice(relay, notice) => self.asides.push(Aside::Notice(relay, notice)),
+                Item::Bad => to.counters.bad_datagrams += 1,
+            }
+        }
+        self.released = released;
+        any
+    }
+
+    fn deliver_single(
+        &mut self,
+        header: &Header,
+        payload: &[u8],
+        to: &mut Delivery<'_, impl Core>,
+    ) {
+        if self.admit(header, 1, payload, to) == 0 {
+            return;
+        }
+        let Ok(control) = codec::decode(payload) else { return to.counters.bad_datagrams += 1 };
+        to.counters.datagrams_received += 1;
+        let offered =
+            if let Control::Offer(offer) = &control { Some(offer.transfer) } else { None };
+        to.core.on_control(to.now, source_of(header), control, to.net);
+        if let Some(transfer) = offered
+            && let Some(destination) = to.core.destination(source_of(header), transfer)
+        {
+            self.destinations.insert(header, transfer, destination);
+        }
+    }
+
+    fn deliver_run(&mut self, run: &Run, in_socket_us: u32, to: &mut Delivery<'_, impl Core>) {
+        let Header { transfer, index, kind, sent: stamp, late_us, .. } = run.first;
+        let (from, repair) = (source_of(&run.first), kind == Kind::Repair);
+        let held = Held { by_writer_us: late_us.into(), in_socket_us };
+        let offset_of = |piece: u32| run.bytes.min(piece as usize * run.piece_bytes);
+        for fresh in stretches(self.admit(&run.first, run.pieces, &[], to)) {
+            let bytes = offset_of(fresh.start)..offset_of(fresh.end);
+            to.counters.datagrams_received += fresh.len() as u64;
+            self.bulk_bytes += bytes.len() as u64;
+            let content = match run.payload {
+                Payload::Placed(destination) => Content::Placed { destination, bytes: bytes.len() },
+                Payload::Carried(ref carried) => Content::Carried(&carried[bytes]),
+            };
+            let (indexes, piece_bytes) = (index + fresh.start..index + fresh.end, run.piece_bytes);
+            let pieces = Pieces { transfer, indexes, piece_bytes, repair, stamp, held, content };
+            to.core.on_data(to.now, from, &pieces);
+        }
+    }
+
+    /// Returns a bit for each of the `datagrams` that is for the core, and counts the others.
+    fn admit<C>(
+        &mut self,
+        first: &Header,
+        datagrams: usize,
+        payload: &[u8],
+        to: &mut Delivery<'_, C>,
+    ) -> u64 {
+        let (counters, count) = (&mut *to.counters, datagrams as u64);
+        match self.gate.admit(clock::stamp(to.now), to.me, first, datagrams, payload) {
+            Admission::Fresh(fresh) => {
+                counters.replays += count - u64::from(fresh.count_ones());
+                return fresh;
+            }
+            Admission::Reply(header, payload) => {
+                counters.clock_queries += u64::from(header.kind == Kind::ClockQuery);
+                counters.replays += count - 1;
+                self.asides.push(Aside::Reply(header, payload));
+            }
+            Admission::Consumed => {}
+            Admission::Bad => counters.bad_datagrams += count,
+            Admission::Misdirected => counters.misdirected += count,
+            Admission::Replay => counters.replays += count,
+        }
+        0
+    }
+}
+
+fn source_of(header: &Header) -> Source {
+    Source { addr: header.from, key: header.key }
+}
+
+/// The places of the bits that are set, in stretches of neighbours.
+fn stretches(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
+    std::iter::from_fn(move || {
+        let start = (bits != 0).then(|| bits.trailing_zeros())?;
+        let end = start + (bits >> start).trailing_ones();
+        bits &= u64::MAX.unbounded_shl(end);
+        Some(start..end)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stretches_cover_the_bits_that_are_set() {
+        assert_eq!(stretches(0).count(), 0);
+        assert_eq!(stretches(u64::MAX).next(), Some(0..64));
+        assert_eq!(Vec::from_iter(stretches(1 << 63 | 0b1110_0101)), [0..1, 2..3, 5..8, 63..64]);
+    }
+}
