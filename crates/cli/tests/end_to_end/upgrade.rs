@@ -1,14 +1,45 @@
-//! Starting on folders that commit fcad07b wrote.
+//! Starting on folders that earlier releases wrote.
+//!
+//! Each archive in `tests/saved` has the data folders of six servers. A small chunk holds its own ID
+//! and a newline. The run `old` was retired before the voters' last checkpoint, and `late` after it.
 
+use std::path::Path;
 use std::process::{Child, Stdio};
 
-use crate::lab::{Room, command, eventually, finish, run};
+use serde_json::Value;
 
-/// The data folders of six servers. They hold `kept/1` and `kept/2`, each its own ID and a newline.
-/// The run `old` was retired before the voters' last checkpoint, and `late` after it.
-const SAVED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/saved/six-servers-fcad07b.tar.gz");
+use crate::lab::{Ran, Room, command, eventually, finish, run};
+
+/// The run `kept` in order of commit, in the archives after fcad07b's. The servers were killed before
+/// a checkpoint had the last two. `kept/large` has 17 MiB, and each byte is the number of its MiB.
+const KEPT: [&str; 6] = ["kept/3", "kept/1", "kept/large", "kept/4", "kept/0", "kept/2"];
+
+fn unpack(dir: &Path, release: &str) {
+    let saved = format!("{}/tests/saved/six-servers-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    finish(std::process::Command::new("tar").args(["-xzf", &saved]).current_dir(dir), &[]).ok();
+}
+
+fn ask(dir: &Path, line: &str) -> Ran {
+    run(dir, &format!("--cluster cluster.toml {line}"))
+}
 
 struct Servers(Vec<Child>);
+
+impl Servers {
+    fn spawn(dir: &Path, numbers: std::ops::Range<u16>) -> Servers {
+        let serve = |n| command(dir, &format!("server {n}.toml")).stderr(Stdio::null()).spawn();
+        Servers(numbers.map(|n| serve(n).unwrap()).collect())
+    }
+
+    fn start(dir: &Path) -> Servers {
+        let servers = Servers::spawn(dir, 0..6);
+        eventually("it is healthy", || {
+            let status = ask(dir, "status --json");
+            status.code == 0 && status.json()["health"] == "healthy"
+        });
+        servers
+    }
+}
 
 impl Drop for Servers {
     fn drop(&mut self) {
@@ -24,8 +55,7 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
     let room = Room::take();
     let _lease = crate::saved::lease_addresses();
     let dir = room.dir();
-    let mut untar = std::process::Command::new("tar");
-    finish(untar.args(["-xzf", SAVED]).current_dir(dir), &[]).ok();
+    unpack(dir, "fcad07b");
     let mut cluster =
         "id = '71a7c30cde936254'\nvoters = [0, 1, 2, 3, 4]\nfabric.kind = 'unicast'\n".to_owned();
     for n in 0..6 {
@@ -35,17 +65,12 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
         std::fs::write(dir.join(format!("{n}.toml")), server).unwrap();
     }
     std::fs::write(dir.join("cluster.toml"), cluster).unwrap();
-    let ask = |line: &str| run(dir, &format!("--cluster cluster.toml {line}"));
+    let ask = |line: &str| ask(dir, line);
     ask("keys create").ok();
 
     // The second start reads what the first one saved in the new formats.
     for start in 0..2 {
-        let serve = |n| command(dir, &format!("server {n}.toml")).stderr(Stdio::null()).spawn();
-        let _servers = Servers((0..6).map(|n| serve(n).unwrap()).collect());
-        eventually("it is healthy", || {
-            let status = ask("status --json");
-            status.code == 0 && status.json()["health"] == "healthy"
-        });
+        let _servers = Servers::start(dir);
         assert_eq!(ask("ls").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("follow --count 2").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("get kept/2").ok().text(), "kept/2\n");
@@ -55,4 +80,117 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
         ask(&format!("retire new{start} --yes --timeout 60")).ok();
         assert_eq!(ask("status --json").ok().json()["custody"]["retirements"], 3 + start);
     }
+}
+
+/// These archives also have the configuration, the keys, and in `followed.json` what that release's
+/// `follow --json` printed. Its `recover` forgot the order, so a new follower then gets them by ID.
+fn assert_opens_whole(release: &str, was_recovered: bool) {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, release);
+    let ask = |line: &str| ask(dir, line);
+    let followed = std::fs::read_to_string(dir.join("followed.json")).unwrap();
+    let large = Vec::from_iter((0..17).flat_map(|n| vec![n; 1 << 20]));
+    let mut kept = Vec::from(KEPT.map(String::from));
+    let assert_follows = |options: &str, ids: &[String]| {
+        let given = ask(&format!("follow kept/ {options} --count {}", ids.len())).ok().text();
+        assert_eq!(Vec::from_iter(given.lines()), ids, "{options}");
+    };
+
+    // The second start reads what the first one saved in the new formats.
+    for start in 0..2 {
+        let _servers = Servers::start(dir);
+        let mut sorted = kept.clone();
+        sorted.sort();
+        assert_eq!(Vec::from_iter(ask("ls").ok().text().lines()), sorted);
+        for id in KEPT {
+            let bytes = if id == "kept/large" { large.clone() } else { format!("{id}\n").into() };
+            assert!(ask(&format!("get {id}")).ok().stdout == bytes, "{id}");
+        }
+        ask("put kept/2 -").fails(7, "conflict");
+        for line in ["get old/1", "ls old/", "follow old/", "get late/1", "put late/2 -"] {
+            ask(line).fails(8, "retired");
+        }
+
+        kept.push(format!("kept/new{start}"));
+        ask(&format!("put kept/new{start} - --timeout 60")).ok();
+        let mut from_the_oldest = kept.clone();
+        if was_recovered {
+            from_the_oldest[..KEPT.len()].sort();
+        }
+        assert_follows("", &from_the_oldest);
+        for line in followed.lines() {
+            let commit: Value = serde_json::from_str(line).unwrap();
+            let seen = kept.iter().position(|id| commit["id"] == **id).unwrap();
+            assert_follows(&format!("--cursor {}", commit["cursor"]), &kept[seen + 1..]);
+        }
+        // Longer than the time between two checkpoints.
+        std::thread::sleep(std::time::Duration::from_millis(2500 * (1 - start)));
+    }
+}
+
+#[test]
+fn a_cluster_of_fcecef5_opens_whole() {
+    assert_opens_whole("fcecef5", false);
+}
+
+#[test]
+fn a_cluster_of_f7c1d65_opens_whole() {
+    assert_opens_whole("f7c1d65", false);
+}
+
+#[test]
+fn a_cluster_that_f7c1d65_recovered_opens_whole() {
+    assert_opens_whole("f7c1d65-recovered", true);
+}
+
+/// That release opened a second first log while server 5 was off. Its two disks hold the first log's
+/// chunks that `held.txt` names.
+#[test]
+fn a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold() {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, "f7c1d65-second-init");
+    let held = std::fs::read_to_string(dir.join("held.txt")).unwrap();
+    let assert_refused = |id: &str| {
+        eventually("the write is refused for that reason", || {
+            let ran = ask(dir, &format!("put {id} - --timeout 2"));
+            assert_ne!(ran.code, 0, "{id} was taken");
+            let words = ["from before a second `init`", "recover --lost"];
+            ran.code == 4 && words.iter().all(|it| ran.stderr.contains(it))
+        });
+    };
+    let assert_neither_denied_nor_changed = |id: &str| {
+        let read = ask(dir, &format!("get {id} --timeout 2"));
+        assert!((4..=6).contains(&read.code) || read.text() == format!("{id}\n"), "{id}");
+        assert_refused(id);
+    };
+    let assert_all_are_kept = || {
+        std::thread::scope(|scope| {
+            held.lines().for_each(|id| _ = scope.spawn(|| assert_neither_denied_nor_changed(id)));
+        });
+    };
+    let _voters = Servers::spawn(dir, 0..5);
+    ask(dir, "put new/0 - --timeout 60").ok();
+
+    let (disk, aside) = (dir.join("server-5/second"), dir.join("aside"));
+    std::fs::rename(&disk, &aside).and_then(|()| std::fs::write(&disk, "")).unwrap();
+    let foreign = Servers::spawn(dir, 5..6);
+    eventually("a new ID waits for the disk", || {
+        ask(dir, "put new/1 - --timeout 1").stderr.contains("a second `init`")
+    });
+    assert_all_are_kept();
+    drop(foreign);
+
+    std::fs::remove_file(&disk).and_then(|()| std::fs::rename(&aside, &disk)).unwrap();
+    let foreign = Servers::spawn(dir, 5..6);
+    ask(dir, "put new/2 - --timeout 60").ok();
+    assert_all_are_kept();
+    drop(foreign);
+
+    assert_all_are_kept();
+    ask(dir, "recover --yes --timeout 3 --lost server:5").ok();
+    ask(dir, "put new/3 - --timeout 60").ok();
 }
