@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
-import s3fs
 from conftest import Cluster, running
-from test_s3 import KEY, SECRET, connect, gateway, refusal
+from test_s3 import connect, gateway, refusal
 
 from chunkcast import Unavailable
 
@@ -94,20 +94,20 @@ def test_python_lists_it_with_no_size(stage: Stage) -> None:
             client.locate(stage.hidden[0], timeout=1)
 
 
-def test_s3_lists_it_with_an_etag_that_no_read_matches(tmp_path: Path) -> None:
-    with staged(tmp_path) as stage, gateway(stage.cluster, timeout=5) as url:
-        objects = connect(url).list_objects_v2(Bucket="run")["Contents"]
-        assert {f"run/{it['Key']}": it["Size"] for it in objects} == stage.sizes
-        assert [
-            f"run/{it['Key']}" for it in objects if it["ETag"] == '"unreadable"'
-        ] == stage.hidden
-        at = {"Bucket": "run", "Key": stage.hidden[0].removeprefix("run/")}
-        assert refusal(connect(url).get_object, **at) == (503, "ServiceUnavailable")
+def test_s3_lists_up_to_it_and_gives_it_no_size(stage: Stage) -> None:
+    keys = [id.removeprefix("run/") for id in stage.sizes]
+    first, last = (keys.index(stage.hidden[at].removeprefix("run/")) for at in (0, -1))
+    with gateway(stage.cluster, timeout=2) as url:
+        s3 = connect(url)
 
-        # Once the holders are back, s3fs would read only as much as was listed.
-        files = s3fs.S3FileSystem(endpoint_url=url, key=KEY, secret=SECRET)
-        files.ls("run")
-        stage.cluster.dev("up")
-        stage.cluster.command("get", stage.hidden[0], "--timeout", 60)
-        with pytest.raises(s3fs.utils.FileExpired), files.open(stage.hidden[0]) as file:
-            file.read()
+        def keys_in(page: dict[str, Any]) -> list[str]:
+            return [it["Key"] for it in page.get("Contents", [])]
+
+        rest = {}
+        if first > 0:
+            page = s3.list_objects_v2(Bucket="run")
+            assert (keys_in(page), page["IsTruncated"]) == (keys[:first], True)
+            rest = {"ContinuationToken": page["NextContinuationToken"]}
+        assert refusal(s3.list_objects_v2, Bucket="run", **rest) == (503, "ServiceUnavailable")
+        assert refusal(s3.get_object, Bucket="run", Key=keys[first]) == (503, "ServiceUnavailable")
+        assert keys_in(s3.list_objects_v2(Bucket="run", StartAfter=keys[last])) == keys[last + 1 :]

@@ -40,7 +40,7 @@ pub use chunkcast_wire::INTERNAL_PREFIX;
 
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
 pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
-pub use self::listing::{Entry, Page};
+pub use self::listing::{Entry, Page, is_undecided};
 pub use self::pins::Pin;
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};

@@ -1,6 +1,7 @@
 //! Listing files, some of which may be out of reach.
 
 use chunkcast_client::{ChunkId, Error, Located, Record};
+use chunkcast_wire::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::{FileInfo, Files, is_internal, resume_after};
@@ -19,8 +20,8 @@ pub struct Page<T = Entry> {
 #[derive(Clone, Debug)]
 pub enum Entry {
     File(FileInfo),
-    /// The file exists, but its chunk may be a manifest and could not be read. So the size and the
-    /// digest in this record need not be the file's.
+    /// The file exists, but its chunk may be a manifest and could not be read, or is
+    /// [undecided](is_undecided). So the size and the digest in this record need not be the file's.
     Unreadable(Record),
 }
 
@@ -43,6 +44,12 @@ impl Entry {
             Entry::Unreadable(_) => None,
         }
     }
+}
+
+/// Whether a listed ID is taken, but `recover` withholds its bytes or found them disputed. Its record
+/// then has size 0, but not an empty chunk's digest.
+pub fn is_undecided(record: &Record) -> bool {
+    record.chunk.size == 0 && record.chunk.digest != Digest::of(&[])
 }
 
 impl Files {
@@ -74,6 +81,9 @@ impl Files {
     }
 
     async fn entry(&self, record: Record) -> Result<Entry, Error> {
+        if is_undecided(&record) {
+            return Ok(Entry::Unreadable(record));
+        }
         match self.describe(Located { record: record.clone(), confirmed: true }).await {
             // It was just listed, so `not-found` would be a false answer.
             Err(Error::Unavailable | Error::Waiting(_) | Error::NotFound) => {

@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
-use chunkcast_client::{ChunkId, Client, Error, Run};
-use chunkcast_files::Files;
+use chunkcast_client::{ChunkId, Client, Error, Record, Run};
+use chunkcast_files::{Files, is_undecided};
 use serde::Serialize;
 use tokio::sync::Notify;
 
@@ -387,18 +387,8 @@ async fn look(files: &Files, due: &Due) -> Result<Option<Found>, Error> {
         Verdict { series: series.into(), expected, is_inherited, ..Verdict::default() };
     let (prefix, mut after, mut last) = (format!("{series}/"), None, None);
     loop {
-        let page = files.list(&prefix, after).await?;
-        for name in page.files.iter().map(|file| &file.id().as_str()[prefix.len()..]) {
-            // Only one spelling of an index counts, so that no image is counted twice.
-            let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
-            match index {
-                Some(index) if expected.is_some_and(|it| index >= it) => verdict.extra += 1,
-                Some(_) => verdict.images += 1,
-                None => {}
-            }
-            last = last.max(index);
-            verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
-        }
+        let page = files.list_records(&prefix, after).await?;
+        last = last.max(count_images(&page.files, &mut verdict));
         after = page.next;
         if after.is_none() {
             let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
@@ -409,9 +399,42 @@ async fn look(files: &Files, due: &Due) -> Result<Option<Found>, Error> {
     }
 }
 
+/// Adds a page of the series' listing to its verdict, and returns the highest index in that page.
+fn count_images(records: &[Record], verdict: &mut Verdict) -> Option<u64> {
+    let mut last = None;
+    for record in records.iter().filter(|it| !is_undecided(it)) {
+        let name = &record.chunk.id.as_str()[verdict.series.len() + 1..];
+        // Only one spelling of an index counts, so that no image is counted twice.
+        let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
+        match index {
+            Some(index) if verdict.expected.is_some_and(|it| index >= it) => verdict.extra += 1,
+            Some(_) => verdict.images += 1,
+            None => {}
+        }
+        last = last.max(index);
+        verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
+    }
+    last
+}
+
 #[cfg(test)]
 mod tests {
+    use chunkcast_wire::{Chunk, Digest, Holder, Placement, ServerId, WITHHELD_DIGEST};
+
     use super::*;
+
+    #[test]
+    fn an_id_that_recover_withholds_is_no_image() {
+        let record = |id: &str, digest| {
+            let holders = [Holder { server: ServerId(0), incarnation: 0 }; 3];
+            let chunk = Chunk { id: id.parse().unwrap(), digest, size: 0 };
+            Record::new(chunk, Placement { generation: 1, holders })
+        };
+        let page = [record("run/000000", Digest::of(b"")), record("run/000001", WITHHELD_DIGEST)];
+        let mut verdict = Verdict { series: "run".into(), ..Verdict::default() };
+        count_images(&page, &mut verdict);
+        assert_eq!(verdict.images, 1);
+    }
 
     #[test]
     fn only_the_oldest_of_too_many_series_is_given_up_even_if_it_is_not_the_one_that_is_due() {

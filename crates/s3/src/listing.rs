@@ -6,15 +6,14 @@
 use std::collections::BTreeSet;
 
 use chunkcast_client::{ChunkId, Client, Error, Record, Run};
-use chunkcast_files::{Files, is_internal, resume_after};
+use chunkcast_files::{Entry, FileInfo, Files, is_internal, resume_after};
 use chunkcast_wire::MAX_ID_BYTES;
 use s3s::S3Result;
 
 use crate::errors::to_s3;
 
-#[derive(Default)]
-pub struct Listing {
-    pub files: Vec<Record>,
+pub struct Listing<T> {
+    pub files: Vec<T>,
     pub folders: Vec<String>,
     /// The last entry, if more follow it.
     pub resume_after: Option<String>,
@@ -29,12 +28,41 @@ fn folder_of((prefix, delimiter): Folding, id: &str) -> Option<String> {
 }
 
 /// The first `limit` entries under the prefix that sort after `after`. All names are whole IDs.
+///
+/// It ends before an unreadable file. S3 cannot say that a size is unknown, and a tool that is given a
+/// wrong one may delete its sound copy, or read only that much.
 pub async fn list(
     files: &Files,
     folding: Folding<'_>,
     after: &str,
     limit: usize,
-) -> S3Result<Listing> {
+) -> S3Result<Listing<FileInfo>> {
+    let Listing { files: records, mut folders, mut resume_after } =
+        list_records(files, folding, after, limit).await?;
+    let entries = files.entries(records).await.map_err(to_s3)?;
+    let files = Vec::from_iter(entries.iter().map_while(Entry::file).cloned());
+    if let Some(unreadable) = entries.get(files.len()).map(|it| it.id().as_str()) {
+        folders.retain(|folder| folder.as_str() < unreadable);
+        resume_after = files.last().map(|it| it.id().to_string()).max(folders.last().cloned());
+        if resume_after.is_none() {
+            let mut error = to_s3(Error::Unavailable);
+            error.set_message(format!(
+                "unavailable: this listing has reached {}, which is unreadable for now; try again \
+                 later, or go on with start-after",
+                url_encode(unreadable)
+            ));
+            return Err(error);
+        }
+    }
+    Ok(Listing { files, folders, resume_after })
+}
+
+async fn list_records(
+    files: &Files,
+    folding: Folding<'_>,
+    after: &str,
+    limit: usize,
+) -> S3Result<Listing<Record>> {
     let stored = list_stored(files, folding, after, limit).await.map_err(to_s3)?;
     // This is asked second, so it has every run whose retirement took chunks out of the first.
     let retired = list_retired(files.client(), folding, after, limit).await.map_err(to_s3)?;
@@ -107,8 +135,9 @@ async fn list_stored(
     folding @ (prefix, _): Folding<'_>,
     after: &str,
     limit: usize,
-) -> Result<Listing, Error> {
-    let (mut listing, mut last) = (Listing::default(), after.to_owned());
+) -> Result<Listing<Record>, Error> {
+    let mut listing = Listing { files: Vec::new(), folders: Vec::new(), resume_after: None };
+    let mut last = after.to_owned();
     let mut cursor = ChunkId::new(&after[..after.floor_char_boundary(MAX_ID_BYTES)]).ok();
     loop {
         let page = files.client().list(prefix, cursor.take()).await?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use chunkcast_client::{CommitTime, Error, Run};
-use chunkcast_files::{Entry, FileInfo, IfPresent};
+use chunkcast_files::{FileInfo, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use http::{HeaderMap, HeaderValue, Method};
 use s3s::dto::*;
@@ -37,9 +37,6 @@ const UNSUPPORTED_HEADERS: [&str; 5] = [
 ];
 /// Every access key has the same rights, so these describe every object truly.
 const PRIVATE_ACLS: [&str; 3] = ["private", "bucket-owner-read", "bucket-owner-full-control"];
-/// The ETag of a listed object whose size is unknown. S3 cannot say that, and tools take a missing
-/// size for zero. So it is listed with its chunk's size, and a read that relies on that gets 412.
-const UNREADABLE: &str = "unreadable";
 
 type Answer<T> = S3Result<S3Response<T>>;
 
@@ -313,12 +310,11 @@ impl S3 for Gateway {
         let listing = list(&self.files, folding, &after, count).await?;
 
         let key = |id: &str| Some(encode(&id[root.len()..]));
-        let entries = self.files.entries(listing.files).await.map_err(to_s3)?;
-        let object = |entry: &Entry| Object {
-            key: key(entry.id().as_str()),
-            size: Some(entry.file().map_or(entry.record().chunk.size.into(), |it| it.size as i64)),
-            e_tag: entry.file().map_or(Some(ETag::Strong(UNREADABLE.into())), |it| tag(it.digest)),
-            last_modified: date(entry.record().committed_at),
+        let object = |file: &FileInfo| Object {
+            key: key(file.id().as_str()),
+            size: Some(file.size as i64),
+            e_tag: tag(file.digest),
+            last_modified: date(file.record.committed_at),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner().filter(|_| input.fetch_owner == Some(true)),
             ..Default::default()
@@ -326,8 +322,8 @@ impl S3 for Gateway {
         let folders = listing.folders.iter().map(|folder| CommonPrefix { prefix: key(folder) });
         let resume_after = listing.resume_after.as_deref().filter(|_| limit > 0);
         Ok(S3Response::new(ListObjectsV2Output {
-            key_count: Some((entries.len() + listing.folders.len()) as i32),
-            contents: Some(entries.iter().map(object).collect()),
+            key_count: Some((listing.files.len() + listing.folders.len()) as i32),
+            contents: Some(listing.files.iter().map(object).collect()),
             common_prefixes: Some(folders.collect()),
             is_truncated: Some(resume_after.is_some()),
             // Clients hand a token back as it is, and XML cannot hold every name.

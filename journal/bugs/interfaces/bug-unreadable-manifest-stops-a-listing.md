@@ -7,15 +7,18 @@
 **Fix.** Such a file is an `Entry::Unreadable`, which has no size to be taken for the file's. A page's manifests are read 64 at once, so several that are out of reach share one timeout. `ls --missing` reads none for its names.
 `retire` still stops at one, since it may need the parts that are to go.
 
-S3 has no word for an unknown size. These were weighed by reading, and only the last was tried:
+An ID that `recover` withholds, or whose bytes are disputed, is unreadable too. Its record has size 0, and at first it was listed as an empty file.
+
+S3 has no word for an unknown size. These were weighed by reading, and only the last two were tried:
 
 | The entry has | A client then |
 |---|---|
 | no place in the listing | deletes its own copy, if it mirrors |
 | no size, or -1 | fails on the whole listing, or takes the object for empty |
-| the chunk's size and digest | is right for a plain chunk, and may cut a large file short |
-| **the chunk's size, and an ETag that nothing matches** | reads the whole object or fails. s3fs raises `FileExpired` |
+| a size above any file's | cuts nothing, but may reserve that much memory or disk |
+| the chunk's size, and an ETag that nothing matches | believes the size. `rclone sync --min-size 1M` deleted its copy of a 66 MiB file, and exited 0. Plain `rclone sync` and `aws s3 sync` failed, and kept theirs |
+| **the listing gives the keys before it, and then 503** | waits or fails, or goes on with `start-after` |
 
-A client that reads only as many bytes as an old listing showed, with no condition, would still cut a large file short.
+The cost is that a sync through S3 does not get past such a file while it stays unreadable. `get -r` does.
 
-**Test.** `python/tests/test_unreadable_files.py`. All five were seen to fail before the fix.
+**Test.** `python/tests/test_unreadable_files.py`, and `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it`. Each was seen to fail before its fix.
