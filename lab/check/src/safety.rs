@@ -51,8 +51,15 @@ fn placements_agree(story: &Story, found: &mut Findings) {
     for placement in story.placements.iter().filter(|placement| set(placement).len() < REPLICAS) {
         found.add(Rule::ThreeHolders, story.id, || format!("{placement:?}"));
     }
+    // Only an unconfirmed answer may give 0, which is no generation.
+    let is_confirmed =
+        |op: &&Timed| !matches!(op.outcome, Outcome::Located { confirmed: false, .. });
+    let confirmed = story.ops.iter().filter(is_confirmed).filter_map(Timed::placement);
+    let recorded = story.records.iter().map(|record| &record.placement);
+    for placement in confirmed.chain(recorded).filter(|it| it.generation == 0) {
+        found.add(Rule::OnePlacement, story.id, || format!("{placement:?} is confirmed"));
+    }
     for pair in story.placements.windows(2) {
-        // An unconfirmed answer may give 0, which is no generation.
         let generation = pair[0].generation;
         if generation > 0 && generation == pair[1].generation && set(pair[0]) != set(pair[1]) {
             found.add(Rule::OnePlacement, story.id, || format!("{:?} and {:?}", pair[0], pair[1]));

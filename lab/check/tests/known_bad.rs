@@ -170,6 +170,13 @@ fn generations_have_one_set_and_never_go_back() {
 }
 
 #[test]
+fn only_an_unconfirmed_answer_may_have_no_generation() {
+    let none = |holders, confirmed| locate((5, 12), at(0, holders), confirmed);
+    assert_eq!(calm(&[acked(), none([5, 6, 7], false), none([5, 6, 8], false)]), []);
+    assert_eq!(calm(&[acked(), none([5, 6, 8], true)]), [Rule::OnePlacement]);
+}
+
+#[test]
 fn a_minority_decides_nothing() {
     let minority = [Writer(0), Reader(0), Server(0), Server(1)];
     let majority = [Writer(0), Reader(0), Server(0), Server(1), Server(2)];

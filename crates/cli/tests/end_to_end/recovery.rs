@@ -383,16 +383,13 @@ fn of_two_successors_one_yields() {
     lab.run(&format!("dev fault . kill {}", names(4..8))).ok();
     lab.run(&format!("dev fault . wipe {}", names(0..4))).ok();
     start_together(lab, 4..5);
-    lab.run("recover --yes --timeout 3").exits(4);
+    let recover = format!("recover --yes --timeout 3 {}", declaring(0..4, 8));
+    lab.run(&recover).exits(4);
     lab.kill("server:4");
     start_together(lab, (0..4).chain(5..8));
-    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..4, 8)));
+    lab.run(&recover);
 
     start_together(lab, 4..5);
-    // If the first successor wins, it has yet to be told.
-    eventually("the log opens", || {
-        lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..4, 8))).code == 0
-    });
     lab.await_status("all eight are in one log", |status| {
         status["custody"]["recovering"] == false
             && status["servers"].as_array().unwrap().iter().all(|server| server["up"] == true)
@@ -581,6 +578,8 @@ fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
     let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));
     assert_eq!(lab.run(&recover).ok().text(), format!("{id}\n"));
     lab.run(&format!("get {id} --timeout 2")).exits(4);
+    let listed = lab.run(&format!("ls {id} --json")).exits(4).json();
+    assert!(listed[0]["unreadable"] == true && listed[0]["size"].is_null(), "{listed}");
 
     lab.run(&format!("dev fault . kill {}", names(5..8))).ok();
     start_together(lab, 5..8);
