@@ -322,3 +322,16 @@ Each ran once, on a release build, beside other work.
 | The README's demo and walk-through, from a fresh clone with no root | c9f24ba | passed. `scripts/test` was not run that way |
 | 10,000 simulator seeds from 4,000,000 | c6a2583 | 9,999; [the other](../bugs/laboratory/bug-checker-demands-impossible-writes.md) is a stall |
 | 10,000 heavy seeds from 17,000,000 | 02851ec | 9,995; [the others](../bugs/transport/bug-slow-writers-on-heavy-seeds.md) are stalls or refusals, and one has been mended since |
+
+## Two recoveries on a starved host
+
+While [`--lost` for empty disks](../bugs/recovery/bug-recover-takes-the-operators-word.md) was written, two scenarios ran on a machine with a load of 250. No wrong answer was given, but four rules on time broke.
+The causes were read from the records. The judge was not changed.
+
+| Scenario | Rule | What the records show |
+|---|---|---|
+| `recover-without-a-server` | D7: one client had no write acknowledged for 24 s | It had no call in flight from 22.1 s to 40.2 s, and the log opened at 31 s. It had started 14 s late, and drops work that is overdue. Its first writes after that took 0.3 s |
+| The same | D15: six writes with a timeout of 2 s took up to 4.1 s | Writes that began together ended up to 1.4 s apart, and a read that began later took 0.4 s. So the client's core ran, and its callers' threads did not. The judge allows only for the stalls of one watching thread, and that one once stalled for 4 s while other calls ended |
+| `recover-lost` | B8 and D2: 23 writes of two clients said `busy` after 2 s | This was before the first fault. Those two took 1.0 to 1.5 s for a read, while another client's reads took 0.02 s and its writes 0.05 s. So the servers were well, and the two were short of processor time |
+
+The first is the harness alone. The other two point to starved clients, but the records have no processor times to prove that.

@@ -15,4 +15,16 @@ Python's `upload` reads a path or a plain open file in the same way. Any other o
 
 **Cost.** Such a file crosses the network twice, and a third time in `put` of a folder, even if it fits in memory. Direct reads have no read-ahead, so each takes 8 MiB.
 
-**Test.** `scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
+## What cannot be fixed
+
+Let a file system refuse `O_DIRECT`, and a viewer on this machine have the file mapped, so that its pages stay cached.
+
+1. The file is finished.
+2. It has the same bytes at first. A writer on the server goes on to fill it through a mapping, which changes no size and no time.
+
+Every reading comes from the viewer's pages, so each call of `put` has the same answer in both. It stores the first, so it stores the second.
+To refuse both, it would have to know that the pages stayed. `mincore` tells that only to those who own the file or may write it, and `/proc` hides other users' mappings. So it would have to refuse every file of another user there, which at a beamline is most.
+
+## Test
+
+`scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
