@@ -71,6 +71,11 @@ pub fn join(
     consensus::join(disk, cluster, seat)
 }
 
+/// Whether a voter has found rot in the folder's table.
+pub fn has_damaged_table(disk: &dyn Disk) -> io::Result<bool> {
+    Slot::in_use(disk)?.map_or(Ok(false), |slot| slot.is_damaged(disk))
+}
+
 /// The log's own files come last, so a folder that a crash left half made holds no seat.
 fn format(disk: &dyn Disk, map: ClusterMap) -> Result<(), OpenError> {
     if consensus::seat_on(disk)?.is_some() {
@@ -126,6 +131,10 @@ impl Slot {
         disk.sync_names()?;
         disk.rename(self.other().marker(), self.marker())?;
         disk.sync_names()
+    }
+
+    pub fn is_damaged(self, disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name == self.damage_marker()))
     }
 
     /// An empty file that says that rot was found in this table.

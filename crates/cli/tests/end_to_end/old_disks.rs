@@ -185,6 +185,61 @@ fn after_a_power_cut_a_damaged_table_and_a_missing_one_need_no_operator() {
     }]);
 }
 
+/// The voter opens, and stops when it replays an entry that needs the bad row.
+#[test]
+fn after_a_power_cut_one_bad_row_that_the_log_needs_takes_no_operator() {
+    let lab = Lab::up("--servers 7 --repair-after 5");
+    let start_all =
+        || (0..7).for_each(|it| drop(lab.run(&format!("dev start . server:{it}")).ok()));
+    fs::create_dir(lab.dir().join("frames")).unwrap();
+    for name in (0..300).map(|it| it.to_string()).chain(["200-rotten".into()]) {
+        fs::write(lab.dir().join("frames").join(&name), &name).unwrap();
+    }
+    lab.run("put run frames --timeout 60").ok();
+    let table = lab.data("server:0").join("voter/placements-a.table/tables");
+    let files = || {
+        let paths = fs::read_dir(&table).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))))
+    };
+    // The feed has the ID too, but comes before the records.
+    let find_row = || {
+        let place = |bytes: &[u8]| bytes.windows(6).rposition(|it| it == b"rotten");
+        files().into_iter().filter_map(|(bytes, path)| Some((place(&bytes)?, path))).max()
+    };
+    eventually("a checkpoint has the row", || find_row().is_some());
+
+    // This table is put back below, as if the power had failed before the next checkpoint.
+    lab.run("dev fault . power_loss all").ok();
+    let checkpoint = files();
+    start_all();
+    eventually("other bytes conflict", || {
+        lab.feed("put run/200-rotten -", b"other").stderr.contains("conflict")
+    });
+    (0..3).for_each(|it| drop(lab.put(&format!("later/{it}"), b"frame")));
+    lab.await_status("every voter has that", |it| it["health"] == "healthy");
+    lab.run("dev fault . power_loss all").ok();
+    fs::remove_dir_all(&table).and_then(|()| fs::create_dir(&table)).unwrap();
+    checkpoint.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let (at, path) = find_row().unwrap();
+    flip_a_byte(path, at);
+    start_all();
+
+    eventually("a write is taken", || lab.feed("put later/new -", b"new").code == 0);
+    lab.await_status("five voters are sound again", |it| it["health"] == "healthy");
+    lab.assert_holds("run/200-rotten", b"200-rotten");
+}
+
+#[test]
+fn a_folder_whose_seat_cannot_be_read_is_set_aside_once_the_seat_is_replaced() {
+    let lab = Lab::up("--servers 6 --repair-after 2");
+    lab.kill("server:0");
+    flip_a_byte(lab.data("server:0").join("voter/seat"), 6);
+    lab.await_status("another has the seat", |it| !it["voters"].to_string().contains("server:0"));
+    lab.run("dev start . server:0").ok();
+    eventually("it is set aside", || lab.data("server:0").join("voter.removed/seat").exists());
+    eventually("doctor finds no damage", || !lab.run("doctor").text().contains("is damaged"));
+}
+
 #[test]
 fn after_a_power_cut_status_waits_only_for_the_voter_that_is_off() {
     let lab = Lab::up("--servers 5 --repair-after 600");

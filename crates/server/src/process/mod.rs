@@ -529,14 +529,14 @@ fn keep_seat(host: &mut SeatHost, inbox: &mpsc::Receiver<Event>) {
                 is_waiting.store(false, Relaxed);
                 host.report(taken);
             }
-            Some(Event::LeaveSeatBelow(seat)) if host.seat.is_some_and(|own| own < seat) => {
+            Some(Event::LeaveSeatBelow(seat)) if host.may_hold_seat_below(seat) => {
                 tracing::info!("the log has removed this server's seat");
                 let left = host.leave();
                 host.report(left);
             }
             Some(Event::VoterFailed(seat, reason)) if host.seat == Some(seat) => {
                 tracing::error!("the voter has stopped, and will be tried again: {reason}");
-                host.halt();
+                host.on_voter_failed();
                 retry_at = Instant::now() + RETRY_VOTER_EVERY;
             }
             Some(_) => {}

@@ -11,7 +11,7 @@ use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, H
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
     BootNote, LOG_WORKER, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS,
-    Work, is_damage, is_unreadable,
+    Work, has_damaged_table, is_damage, is_unreadable,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
@@ -130,6 +130,11 @@ impl SeatHost {
         (self.seat.is_some() || self.is_unread) && self.voter.is_none()
     }
 
+    /// Whether the folder holds a lower seat, or one that is too damaged to tell.
+    pub fn may_hold_seat_below(&self, seat: SeatId) -> bool {
+        self.seat.map_or(self.state.get() == VoterState::Damaged, |own| own < seat)
+    }
+
     pub fn take(&mut self, seat: SeatId, map: &ClusterMap) -> Result<(), ServerError> {
         if self.is_unread {
             self.resume()?;
@@ -187,6 +192,18 @@ impl SeatHost {
         self.state.set(VoterState::Failed);
         // A thread that panics ends the process, so there is no result to look at.
         voter.threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+
+    /// A voter may open a damaged table, and stop at every start when its log needs the bad row.
+    /// After a power cut the others must not wait for it.
+    pub fn on_voter_failed(&mut self) {
+        self.halt();
+        let has_rot = self.open().and_then(|disk| {
+            has_damaged_table(&*disk).map_err(|error| OpenError::from(error).into())
+        });
+        if has_rot.unwrap_or_else(|error| is_damaged(&error)) {
+            self.state.set(VoterState::Damaged);
+        }
     }
 
     fn open(&self) -> Result<Arc<dyn Disk>, ServerError> {
