@@ -1,15 +1,21 @@
 //! Fetching committed chunks from their holders.
 
+mod rate;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Backoff, ClusterMap, Holder, Message, NetOut, Record, Refusal, Reply, Request, ServerId,
-    StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
+    Backoff, ClusterMap, Holder, Location, Message, NetOut, Record, Refusal, Reply, Request,
+    ServerId, StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+
+use self::rate::{Rate, WINDOW_BYTES_MIN};
 
 /// Beyond this many streams, each is closed as soon as it is idle. It must exceed the number of
 /// servers, or most reads pay for a handshake and leave a port in TIME-WAIT.
@@ -18,9 +24,6 @@ const MAX_IDLE_STREAMS: usize = 2048;
 const FIRST_NANOS_PER_BYTE: f64 = 8.0;
 /// Smaller replies measure the round trip, not the link.
 const TELLING_REPLY_BYTES: u32 = 256 << 10;
-/// Large fetches wait their turn while holders that are not silent owe this much. More would only
-/// share the same link, until each took so long that it was given up.
-const WINDOW_BYTES: u64 = 64 << 20;
 /// The wait for a holder's first reply is doubled at most this often.
 const MAX_SLOW_STARTS: u32 = 4;
 
@@ -43,11 +46,18 @@ pub struct Fetched {
 /// A large reply may be long in starting. So a ping goes ahead of a large request on an
 /// idle stream, and a frozen holder shows in the same short time whatever the chunk's size.
 ///
+/// Large fetches wait their turn while holders that are not silent owe a window of bytes. More would
+/// only share the same link, until each took so long that it was given up. The window, and the number
+/// of streams to a holder, grow with the rate at which replies come.
+///
 /// The owner bounds the number of fetches.
 pub struct Fetcher {
     fetches: BTreeMap<u64, Fetch>,
-    lines: BTreeMap<ServerId, Line>,
-    /// For each holder, the oldest line that was given up during its handshake. A new line gets
+    lines: BTreeMap<LineId, Line>,
+    /// Of all replies, and of those from each holder that has a line.
+    rate: Rate,
+    holder_rates: BTreeMap<ServerId, Rate>,
+    /// For each holder, the oldest first line that was given up during its handshake. A new line gets
     /// through sooner after a partition, but only an old one ever does if the holder is slow.
     slow_lines: BTreeMap<ServerId, Line>,
     /// How many streams in a row a holder has accepted, and then not answered in time.
@@ -95,6 +105,16 @@ impl Fetch {
     }
 }
 
+/// A holder, and which of the streams to it.
+type LineId = (ServerId, u8);
+
+/// The line that a holder's first request opens. Further ones get requests only once they are up.
+const FIRST: u8 = 0;
+
+fn lines_to(lines: &BTreeMap<LineId, Line>, server: ServerId) -> impl Iterator<Item = (u8, &Line)> {
+    lines.range((server, FIRST)..=(server, u8::MAX)).map(|(&(_, index), line)| (index, line))
+}
+
 struct Line {
     stream: StreamId,
     /// The token and size of each unanswered request.
@@ -112,6 +132,19 @@ struct Line {
 }
 
 impl Line {
+    fn new(now: Time, stream: StreamId) -> Line {
+        Line {
+            stream,
+            requests: BTreeMap::new(),
+            active_at: now,
+            pinged_at: None,
+            heard_at: None,
+            arriving_at: Time::ZERO,
+            has_replied: false,
+            silent: false,
+        }
+    }
+
     /// A stream that falls silent may be caught in TCP's backoff, so it is replaced. But if the holder
     /// has accepted a new one and is still silent, it is slow, and yet another would only add to its work.
     fn stuck_after(&self, slow_starts: u32) -> Duration {
@@ -131,6 +164,8 @@ impl Fetcher {
         Fetcher {
             fetches: BTreeMap::new(),
             lines: BTreeMap::new(),
+            rate: Rate::default(),
+            holder_rates: BTreeMap::new(),
             slow_lines: BTreeMap::new(),
             slow_starts: BTreeMap::new(),
             suspect_until: BTreeMap::new(),
@@ -197,10 +232,10 @@ impl Fetcher {
         let holders = asked.chain(others.filter(|server| !fetch.disowned.contains(server)));
         // To be asked again changes nothing about a holder that had no copy, until a reply arrives.
         let may_serve = |server: &ServerId| {
-            let line = self.lines.get(server)?;
-            (!fetch.unable.contains(server) || line.arriving_at > line.active_at).then_some(line)
+            let (lines, unable) = (lines_to(&self.lines, *server), fetch.unable.contains(server));
+            lines.map(|it| it.1).filter(move |line| !unable || line.arriving_at > line.active_at)
         };
-        holders.filter_map(may_serve).any(is_live)
+        holders.flat_map(may_serve).any(is_live)
             || (self.queued.contains(&token)
                 && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
@@ -210,7 +245,10 @@ impl Fetcher {
     pub fn has_just_asked(&self, now: Time, token: u64, span: Duration) -> bool {
         let Some(fetch) = self.fetches.get(&token) else { return false };
         let asked = fetch.open.iter().filter(|(_, server)| !fetch.disowned.contains(server));
-        asked.filter_map(|(_, server)| self.lines.get(server)).any(|it| now - it.active_at < span)
+        let line_of = |&(number, server): &(u64, ServerId)| {
+            lines_to(&self.lines, server).find(|(_, line)| line.requests.contains_key(&number))
+        };
+        asked.filter_map(line_of).any(|(_, line)| now - line.active_at < span)
     }
 
     pub fn next_fetched(&mut self) -> Option<Fetched> {
@@ -228,7 +266,7 @@ impl Fetcher {
             self.on_slow_line(now, server, event);
             return None;
         }
-        let Some((&server, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
+        let Some((&id, line)) = self.lines.iter_mut().find(|(_, line)| line.stream == stream)
         else {
             return Some(event);
         };
@@ -237,10 +275,14 @@ impl Fetcher {
         }
         match event {
             StreamEvent::Message(Message::Reply { number, reply }) => {
-                self.on_reply(now, server, number, reply)
+                self.on_reply(now, id, number, reply)
             }
-            StreamEvent::Message(Message::Pong { .. }) => self.on_pong(now, server),
-            StreamEvent::Closed { .. } => _ = self.drop_line(now, server),
+            StreamEvent::Message(Message::Pong { .. }) => self.on_pong(now, id),
+            StreamEvent::Closed { .. } => {
+                // A holder that turns further streams away must not be asked for one at every read.
+                self.holder_rates.remove(&id.0);
+                self.drop_line(now, id);
+            }
             _ => {}
         }
         None
@@ -258,30 +300,30 @@ impl Fetcher {
             return;
         }
         let Some(slow) = self.slow_lines.remove(&server) else { return };
-        let is_needed = self.lines.get(&server).is_none_or(|line| line.heard_at.is_none());
+        let is_needed = self.lines.get(&(server, FIRST)).is_none_or(|line| line.heard_at.is_none());
         if is_needed && matches!(event, StreamEvent::Up { .. }) {
-            if let Some(newer) = self.drop_line(now, server) {
+            if let Some(newer) = self.drop_line(now, (server, FIRST)) {
                 self.unwanted.push(newer.stream);
                 for (token, _) in newer.requests.values() {
                     self.fetches.entry(*token).and_modify(|fetch| fetch.untried.push(server));
                 }
             }
             let line = Line { active_at: now, pinged_at: None, heard_at: Some(now), ..slow };
-            self.lines.insert(server, line);
+            self.lines.insert((server, FIRST), line);
             self.check_at = now;
         } else {
             self.unwanted.push(slow.stream);
         }
     }
 
-    fn on_pong(&mut self, now: Time, server: ServerId) {
-        if let Some(at) = self.lines.get_mut(&server).and_then(|line| line.pinged_at.take()) {
+    fn on_pong(&mut self, now: Time, id: LineId) {
+        if let Some(at) = self.lines.get_mut(&id).and_then(|line| line.pinged_at.take()) {
             self.ping_timeout.on_sample(now - at);
         }
     }
 
-    fn on_reply(&mut self, now: Time, server: ServerId, number: u64, reply: Reply) {
-        let Some(line) = self.lines.get_mut(&server) else { return };
+    fn on_reply(&mut self, now: Time, id @ (server, _): LineId, number: u64, reply: Reply) {
+        let Some(line) = self.lines.get_mut(&id) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
         (line.silent, line.has_replied) = (false, true);
         self.slow_starts.remove(&server);
@@ -304,6 +346,8 @@ impl Fetcher {
             }
             return self.on_failed(token, number);
         };
+        self.rate.count(now, size);
+        self.holder_rates.entry(server).or_default().count(now, size);
         if size >= TELLING_REPLY_BYTES {
             let sample = took.as_nanos() as f64 / f64::from(size);
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
@@ -323,7 +367,7 @@ impl Fetcher {
             self.ask_next(now, token, map, net);
         }
         while !self.queued.is_empty()
-            && self.bytes_on_their_way() < WINDOW_BYTES
+            && self.bytes_on_their_way() < self.rate.window_bytes(now)
             && let Some(token) = self.queued.pop_front()
         {
             self.ask_next(now, token, map, net);
@@ -341,7 +385,7 @@ impl Fetcher {
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
-            let owed = self.lines.get(server).map_or(0, Line::owed_bytes);
+            let owed: u64 = lines_to(&self.lines, *server).map(|(_, it)| it.owed_bytes()).sum();
             let sound =
                 |it: &Holder| it.server == *server && member.incarnations.contains(it.incarnation);
             let unsound = member.fenced || !fetch.record.placement.holders.iter().any(sound);
@@ -355,16 +399,8 @@ impl Fetcher {
             }
             return;
         };
-        let line = self.lines.entry(holder.server).or_insert_with(|| Line {
-            stream: net.open(holder.addr),
-            requests: BTreeMap::new(),
-            active_at: now,
-            pinged_at: None,
-            heard_at: None,
-            arriving_at: Time::ZERO,
-            has_replied: false,
-            silent: false,
-        });
+        let streams = self.holder_rates.get(&holder.server).map_or(1, |rate| rate.streams(now));
+        let line = choose_line(&mut self.lines, now, holder, streams, net);
         if line.requests.is_empty() {
             line.active_at = now;
             if fetch.record.chunk.size >= TELLING_REPLY_BYTES {
@@ -387,26 +423,29 @@ impl Fetcher {
 
     fn check_lines(&mut self, now: Time, net: &mut NetOut) {
         self.check_at = Time::NEVER;
-        let idle_life = if self.lines.len() > MAX_IDLE_STREAMS {
-            Duration::ZERO
-        } else {
-            timeouts::IDLE_HOLDER_STREAM
-        };
+        let has_too_many = self.lines.len() > MAX_IDLE_STREAMS;
         let mut unwanted = Vec::new();
         let on_their_way = self.bytes_on_their_way();
-        for (&server, line) in &mut self.lines {
+        // A window that has grown takes no longer to arrive than the least one.
+        let window_growth = self.rate.window_bytes(now) as f64 / WINDOW_BYTES_MIN as f64;
+        for (&id, line) in &mut self.lines {
+            let (server, index) = id;
             let quiet = now - line.active_at;
             let Some(largest) = line.requests.values().map(|&(_, size)| size).max() else {
-                if quiet >= idle_life {
-                    unwanted.push(server);
+                let life = match index {
+                    FIRST => timeouts::IDLE_HOLDER_STREAM,
+                    _ => timeouts::IDLE_FURTHER_STREAM,
+                };
+                if has_too_many || quiet >= life {
+                    unwanted.push(id);
                 }
-                self.check_at = self.check_at.min(line.active_at + timeouts::IDLE_HOLDER_STREAM);
+                self.check_at = self.check_at.min(line.active_at + life);
                 continue;
             };
             self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
             let usual = Duration::from_nanos((self.nanos_per_byte * f64::from(largest)) as u64);
             // Other holders' replies may fill our own link, and a hedge would only add to them.
-            let others = on_their_way.saturating_sub(line.owed_bytes()) as f64;
+            let others = on_their_way.saturating_sub(line.owed_bytes()) as f64 / window_growth;
             let crowd = self.nanos_per_byte.min(FIRST_NANOS_PER_BYTE) * others;
             let crowd = Duration::from_nanos(crowd as u64);
             let frozen =
@@ -420,7 +459,7 @@ impl Fetcher {
                 if largest >= TELLING_REPLY_BYTES {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
                 }
-                unwanted.push(server);
+                unwanted.push(id);
             } else if frozen || quiet >= timeouts::HOLDER_SILENT + usual * 2 + crowd {
                 line.silent = true;
                 self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
@@ -431,21 +470,24 @@ impl Fetcher {
                 self.stalled.extend(waiting_here.map(|(_, &(token, _))| token));
             }
         }
-        for server in unwanted {
-            let Some(line) = self.drop_line(now, server) else { continue };
+        for id @ (server, index) in unwanted {
+            let Some(line) = self.drop_line(now, id) else { continue };
             let is_too_old = |slow: &Line| now - slow.active_at >= timeouts::STREAM_HANDSHAKE;
-            let unwanted =
-                if line.heard_at.is_none() && self.slow_lines.get(&server).is_none_or(is_too_old) {
-                    self.slow_lines.insert(server, line)
-                } else {
-                    Some(line)
-                };
+            let may_be_slow = index == FIRST && line.heard_at.is_none();
+            let unwanted = if may_be_slow && self.slow_lines.get(&server).is_none_or(is_too_old) {
+                self.slow_lines.insert(server, line)
+            } else {
+                Some(line)
+            };
             unwanted.into_iter().for_each(|line| net.close(line.stream));
         }
     }
 
-    fn drop_line(&mut self, now: Time, server: ServerId) -> Option<Line> {
-        let line = self.lines.remove(&server)?;
+    fn drop_line(&mut self, now: Time, id @ (server, _): LineId) -> Option<Line> {
+        let line = self.lines.remove(&id)?;
+        if lines_to(&self.lines, server).next().is_none() {
+            self.holder_rates.remove(&server);
+        }
         for (&number, &(token, _)) in &line.requests {
             self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
             self.on_failed(token, number);
@@ -463,172 +505,25 @@ impl Fetcher {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, StreamOp};
-
-    use super::*;
-    use crate::tests::{map_of, ms};
-
-    fn started() -> Fetcher {
-        started_on(5)
+/// The least busy of a holder's first `streams` lines. If even that is busy, and none is in its
+/// handshake, one more is opened for later requests.
+fn choose_line<'a>(
+    lines: &'a mut BTreeMap<LineId, Line>,
+    now: Time,
+    Location { server, addr, .. }: Location,
+    streams: u8,
+    net: &mut NetOut,
+) -> &'a mut Line {
+    lines.entry((server, FIRST)).or_insert_with(|| Line::new(now, net.open(addr)));
+    let wanted = || lines_to(lines, server).take_while(|&(index, _)| index < streams);
+    let usable = wanted().filter(|(index, line)| *index == FIRST || line.heard_at.is_some());
+    let ranked = usable.map(|(index, line)| (line.silent, line.owed_bytes(), index));
+    let (_, owed, best) = ranked.min().expect("there is a first line");
+    if owed > 0
+        && wanted().all(|(_, line)| line.heard_at.is_some())
+        && let Some(index) = (FIRST..streams).find(|&index| !lines.contains_key(&(server, index)))
+    {
+        lines.insert((server, index), Line::new(now, net.open(addr)));
     }
-
-    fn started_on(size: u32) -> Fetcher {
-        let chunk = Chunk { size, ..Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap() };
-        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
-        let mut fetcher = Fetcher::new(1);
-        fetcher.start(7, Record::new(chunk, Placement { generation: 1, holders }), None);
-        fetcher
-    }
-
-    fn asked(fetcher: &mut Fetcher, now: Time, net: &mut NetOut) -> Option<(StreamId, u64)> {
-        fetcher.poll(now, &map_of(6), net);
-        net.stream_ops.drain(..).find_map(|op| match op {
-            (stream, StreamOp::Send(Message::Request { number, .. })) => Some((stream, number)),
-            _ => None,
-        })
-    }
-
-    fn reply(number: u64, reply: Reply) -> StreamEvent {
-        StreamEvent::Message(Message::Reply { number, reply })
-    }
-
-    #[test]
-    fn many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other() {
-        let (mut fetcher, net) = (Fetcher::new(1), &mut NetOut::default());
-        let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
-        for token in 0..64 {
-            let holders =
-                [0, 1, 2].map(|n| Holder { server: ServerId(3 * token + n), incarnation: 1 });
-            let (chunk, placement) =
-                (Chunk { size: 4 << 20, ..chunk.clone() }, Placement { generation: 1, holders });
-            fetcher.start(token.into(), Record::new(chunk, placement), None);
-        }
-        let mut requests_by = |at| {
-            fetcher.poll(ms(at), &map_of(192), net);
-            fetcher.requests_sent
-        };
-        assert_eq!([0, 400].map(&mut requests_by), [16, 16]);
-        assert!(requests_by(700) >= 32, "silent holders must hold nothing up");
-    }
-
-    #[test]
-    fn one_readers_fetches_of_a_hot_chunk_spread_over_its_holders() {
-        for at_once in [1, 2, 16] {
-            let (mut fetcher, net) = (started(), &mut NetOut::default());
-            let record = fetcher.fetches.remove(&7).unwrap().record;
-            fetcher.stalled.clear();
-            let (mut served, mut open) = (BTreeMap::<StreamId, u32>::new(), VecDeque::new());
-            for token in 0..600 {
-                fetcher.start(token, record.clone(), None);
-                open.push_back(asked(&mut fetcher, ms(token), net).unwrap());
-                if open.len() == at_once {
-                    let (stream, number) = open.pop_front().unwrap();
-                    *served.entry(stream).or_default() += 1;
-                    let bytes = Reply::Bytes("frame".into());
-                    fetcher.on_stream(ms(token), stream, reply(number, bytes));
-                }
-            }
-            assert!(served.values().all(|&reads| reads < 250), "{at_once}: {served:?}");
-        }
-    }
-
-    #[test]
-    fn a_silent_holder_is_hedged_once_and_may_still_win() {
-        let (mut fetcher, net) = (started(), &mut NetOut::default());
-        let (first, number) = asked(&mut fetcher, ms(0), net).unwrap();
-        assert_eq!(asked(&mut fetcher, ms(30), net), None);
-        assert!(asked(&mut fetcher, ms(50), net).is_some_and(|(second, _)| second != first));
-        assert_eq!(asked(&mut fetcher, ms(70), net), None);
-        fetcher.on_stream(ms(75), first, reply(number, Reply::Bytes("frame".into())));
-        assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
-    }
-
-    #[test]
-    fn a_holder_that_accepts_a_new_stream_may_take_seconds_to_reply() {
-        let (mut fetcher, net) = (started(), &mut NetOut::default());
-        let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
-        let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
-        fetcher.on_stream(ms(300), slow, up);
-        (300..3000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
-        fetcher.on_stream(ms(3000), slow, reply(number, Reply::Bytes("frame".into())));
-        assert!(fetcher.next_fetched().unwrap().bytes.is_some());
-    }
-
-    #[test]
-    fn a_holder_that_is_slow_over_its_first_reply_gets_longer_each_time() {
-        let (mut fetcher, net) = (started(), &mut NetOut::default());
-        let record = fetcher.fetches.remove(&7).unwrap().record;
-        let is_read = [0, 10_000].map(|began| {
-            fetcher.start(7, record.clone(), None);
-            fetcher.fetches.get_mut(&7).unwrap().untried.truncate(1);
-            let (slow, number) = asked(&mut fetcher, ms(began), net).unwrap();
-            let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
-            fetcher.on_stream(ms(began), slow, up);
-            (began..began + 8000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
-            fetcher.on_stream(ms(began + 8000), slow, reply(number, Reply::Bytes("frame".into())));
-            fetcher.next_fetched().unwrap().bytes.is_some()
-        });
-        assert_eq!(is_read, [false, true]);
-    }
-
-    #[test]
-    fn a_reply_may_take_any_time_while_its_bytes_keep_coming() {
-        let is_read = [30_000, 120_000].map(|last_bytes_at| {
-            let (mut fetcher, net) = (started_on(4 << 20), &mut NetOut::default());
-            let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
-            for now in (0..120_000).step_by(100) {
-                if now < last_bytes_at {
-                    fetcher.on_arriving(ms(now), slow);
-                }
-                asked(&mut fetcher, ms(now), net);
-            }
-            fetcher.on_stream(ms(120_000), slow, reply(number, Reply::Bytes("frame".into())));
-            fetcher.next_fetched().unwrap().bytes.is_some()
-        });
-        assert_eq!(is_read, [false, true]);
-    }
-
-    #[test]
-    fn a_large_read_leaves_a_frozen_holder_soon_and_waits_for_a_live_one() {
-        let (mut fetcher, net) = (started_on(64 << 20), &mut NetOut::default());
-        asked(&mut fetcher, ms(0), net).unwrap();
-        let (live, _) = asked(&mut fetcher, ms(40), net).unwrap();
-        fetcher.on_stream(
-            ms(41),
-            live,
-            StreamEvent::Message(Message::Pong {
-                status: Default::default(),
-                majority_age_ms: None,
-            }),
-        );
-        assert_eq!(asked(&mut fetcher, ms(500), net), None);
-    }
-
-    #[test]
-    fn holders_that_refused_are_asked_again_while_the_last_is_silent() {
-        let (mut fetcher, net) = (started(), &mut NetOut::default());
-        for _ in 0..2 {
-            let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
-            fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
-        }
-        let (frozen, _) = asked(&mut fetcher, ms(0), net).unwrap();
-        let (stream, number) = asked(&mut fetcher, ms(50), net).unwrap();
-        assert_ne!(stream, frozen);
-        fetcher.on_stream(ms(51), stream, reply(number, Reply::Bytes("frame".into())));
-        assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
-    }
-
-    #[test]
-    fn a_fetch_fails_when_all_three_holders_have_refused() {
-        let (mut fetcher, net) = (started(), &mut NetOut::default());
-        for _ in 0..3 {
-            let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
-            assert!(fetcher.next_fetched().is_none());
-            fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
-        }
-        assert_eq!(asked(&mut fetcher, ms(0), net), None);
-        assert_eq!(fetcher.next_fetched().unwrap().bytes, None);
-    }
+    lines.get_mut(&(server, best)).expect("it was just chosen")
 }

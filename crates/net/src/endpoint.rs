@@ -1,6 +1,7 @@
 //! A node's sockets, bound and ready for a driver.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, KeyId, Location, Role};
@@ -28,7 +29,7 @@ pub struct EndpointConfig {
 
 pub struct Endpoint {
     pub(crate) poll: Poll,
-    pub(crate) waker: Option<Waker>,
+    pub(crate) waker: Option<Arc<Waker>>,
     pub(crate) datagrams: Option<Datagrams>,
     pub(crate) streams: Streams,
     pub(crate) role: Role,
@@ -79,7 +80,8 @@ impl Endpoint {
             _ => Urgent::To(cluster.servers.iter().map(Location::voter_addr).collect()),
         };
         let relays = relays.map(|relays| (relays, place));
-        let mut streams = Streams::new(credential.clone(), relays, urgent);
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let mut streams = Streams::new(credential.clone(), relays, urgent, waker.clone());
         let mut local = config.listen.unwrap_or(Addr::new(ip, 0));
         if config.listen.is_some() {
             let port = streams.listen(local, poll.registry()).map_err(NetError::binding(local))?;
@@ -89,7 +91,7 @@ impl Endpoint {
         let follows = config.listen.is_none().then_some(hops);
         let bind = || Datagrams::bind(cluster, keys, (local, ip), follows, place, poll.registry());
         let endpoint = Endpoint {
-            waker: Some(Waker::new(poll.registry(), WAKER)?),
+            waker: Some(waker),
             datagrams: config.datagrams.then(bind).transpose()?,
             poll,
             streams,

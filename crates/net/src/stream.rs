@@ -3,11 +3,15 @@
 mod connection;
 mod framing;
 mod key_budgets;
+mod lane;
+mod lanes;
 mod read_line;
 mod spares;
+mod tokens;
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
@@ -15,18 +19,18 @@ use chunkcast_wire::timeouts::STREAM_HANDSHAKE;
 use chunkcast_wire::{Addr, Role, StreamEvent, StreamId, StreamOp, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
-use mio::{Interest, Registry, Token};
+use mio::{Interest, Registry, Waker};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use self::connection::{Break, Connection, SLICE_BYTES};
+use self::connection::{Break, Connection, SLICE_BYTES, bulk_bytes_of};
 use self::key_budgets::{Charge, KeyBudgets};
+use self::lane::Report;
+use self::lanes::{Lanes, Loan, News};
 use self::read_line::ReadLine;
 use self::spares::Spares;
-use crate::datagram::{CONTROL_TOS, SOCKETS_MAX};
+use self::tokens::{ACCEPTED, LISTENER, OPENED, kind_and_number, stream_of, token_of};
+use crate::datagram::CONTROL_TOS;
 use crate::{Credential, clock, sys};
-
-pub const LISTENER: Token = Token(SOCKETS_MAX);
-const FIRST_STREAM: usize = SOCKETS_MAX + 1;
 
 /// With this many streams, a node turns new ones away, or with fewer if it is short of descriptors.
 pub const STREAMS_MAX: usize = 16_384;
@@ -60,6 +64,9 @@ pub struct Streams {
     to_write: VecDeque<StreamId>,
     scratch: Vec<u8>,
     spares: Spares,
+    lanes: Lanes,
+    /// Whether the lanes' news comes before the next read. They take turns.
+    lanes_turn: bool,
     budgets: KeyBudgets,
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
@@ -78,12 +85,34 @@ pub enum Urgent {
 }
 
 struct Stream {
-    connection: Connection,
+    holder: Holder,
     in_line: [bool; 2],
     /// It goes to the head of both lines. See [`NetOut::prioritize`](chunkcast_wire::NetOut::prioritize).
     prioritized: bool,
     /// Set once the peer is known to be a client.
     charge: Option<Charge>,
+}
+
+/// Which thread has a stream's connection.
+enum Holder {
+    EventLoop(Box<Connection>),
+    Lane(Loan),
+}
+
+impl Holder {
+    fn here(&mut self) -> Option<&mut Connection> {
+        match self {
+            Holder::EventLoop(connection) => Some(connection),
+            Holder::Lane(_) => None,
+        }
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        match self {
+            Holder::EventLoop(connection) => connection.buffered_bytes(),
+            Holder::Lane(loan) => loan.buffered_bytes(),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -92,33 +121,16 @@ pub enum Direction {
     Write,
 }
 
-const OPENED: usize = 0;
-const ACCEPTED: usize = 1;
-
-fn kind_and_number(id: StreamId) -> (usize, u64) {
-    match id {
-        StreamId::Opened(number) => (OPENED, number),
-        StreamId::Accepted(number) => (ACCEPTED, number),
-    }
-}
-
-fn token_of(id: StreamId) -> Token {
-    let (kind, number) = kind_and_number(id);
-    Token(FIRST_STREAM + 2 * number as usize + kind)
-}
-
-fn stream_of(token: Token) -> StreamId {
-    let (number, kind) = ((token.0 - FIRST_STREAM) as u64 / 2, (token.0 - FIRST_STREAM) % 2);
-    if kind == OPENED { StreamId::Opened(number) } else { StreamId::Accepted(number) }
-}
-
 impl Streams {
     pub fn new(
         credential: Credential,
         relays: Option<(Vec<Addr>, Place)>,
         urgent: Urgent,
+        waker: Arc<Waker>,
     ) -> Streams {
         sys::allow_open_files(2 * STREAMS_MAX as u64);
+        let spares = Spares::default();
+        let lanes = Lanes::new(waker, spares.clone(), matches!(credential.role(), Role::Server(_)));
         Streams {
             credential,
             relays,
@@ -132,7 +144,9 @@ impl Streams {
             to_read: ReadLine::default(),
             to_write: VecDeque::new(),
             scratch: vec![0; SLICE_BYTES],
-            spares: Spares::default(),
+            spares,
+            lanes,
+            lanes_turn: false,
             budgets: KeyBudgets::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
@@ -142,7 +156,7 @@ impl Streams {
     }
 
     pub fn set_max(&mut self, streams_max: usize) {
-        self.streams_max = streams_max.min(STREAMS_MAX);
+        self.streams_max = self.lanes.share_descriptors(streams_max).min(STREAMS_MAX);
     }
 
     /// Returns the port, which `addr` may leave to the kernel.
@@ -167,10 +181,8 @@ impl Streams {
             return;
         }
         let id = stream_of(event.token());
-        if let Some(Stream { connection, .. }) = self.streams.get_mut(&id) {
-            connection.readable |=
-                event.is_readable() || event.is_read_closed() || event.is_error();
-            connection.writable |= event.is_writable();
+        if let Some(connection) = self.streams.get_mut(&id).and_then(|it| it.holder.here()) {
+            connection.on_ready(event);
             self.line_up(id);
         }
     }
@@ -194,7 +206,11 @@ impl Streams {
             }
             StreamOp::Send(message) => {
                 let Some(stream) = self.streams.get_mut(&id) else { return };
-                match stream.connection.queue.push(message) {
+                let queued = match &mut stream.holder {
+                    Holder::EventLoop(connection) => connection.queue.push(message),
+                    Holder::Lane(loan) => self.lanes.send(loan, message),
+                };
+                match queued {
                     Ok(()) => {
                         self.line_up(id);
                         self.enforce_budget(id);
@@ -220,6 +236,7 @@ impl Streams {
 
     /// Takes new connections, and ends handshakes that have lasted too long.
     pub fn poll(&mut self, now: Time, registry: &Registry) {
+        self.lanes.poll(now);
         for kind in [OPENED, ACCEPTED] {
             while let Some((&id, &deadline)) = self.handshakes[kind].first_key_value()
                 && deadline <= now
@@ -257,7 +274,7 @@ impl Streams {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.events.is_empty() || !self.to_read.is_empty()
+        !self.events.is_empty() || !self.to_read.is_empty() || self.lanes.has_news()
     }
 
     /// When there is work that no socket will announce.
@@ -266,19 +283,30 @@ impl Streams {
             return Time::ZERO;
         }
         let handshakes = self.handshakes.iter().filter_map(|kind| kind.values().next());
-        handshakes.copied().fold(self.accept_at, Time::min)
+        handshakes.copied().fold(self.accept_at.min(self.lanes.deadline()), Time::min)
     }
 
     /// Lets the next stream in line read or write once. Returns the cost, or `None` if none waits.
-    pub fn step(&mut self, direction: Direction) -> Option<usize> {
+    pub fn step(&mut self, direction: Direction, registry: &Registry) -> Option<usize> {
+        if let Direction::Read = direction {
+            self.lanes_turn = !self.lanes_turn || self.to_read.is_empty();
+            if self.lanes_turn
+                && let Some(news) = self.lanes.next_news()
+            {
+                self.on_news(news, registry);
+                return Some(CALL_COST);
+            }
+        }
         let id = match direction {
             Direction::Read => self.to_read.pop()?,
             Direction::Write => self.to_write.pop_front()?,
         };
-        let Some(Stream { connection, in_line, .. }) = self.streams.get_mut(&id) else {
+        let Some(stream) = self.streams.get_mut(&id) else { return Some(0) };
+        stream.in_line[direction as usize] = false;
+        self.lend_if_bulky(id, 0, registry);
+        let Some(connection) = self.streams.get_mut(&id).and_then(|it| it.holder.here()) else {
             return Some(0);
         };
-        in_line[direction as usize] = false;
         let (was_up, events) = (connection.is_up(), self.events.len());
         let mut emit = |event| self.events.push_back((id, event));
         let result = match direction {
@@ -300,6 +328,8 @@ impl Streams {
         let admitted = if just_up { self.admit(id) } else { Ok(()) };
         match result.and(admitted) {
             Ok(()) => {
+                let moved = self.events.range(events..).map(|(_, it)| bulk_bytes_of(it)).sum();
+                self.lend_if_bulky(id, moved, registry);
                 self.line_up(id);
                 self.enforce_budget(id);
             }
@@ -308,11 +338,68 @@ impl Streams {
         Some(cost)
     }
 
+    /// Lends the stream to a lane if the bulk bytes that it has just `moved`, and those that it has
+    /// ahead, are more than the event loop's allowance.
+    fn lend_if_bulky(&mut self, id: StreamId, moved: usize, registry: &Registry) {
+        let Some(connection) = self.streams.get_mut(&id).and_then(|it| it.holder.here()) else {
+            return;
+        };
+        if self.lanes.loop_may_move(moved, connection.bulk_ahead()) {
+            return;
+        }
+        let Some(lane) = self.lanes.choose() else { return };
+        if let Err(error) = registry.deregister(&mut connection.socket) {
+            return self.fail(id, error.into());
+        }
+        if let Some(mut stream) = self.streams.remove(&id)
+            && let Holder::EventLoop(connection) = stream.holder
+        {
+            stream.holder = Holder::Lane(self.lanes.lend(lane, id, *connection));
+            self.streams.insert(id, stream);
+        }
+    }
+
+    fn on_news(&mut self, news: News, registry: &Registry) {
+        let (id, report) = match news {
+            News::Report(id, report) => (id, report),
+            News::Died(lane) => {
+                let was_there =
+                    |it: &Stream| matches!(&it.holder, Holder::Lane(it) if it.lane == lane);
+                let lost = self.streams.iter().filter(|(_, it)| was_there(it)).map(|(&id, _)| id);
+                for id in Vec::from_iter(lost) {
+                    self.fail(id, io::Error::other("its lane has ended").into());
+                }
+                return;
+            }
+        };
+        // It may have been closed meanwhile.
+        let Some(stream) = self.streams.get_mut(&id) else { return };
+        match report {
+            Report::Events(events) if events.is_empty() => self.arriving = Some(id),
+            Report::Events(events) => self.events.extend(events.into_iter().map(|it| (id, it))),
+            Report::Broken(reason) => return self.fail(id, reason),
+            Report::Returned(mut lent) => {
+                let (socket, interest) =
+                    (&mut lent.connection.socket, Interest::READABLE | Interest::WRITABLE);
+                let registered = registry.register(socket, token_of(id), interest);
+                if let Err(reason) = registered.map_err(Break::from).and(lent.take_posted()) {
+                    return self.fail(id, reason);
+                }
+                let here = Holder::EventLoop(Box::new(lent.connection));
+                if let Holder::Lane(loan) = std::mem::replace(&mut stream.holder, here) {
+                    self.lanes.on_returned(&loan);
+                }
+                self.line_up(id);
+            }
+        }
+        self.enforce_budget(id);
+    }
+
     /// The stream's handshake has ended. If its peer is a client, it counts against that key.
     fn admit(&mut self, id: StreamId) -> Result<(), Break> {
         self.handshakes[kind_and_number(id).0].remove(&id);
         let stream = self.streams.get_mut(&id).expect("it was just served");
-        match stream.connection.peer() {
+        match stream.holder.here().and_then(|connection| connection.peer()) {
             None | Some((Role::Server(_), _)) => {}
             Some((_, key)) => {
                 stream.charge =
@@ -325,12 +412,11 @@ impl Streams {
     /// If the stream's key holds too much, closes whichever of that key's streams holds the most.
     /// That need not be this one, as a well-behaved program may share the key.
     fn enforce_budget(&mut self, id: StreamId) {
-        let Some(Stream { connection, charge: Some(charge), .. }) = self.streams.get_mut(&id)
-        else {
+        let Some(Stream { holder, charge: Some(charge), .. }) = self.streams.get_mut(&id) else {
             return;
         };
         let key = charge.key;
-        if self.budgets.update(charge, connection.buffered_bytes()) {
+        if self.budgets.update(charge, holder.buffered_bytes()) {
             let charges = self.streams.iter().filter_map(|(&id, it)| Some((id, it.charge?)));
             let largest = charges.filter(|(_, it)| it.key == key).max_by_key(|(_, it)| it.bytes);
             self.fail(largest.map_or(id, |(id, _)| id), Break::OverBudget);
@@ -338,7 +424,8 @@ impl Streams {
     }
 
     fn line_up(&mut self, id: StreamId) {
-        let Some(Stream { connection, in_line, prioritized, .. }) = self.streams.get_mut(&id)
+        let Some(Stream { holder: Holder::EventLoop(connection), in_line, prioritized, .. }) =
+            self.streams.get_mut(&id)
         else {
             return;
         };
@@ -369,7 +456,12 @@ impl Streams {
             Ok(connection) => {
                 self.streams.insert(
                     id,
-                    Stream { connection, in_line: [false; 2], prioritized: false, charge: None },
+                    Stream {
+                        holder: Holder::EventLoop(Box::new(connection)),
+                        in_line: [false; 2],
+                        prioritized: false,
+                        charge: None,
+                    },
                 );
                 self.handshakes[kind_and_number(id).0].insert(id, clock::now() + STREAM_HANDSHAKE);
             }
@@ -381,11 +473,15 @@ impl Streams {
         self.handshakes[kind_and_number(id).0].remove(&id);
         let stream = self.streams.remove(&id)?;
         stream.charge.into_iter().for_each(|charge| self.budgets.release(charge));
+        if let Holder::Lane(loan) = &stream.holder {
+            self.lanes.close(id, loan);
+        }
         Some(stream)
     }
 
     fn fail(&mut self, id: StreamId, reason: Break) {
-        let was_up = self.remove(id).is_some_and(|stream| stream.connection.is_up());
+        let was_up =
+            self.remove(id).is_some_and(|mut it| it.holder.here().is_none_or(|it| it.is_up()));
         if matches!(reason, Break::OverBudget) {
             // Nobody will get the replies, so the core need not work on the requests.
             let is_request = |event: &StreamEvent| matches!(event, StreamEvent::Message(_));

@@ -205,6 +205,8 @@ pub const HOLDER_SLOW: Duration = ms(6000);
 pub const HOLDER_AVOIDED: Duration = ms(2000);
 /// How long a stream to a holder is kept with nothing to do, which saves the next read a handshake.
 pub const IDLE_HOLDER_STREAM: Duration = ms(30_000);
+/// The same for the further streams that a fast reader has opened to one holder.
+pub const IDLE_FURTHER_STREAM: Duration = ms(2000);
 /// A reader that takes no reply for this long loses its stream, and the server frees its memory.
 pub const STALLED_READER: Duration = ms(20_000);
 /// The same while another stream cannot start a single read for want of that memory.

@@ -12,7 +12,7 @@ pub struct Handle<I> {
 }
 
 struct Shared {
-    waker: Waker,
+    waker: Arc<Waker>,
     /// Set from a wake-up until the driver next looks, so a run of inputs makes one system call.
     woken: AtomicBool,
     stopped: AtomicBool,
@@ -20,7 +20,7 @@ struct Shared {
 }
 
 impl<I> Handle<I> {
-    pub(super) fn new(waker: Waker) -> (Handle<I>, mpsc::Receiver<I>) {
+    pub(super) fn new(waker: Arc<Waker>) -> (Handle<I>, mpsc::Receiver<I>) {
         let (inputs, receiver) = mpsc::channel();
         let (woken, stopped, counters) = Default::default();
         (Handle { inputs, shared: Arc::new(Shared { waker, woken, stopped, counters }) }, receiver)

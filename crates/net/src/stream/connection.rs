@@ -4,7 +4,8 @@ use std::io::{self, BufRead, Read, Write};
 
 use chunkcast_wire::relay::Preamble;
 use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
-use chunkcast_wire::{Addr, KeyFingerprint, Role, StreamEvent};
+use chunkcast_wire::{Addr, KeyFingerprint, Message, Reply, Role, StreamEvent};
+use mio::event::Event;
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
@@ -115,6 +116,20 @@ impl Connection {
         self.deframer.is_some()
     }
 
+    pub fn on_ready(&mut self, event: &Event) {
+        self.readable |= event.is_readable() || event.is_read_closed() || event.is_error();
+        self.writable |= event.is_writable();
+    }
+
+    /// The bytes of bulk replies that are queued, or that have been announced and are yet to come.
+    pub fn bulk_ahead(&self) -> usize {
+        self.queue.bulk_bytes() + self.bulk_missing()
+    }
+
+    pub fn bulk_missing(&self) -> usize {
+        self.deframer.as_ref().map_or(0, Deframer::bulk_missing)
+    }
+
     pub fn can_write(&self) -> bool {
         self.writable && (self.tls.wants_write() || self.is_up() && !self.queue.is_empty())
     }
@@ -170,7 +185,9 @@ impl Connection {
     /// About what this stream holds in memory, apart from the chunks that the core accounts for.
     pub fn buffered_bytes(&self) -> usize {
         let unfinished_frame = self.deframer.as_ref().map_or(0, Deframer::buffered_bytes);
-        self.queue.message_bytes() + self.encrypted_bytes + unfinished_frame
+        // While the core counts a reply, that covers as much ciphertext.
+        let encrypted = self.encrypted_bytes.saturating_sub(self.queue.bulk_bytes());
+        self.queue.message_bytes() + encrypted + unfinished_frame
     }
 
     /// Encrypts up to a slice, writes once, and returns how many bytes.
@@ -195,6 +212,15 @@ impl Connection {
         let written = written.or_else(|error| retry_later(error, &mut self.writable))?;
         self.encrypted_bytes = self.encrypted_bytes.saturating_sub(written);
         Ok(written)
+    }
+}
+
+/// The size of the bulk reply that the event tells of, or else 0.
+pub fn bulk_bytes_of(event: &StreamEvent) -> usize {
+    match event {
+        StreamEvent::BytesSent(size) => *size,
+        StreamEvent::Message(Message::Reply { reply: Reply::Bytes(bytes), .. }) => bytes.len(),
+        _ => 0,
     }
 }
 

@@ -21,7 +21,7 @@ const CLIENT_MESSAGE_BYTES_MAX: usize = 64 << 10;
 const SERVER_MESSAGE_BYTES_MAX: usize = 16 << 20;
 /// What may wait to be sent on one stream. Bulk replies are the core's memory, which it bounds
 /// more tightly itself.
-const QUEUED_MESSAGE_BYTES_MAX: usize = 64 << 20;
+pub const QUEUED_MESSAGE_BYTES_MAX: usize = 64 << 20;
 const QUEUED_BULK_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +70,16 @@ impl Deframer {
 
     pub fn buffered_bytes(&self) -> usize {
         self.frame.capacity()
+    }
+
+    /// What is yet to come of the unfinished frame, if that is a bulk reply.
+    pub fn bulk_missing(&self) -> usize {
+        match self.frame.first_chunk::<HEAD_BYTES>() {
+            Some(&[BULK, ref len @ ..]) => {
+                HEAD_BYTES + u32::from_be_bytes(*len) as usize - self.frame.len()
+            }
+            _ => 0,
+        }
     }
 
     /// Consumes `input` up to the end of the next message, or all of it.
@@ -142,6 +152,23 @@ impl SendQueue {
             let body = codec::encode(&message);
             self.push_frame(ENCODED, body.len(), &body)?;
         }
+        self.check_bounds()
+    }
+
+    /// Puts all of `later` behind what is queued.
+    pub fn append(&mut self, later: SendQueue) -> Result<(), FrameError> {
+        for part in later.parts {
+            match (self.parts.back_mut(), part) {
+                (Some(Part::Frames(frames)), Part::Frames(more)) => frames.unsplit(more),
+                (_, part) => self.parts.push_back(part),
+            }
+        }
+        self.message_bytes += later.message_bytes;
+        self.bulk_bytes += later.bulk_bytes;
+        self.check_bounds()
+    }
+
+    fn check_bounds(&self) -> Result<(), FrameError> {
         let full = self.message_bytes > QUEUED_MESSAGE_BYTES_MAX
             || self.bulk_bytes > QUEUED_BULK_BYTES_MAX;
         if full { Err(FrameError::Overflow) } else { Ok(()) }
@@ -170,6 +197,14 @@ impl SendQueue {
 
     pub fn message_bytes(&self) -> usize {
         self.message_bytes
+    }
+
+    pub fn bulk_bytes(&self) -> usize {
+        self.bulk_bytes
+    }
+
+    pub fn own(&self) -> Allowance {
+        self.own
     }
 
     pub fn front(&self) -> Option<&[u8]> {

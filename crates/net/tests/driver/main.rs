@@ -7,4 +7,5 @@ mod multicast;
 mod puppet;
 mod receiving;
 mod relay;
+mod stream_lanes;
 mod streams;

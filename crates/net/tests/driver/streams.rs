@@ -10,7 +10,7 @@ use crate::puppet::*;
 const PING: StreamEvent = StreamEvent::Message(Message::Ping);
 
 /// Returns the stream's name at the client and at the server.
-fn connect(client: &Node, role: Role, server: &Node) -> (StreamId, StreamId) {
+pub fn connect(client: &Node, role: Role, server: &Node) -> (StreamId, StreamId) {
     let to = server.addr;
     let opened = client.order(move |net| {
         let stream = net.open(to);

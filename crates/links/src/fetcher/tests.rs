@@ -1,0 +1,277 @@
+use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Role, StreamOp};
+
+use super::*;
+use crate::tests::{map_of, ms};
+
+fn started() -> Fetcher {
+    started_on(5)
+}
+
+fn started_on(size: u32) -> Fetcher {
+    let chunk = Chunk { size, ..Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap() };
+    let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
+    let mut fetcher = Fetcher::new(1);
+    fetcher.start(7, Record::new(chunk, Placement { generation: 1, holders }), None);
+    fetcher
+}
+
+fn asked(fetcher: &mut Fetcher, now: Time, net: &mut NetOut) -> Option<(StreamId, u64)> {
+    fetcher.poll(now, &map_of(6), net);
+    net.stream_ops.drain(..).find_map(|op| match op {
+        (stream, StreamOp::Send(Message::Request { number, .. })) => Some((stream, number)),
+        _ => None,
+    })
+}
+
+fn reply(number: u64, reply: Reply) -> StreamEvent {
+    StreamEvent::Message(Message::Reply { number, reply })
+}
+
+#[test]
+fn many_large_fetches_take_turns_and_are_not_hedged_for_waiting_on_each_other() {
+    let (mut fetcher, net) = (Fetcher::new(1), &mut NetOut::default());
+    let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"").unwrap();
+    for token in 0..64 {
+        let holders = [0, 1, 2].map(|n| Holder { server: ServerId(3 * token + n), incarnation: 1 });
+        let (chunk, placement) =
+            (Chunk { size: 4 << 20, ..chunk.clone() }, Placement { generation: 1, holders });
+        fetcher.start(token.into(), Record::new(chunk, placement), None);
+    }
+    let mut requests_by = |at| {
+        fetcher.poll(ms(at), &map_of(192), net);
+        fetcher.requests_sent
+    };
+    assert_eq!([0, 400].map(&mut requests_by), [16, 16]);
+    assert!(requests_by(700) >= 32, "silent holders must hold nothing up");
+}
+
+#[test]
+fn one_readers_fetches_of_a_hot_chunk_spread_over_its_holders() {
+    for at_once in [1, 2, 16] {
+        let (mut fetcher, net) = (started(), &mut NetOut::default());
+        let record = fetcher.fetches.remove(&7).unwrap().record;
+        fetcher.stalled.clear();
+        let (mut served, mut open) = (BTreeMap::<StreamId, u32>::new(), VecDeque::new());
+        for token in 0..600 {
+            fetcher.start(token, record.clone(), None);
+            open.push_back(asked(&mut fetcher, ms(token), net).unwrap());
+            if open.len() == at_once {
+                let (stream, number) = open.pop_front().unwrap();
+                *served.entry(stream).or_default() += 1;
+                let bytes = Reply::Bytes("frame".into());
+                fetcher.on_stream(ms(token), stream, reply(number, bytes));
+            }
+        }
+        assert!(served.values().all(|&reads| reads < 250), "{at_once}: {served:?}");
+    }
+}
+
+#[test]
+fn a_silent_holder_is_hedged_once_and_may_still_win() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    let (first, number) = asked(&mut fetcher, ms(0), net).unwrap();
+    assert_eq!(asked(&mut fetcher, ms(30), net), None);
+    assert!(asked(&mut fetcher, ms(50), net).is_some_and(|(second, _)| second != first));
+    assert_eq!(asked(&mut fetcher, ms(70), net), None);
+    fetcher.on_stream(ms(75), first, reply(number, Reply::Bytes("frame".into())));
+    assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
+}
+
+#[test]
+fn a_holder_that_accepts_a_new_stream_may_take_seconds_to_reply() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
+    let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
+    fetcher.on_stream(ms(300), slow, up);
+    (300..3000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
+    fetcher.on_stream(ms(3000), slow, reply(number, Reply::Bytes("frame".into())));
+    assert!(fetcher.next_fetched().unwrap().bytes.is_some());
+}
+
+#[test]
+fn a_holder_that_is_slow_over_its_first_reply_gets_longer_each_time() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    let record = fetcher.fetches.remove(&7).unwrap().record;
+    let is_read = [0, 10_000].map(|began| {
+        fetcher.start(7, record.clone(), None);
+        fetcher.fetches.get_mut(&7).unwrap().untried.truncate(1);
+        let (slow, number) = asked(&mut fetcher, ms(began), net).unwrap();
+        let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Server(ServerId(0)));
+        fetcher.on_stream(ms(began), slow, up);
+        (began..began + 8000).step_by(10).for_each(|now| _ = asked(&mut fetcher, ms(now), net));
+        fetcher.on_stream(ms(began + 8000), slow, reply(number, Reply::Bytes("frame".into())));
+        fetcher.next_fetched().unwrap().bytes.is_some()
+    });
+    assert_eq!(is_read, [false, true]);
+}
+
+#[test]
+fn a_reply_may_take_any_time_while_its_bytes_keep_coming() {
+    let is_read = [30_000, 120_000].map(|last_bytes_at| {
+        let (mut fetcher, net) = (started_on(4 << 20), &mut NetOut::default());
+        let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
+        for now in (0..120_000).step_by(100) {
+            if now < last_bytes_at {
+                fetcher.on_arriving(ms(now), slow);
+            }
+            asked(&mut fetcher, ms(now), net);
+        }
+        fetcher.on_stream(ms(120_000), slow, reply(number, Reply::Bytes("frame".into())));
+        fetcher.next_fetched().unwrap().bytes.is_some()
+    });
+    assert_eq!(is_read, [false, true]);
+}
+
+#[test]
+fn a_large_read_leaves_a_frozen_holder_soon_and_waits_for_a_live_one() {
+    let (mut fetcher, net) = (started_on(64 << 20), &mut NetOut::default());
+    asked(&mut fetcher, ms(0), net).unwrap();
+    let (live, _) = asked(&mut fetcher, ms(40), net).unwrap();
+    fetcher.on_stream(
+        ms(41),
+        live,
+        StreamEvent::Message(Message::Pong { status: Default::default(), majority_age_ms: None }),
+    );
+    assert_eq!(asked(&mut fetcher, ms(500), net), None);
+}
+
+#[test]
+fn holders_that_refused_are_asked_again_while_the_last_is_silent() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    for _ in 0..2 {
+        let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
+        fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
+    }
+    let (frozen, _) = asked(&mut fetcher, ms(0), net).unwrap();
+    let (stream, number) = asked(&mut fetcher, ms(50), net).unwrap();
+    assert_ne!(stream, frozen);
+    fetcher.on_stream(ms(51), stream, reply(number, Reply::Bytes("frame".into())));
+    assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
+}
+
+#[test]
+fn a_fetch_fails_when_all_three_holders_have_refused() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    for _ in 0..3 {
+        let (stream, number) = asked(&mut fetcher, ms(0), net).unwrap();
+        assert!(fetcher.next_fetched().is_none());
+        fetcher.on_stream(ms(0), stream, reply(number, Reply::Refused(Refusal::Unavailable)));
+    }
+    assert_eq!(asked(&mut fetcher, ms(0), net), None);
+    assert_eq!(fetcher.next_fetched().unwrap().bytes, None);
+}
+
+/// Holder 0 alone has a chunk of 4 MB, which a reader asks for over and over.
+struct Flow {
+    fetcher: Fetcher,
+    net: NetOut,
+    record: Record,
+    now_ms: u64,
+    /// The unanswered requests of each open stream.
+    streams: BTreeMap<StreamId, VecDeque<u64>>,
+    opened: usize,
+    streams_allowed: usize,
+    frozen: Option<StreamId>,
+    fetched: usize,
+}
+
+impl Flow {
+    fn new(at_once: u64) -> Flow {
+        let mut fetcher = started_on(4_000_000);
+        let mut record = fetcher.fetches[&7].record.clone();
+        fetcher.cancel(7);
+        record.placement.holders = [record.placement.holders[0]; 3];
+        (0..at_once).for_each(|token| fetcher.start(token, record.clone(), None));
+        let (net, streams, now_ms, opened, frozen, fetched) = Default::default();
+        let streams_allowed = usize::MAX;
+        Flow { fetcher, net, record, now_ms, streams, opened, streams_allowed, frozen, fetched }
+    }
+
+    /// Each stream gives a reply every `reply_ms`.
+    fn run(&mut self, span_ms: u64, reply_ms: u64) {
+        for _ in 0..span_ms {
+            self.now_ms += 1;
+            let now = ms(self.now_ms);
+            self.fetcher.poll(now, &map_of(6), &mut self.net);
+            for (stream, op) in std::mem::take(&mut self.net.stream_ops) {
+                if let Some(event) = self.answer(stream, op) {
+                    self.fetcher.on_stream(now, stream, event);
+                }
+            }
+            for (&stream, requests) in &mut self.streams {
+                let is_due = self.now_ms.is_multiple_of(reply_ms) && self.frozen != Some(stream);
+                if let Some(number) = requests.pop_front_if(|_| is_due) {
+                    self.fetcher.on_stream(now, stream, reply(number, Reply::Bytes("x".into())));
+                }
+            }
+            while let Some(Fetched { token, bytes, .. }) = self.fetcher.next_fetched() {
+                self.fetched += usize::from(bytes.is_some());
+                self.fetcher.start(token, self.record.clone(), None);
+            }
+        }
+    }
+
+    fn answer(&mut self, stream: StreamId, op: StreamOp) -> Option<StreamEvent> {
+        match op {
+            StreamOp::Open(_) => {
+                self.opened += 1;
+                if self.streams.len() >= self.streams_allowed {
+                    return Some(StreamEvent::Closed { denied: false });
+                }
+                self.streams.insert(stream, VecDeque::new());
+                return Some(StreamEvent::up_with_usual_key(Role::Server(ServerId(0))));
+            }
+            StreamOp::Send(Message::Request { number, .. }) => {
+                self.streams.get_mut(&stream).expect("it was refused").push_back(number)
+            }
+            StreamOp::Send(Message::Ping) if self.frozen != Some(stream) => {
+                let pong = Message::Pong { status: Default::default(), majority_age_ms: None };
+                return Some(StreamEvent::Message(pong));
+            }
+            StreamOp::Close => _ = self.streams.remove(&stream),
+            _ => {}
+        }
+        None
+    }
+
+    fn owed_bytes(&self) -> u64 {
+        self.streams.values().map(|requests| requests.len() as u64 * 4_000_000).sum()
+    }
+}
+
+#[test]
+fn streams_and_the_window_grow_with_the_rate_and_shrink_after_it() {
+    let mut flow = Flow::new(256);
+    flow.run(1001, 20);
+    assert_eq!((flow.opened, flow.owed_bytes()), (1, 68_000_000), "at 200 MB/s");
+    flow.run(1000, 4);
+    assert_eq!((flow.opened, flow.streams.len()), (16, 16), "at 1 GB/s a stream");
+    assert!((500e6..=541e6).contains(&(flow.owed_bytes() as f64)), "{}", flow.owed_bytes());
+    flow.run(6000, 200);
+    assert_eq!(flow.streams.len(), 1, "at 20 MB/s a stream");
+}
+
+#[test]
+fn a_reader_of_one_chunk_at_a_time_has_one_stream_at_any_rate() {
+    let mut flow = Flow::new(1);
+    flow.run(1000, 1);
+    assert_eq!((flow.opened, flow.fetched), (1, 1000));
+}
+
+#[test]
+fn a_holder_that_refuses_further_streams_is_seldom_asked_for_one_and_fails_no_read() {
+    let mut flow = Flow { streams_allowed: 1, ..Flow::new(16) };
+    flow.run(2000, 4);
+    assert!(flow.fetched == 500 && (2..70).contains(&flow.opened), "{}", flow.opened);
+}
+
+#[test]
+fn one_stream_that_stalls_is_replaced_while_the_others_to_its_holder_go_on() {
+    let mut flow = Flow::new(48);
+    flow.run(1000, 4);
+    let (frozen, before) = (*flow.streams.keys().nth(3).unwrap(), flow.fetched);
+    flow.frozen = Some(frozen);
+    flow.run(2000, 4);
+    assert!(flow.fetched - before >= 500 * 14, "{}", flow.fetched - before);
+    assert!(!flow.streams.contains_key(&frozen) && flow.streams.len() == 16);
+}
