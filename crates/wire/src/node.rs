@@ -4,7 +4,10 @@ pub mod send_lanes;
 
 use std::time::Duration;
 
-use crate::{Addr, Burst, Control, Destination, KeyId, Message, Pieces, Role, Time, TransferId};
+use crate::{
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Destination, KeyId, Message, Pieces, Role, Time,
+    TransferId,
+};
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
 ///
@@ -67,6 +70,16 @@ pub struct Transmit {
     /// A server names the key of the client that this concerns. A client's driver uses its own.
     pub key: KeyId,
     pub body: Body,
+}
+
+impl Transmit {
+    /// What it counts for against a rate bound.
+    pub fn wire_bytes(&self) -> usize {
+        match &self.body {
+            Body::Control(control) => crate::codec::encode(control).len() + DATA_OVERHEAD_BYTES,
+            Body::Burst(burst) => burst.wire_bytes(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,9 +148,8 @@ pub struct NetOut {
     pub stream_ops: Vec<(StreamId, StreamOp)>,
     /// Replaces the set of multicast addresses that the node listens to.
     pub joins: Option<Vec<Addr>>,
-    /// Set by the driver, for the core to read: the transfers of which so much is still waiting to be
-    /// sent that the core should turn to others. The driver polls again soon while there are any.
-    pub backlogged: Vec<TransferId>,
+    /// Set by the driver before each poll, for the core to read.
+    pub backlog: send_lanes::Backlog,
     streams_opened: u64,
 }
 

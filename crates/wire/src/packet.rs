@@ -102,6 +102,11 @@ impl Burst {
         Pieces { transfer, indexes, piece_bytes, repair, stamp, held, content }
     }
 
+    pub fn wire_bytes(&self) -> usize {
+        let pieces = self.payload.len().div_ceil(self.piece_bytes.into());
+        self.payload.len() + pieces * crate::DATA_OVERHEAD_BYTES
+    }
+
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
         (self.first_index..).zip(self.payload.chunks(self.piece_bytes.into())).map(

@@ -246,8 +246,9 @@ impl Process {
 
     /// Polls the core, and moves what it wants sent to `outgoing`.
     pub fn poll(&mut self, now: Time) {
+        self.send_lanes.look();
         let wake = with_core!(&mut self.program, core, out => {
-            out.net.backlogged = self.send_lanes.backlogged();
+            out.net.backlog = self.send_lanes.loads.backlog();
             let wake = core.poll(self.clock.read(now), out);
             self.outgoing.transmits.append(&mut out.net.transmits);
             self.outgoing.stream_ops.append(&mut out.net.stream_ops);
@@ -255,7 +256,7 @@ impl Process {
             wake
         });
         self.send_lanes.take_from(now, &mut self.outgoing.transmits);
-        self.wants_at = self.send_lanes.next_poll(now, self.clock.world_time(wake));
+        self.wants_at = self.send_lanes.loads.next_poll(now, self.clock.world_time(wake));
         self.outgoing.transmits.iter().for_each(|transmit| self.bill.add_transmit(transmit));
         let mut streams_written = BTreeSet::new();
         for (stream, op) in &self.outgoing.stream_ops {

@@ -23,3 +23,20 @@ fn writers_send_2500_mb_a_second_each_and_spare_the_servers_threads() {
     assert!(report.narrowed_share.unwrap() > 0.2, "{report}");
     assert!(report.rate_over_bound.unwrap() <= 1.0, "{report}");
 }
+
+/// One writer whose bound is under its link's rate, and well over what one thread sends.
+const BOUND: &str = r#"
+duration_s = 0.6
+warmup_s = 0.3
+cluster = { servers = 24, racks = 6 }
+processors = { cores = 16, socket_kib = 16384, stalled_share = 0.03, stall_ms = 2 }
+fabric = { writer_link_mbit = 400000, server_link_mbit = 100000, buffer_kib = 32768, delay_us = 10 }
+disk = { write_mb_s = 4500, fsync_us = 100 }
+writers = { count = 1, in_flight = 48, rate_limit_mbit = 40000, sizes = [[4000000, 1]] }"#;
+
+#[test]
+fn a_bound_writer_reaches_its_bound_through_lanes_that_stall_and_never_passes_it() {
+    let (report, _) = run(&Workload::parse(BOUND, &[]).unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    assert!((0.9..=1.0).contains(&report.rate_over_bound.unwrap()), "{report}");
+}

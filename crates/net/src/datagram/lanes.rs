@@ -1,9 +1,8 @@
 //! Sending lanes: threads that authenticate and send data for a writer whose event loop cannot keep up.
 //!
-//! One thread sends 1 to 1.5 GB/s, and nearly all of that time goes on the bytes and not on the
+//! One thread sends about 2 GB/s, and nearly all of that time goes on the bytes and not on the
 //! protocol. So the core stays on one thread, with one token bucket and one view of the servers, and
-//! only the work for each byte moves. `journal/decisions/sending-lanes.md` compares this with a core for each
-//! thread.
+//! only the work for each byte moves. [`Loads`] decides which lane sends what.
 //!
 //! The protocol infers loss and queues from the order of a writer's packets. Lanes keep that sound:
 //!
@@ -15,41 +14,42 @@
 //!   for silent because a question to it is stuck here.
 //! - **Time in a lane is not taken for congestion**, since each header says how late it left.
 //!
-//! Lanes share the node's socket and its counts, so to a receiver there is still one sender.
+//! Lanes share the node's address and its counts, so to a receiver there is still one sender.
 
 use std::collections::VecDeque;
 use std::net::UdpSocket;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
-use chunkcast_wire::send_lanes::{
-    FULL_BYTES, MAX_LAG, MAX_LANES, MIN_HANDED_BYTES, REFILL_INTERVAL,
-};
-use chunkcast_wire::{Body, Control, Time, TransferId, Transmit};
+use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, ordered_transfer};
+use chunkcast_wire::{Time, TransferId, Transmit};
 
 use super::outflow::Outflow;
 use super::packets::Packets;
+use super::source_ports::SourcePorts;
 use crate::{NetCounters, now};
 
 /// The lanes of one endpoint. Each starts when it is first needed, and sleeps while it has no work.
 pub struct Lanes {
-    lanes: Vec<Lane>,
-    max_lanes: usize,
+    pub loads: Loads,
+    /// `None` behind a relay, which knows a node by its port. They open with the first lane.
+    pub ports: Option<SourcePorts>,
+    lanes: Vec<Option<Lane>>,
 }
 
 struct Lane {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
-    /// The transfers that the lane held when we last looked, and those given to it since.
-    transfers: Vec<TransferId>,
-    /// The same for its bytes of data.
-    bytes: usize,
 }
 
-#[derive(Default)]
 struct Shared {
+    /// The node's own, for jobs that have no port.
+    socket: UdpSocket,
     queue: Mutex<Queue>,
+    /// Of all its jobs. It falls with each burst that the kernel has taken.
+    wire_bytes: AtomicUsize,
     work_added: Condvar,
     /// Signalled only while [`Queue::is_awaited`].
     work_done: Condvar,
@@ -68,129 +68,110 @@ struct Queue {
 struct Job {
     transfer: TransferId,
     queued_at: Time,
-    packets: Packets,
+    port: Option<Arc<UdpSocket>>,
+    /// With the wire bytes of each.
+    packets: Vec<(usize, Packets)>,
 }
 
 impl Lanes {
-    pub fn new() -> Lanes {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        Lanes { lanes: Vec::new(), max_lanes: MAX_LANES.min(cores - 1) }
+    pub fn new(ports: Option<SourcePorts>) -> Lanes {
+        Lanes::for_cores(thread::available_parallelism().map_or(1, usize::from), ports)
     }
 
-    /// Takes out of `transmits` those that lanes will send. The caller sends the rest, and must have
-    /// given all earlier ones to the kernel.
+    fn for_cores(cores: usize, ports: Option<SourcePorts>) -> Lanes {
+        let loads = Loads::for_cores(cores);
+        Lanes { lanes: loads.0.iter().map(|_| None).collect(), loads, ports }
+    }
+
+    /// The socket from which this must be sent, unless that is the node's own.
+    pub fn port_of(&self, transmit: &Transmit) -> Option<&UdpSocket> {
+        Some(self.ports.as_ref()?.of(ordered_transfer(transmit)?)?)
+    }
+
+    /// Takes out of `transmits` those that lanes will send, and returns them for [`Lanes::start`].
+    /// The caller sends the rest first, since a transfer's first offer may be among them.
     pub fn take_from(
         &mut self,
         transmits: &mut Vec<Transmit>,
         socket: &UdpSocket,
         mut number: impl FnMut(Transmit) -> Packets,
-    ) {
-        for (transfer, bytes) in data_by_transfer(transmits) {
-            if let Some(lane) = self.lanes.iter_mut().find(|it| it.transfers.contains(&transfer)) {
-                lane.bytes += bytes;
-            } else if bytes >= MIN_HANDED_BYTES
-                && let Some(lane) = self.idlest(socket)
-            {
-                lane.transfers.push(transfer);
-                lane.bytes += bytes;
+    ) -> Jobs {
+        let mut jobs = Vec::new();
+        for grant in self.loads.share_out(transmits) {
+            if let Err(error) = self.prepare(grant.lane, socket) {
+                tracing::warn!(%error, "cannot start another thread, so sending may be slower");
+                // Lanes start in order, so none after this one holds anything.
+                self.lanes.truncate(grant.lane);
+                self.loads.0.truncate(grant.lane);
             }
+            if grant.lane >= self.lanes.len() {
+                transmits.extend(grant.transmits);
+                continue;
+            }
+            let port = self.ports.as_ref().and_then(|ports| ports.of(grant.transfer)).cloned();
+            let numbered = |transmit: Transmit| (transmit.wire_bytes(), number(transmit));
+            let packets = grant.transmits.into_iter().map(numbered).collect();
+            jobs.push((
+                grant.lane,
+                Job { transfer: grant.transfer, queued_at: now(), port, packets },
+            ));
         }
-        for lane in self.lanes.iter().filter(|lane| !lane.transfers.is_empty()) {
-            let queued_at = now();
-            let is_ours = |transmit: &mut Transmit| {
-                ordered_transfer(transmit).is_some_and(|it| lane.transfers.contains(&it))
-            };
-            let job = |transmit| {
-                let transfer = ordered_transfer(&transmit).expect("it was taken for its transfer");
-                Arc::new(Job { transfer, queued_at, packets: number(transmit) })
-            };
-            let jobs: Vec<Arc<Job>> = transmits.extract_if(.., is_ours).map(job).collect();
-            if !jobs.is_empty() {
-                lane.shared.lock().jobs.extend(jobs);
-                lane.shared.work_added.notify_one();
-            }
+        Jobs(jobs)
+    }
+
+    pub fn start(&mut self, jobs: Jobs) {
+        for (lane, job) in jobs.0 {
+            self.lanes[lane].as_ref().expect("it was prepared for the job").shared.add(job);
         }
     }
 
-    /// Waits for any lane that lags, and then notes what each still holds.
+    fn prepare(&mut self, lane: usize, socket: &UdpSocket) -> io::Result<()> {
+        if self.lanes.get(lane).is_some_and(Option::is_none) {
+            self.lanes[lane] = Some(Lane::start(socket)?);
+            if let Some(Err(error)) = self.ports.as_mut().map(SourcePorts::open) {
+                tracing::warn!(%error, "cannot open more sockets, so sending may be slower");
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for any lane that lags, and then notes what each still holds. What a dead lane held is
+    /// lost, as it might be in the network, and a new one starts when it is needed.
     pub fn catch_up(&mut self, counters: &mut NetCounters) {
-        for lane in self.lanes.iter_mut().filter(|lane| !lane.transfers.is_empty()) {
-            let mut queue = lane.shared.lock();
+        let all = self.loads.0.iter_mut().zip(&mut self.lanes);
+        for (load, place) in all.filter(|(load, _)| !load.transfers.is_empty()) {
+            let Some(Lane { shared, .. }) = place else { continue };
             let lags = |queue: &mut Queue| {
-                let oldest = queue.jobs.front();
-                queue.is_awaited = oldest.is_some_and(|job| now() - job.queued_at > MAX_LAG);
-                assert!(!queue.is_closed, "a sending lane has panicked");
+                let is_late = queue.jobs.front().is_some_and(|job| now() - job.queued_at > MAX_LAG);
+                queue.is_awaited = is_late && !queue.is_closed;
                 queue.is_awaited
             };
-            queue = lane.shared.work_done.wait_while(queue, lags).expect(NOT_POISONED);
+            let waited = shared.work_done.wait_while(shared.lock(), lags);
+            let mut queue = waited.unwrap_or_else(PoisonError::into_inner);
             counters.add(mem::take(&mut queue.counters));
-            lane.bytes = queue.jobs.iter().map(|job| job.packets.data_bytes()).sum();
-            lane.transfers.clear();
-            lane.transfers.extend(queue.jobs.iter().map(|job| job.transfer));
-            lane.transfers.dedup();
-        }
-    }
-
-    /// The transfers whose lanes are full.
-    pub fn backlogged(&self) -> impl Iterator<Item = TransferId> {
-        let full = self.lanes.iter().filter(|lane| lane.bytes >= FULL_BYTES);
-        full.flat_map(|lane| lane.transfers.iter().copied())
-    }
-
-    /// When to poll the core again, which was polled at `polled_at` and asked for `wanted`.
-    ///
-    /// While lanes are busy, the pace is so fast that waking for each burst would keep the event loop
-    /// spinning. The core makes up for a late poll, so its bursts are left to gather.
-    pub fn next_poll(&self, polled_at: Time, wanted: Time) -> Time {
-        let is_busy = self.lanes.iter().any(|lane| !lane.transfers.is_empty());
-        if is_busy && wanted > polled_at { polled_at + REFILL_INTERVAL } else { wanted }
-    }
-
-    /// The lane with the least to do, unless all are full. The event loop then sends the data itself,
-    /// which holds the core back.
-    fn idlest(&mut self, socket: &UdpSocket) -> Option<&mut Lane> {
-        if self.lanes.len() < self.max_lanes && self.lanes.iter().all(|lane| lane.bytes > 0) {
-            match Lane::start(socket) {
-                Ok(lane) => self.lanes.push(lane),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot start another thread, so sending may be slower");
-                    self.max_lanes = self.lanes.len();
-                }
+            load.wire_bytes = shared.wire_bytes.load(Ordering::Acquire);
+            load.transfers.clear();
+            load.transfers.extend(queue.jobs.iter().map(|job| job.transfer));
+            load.transfers.dedup();
+            if queue.is_closed {
+                tracing::error!("a sending thread has died, and is replaced; please report this");
+                drop(queue);
+                (*load, *place) = (Load::default(), None);
             }
         }
-        self.lanes.iter_mut().filter(|lane| lane.bytes < FULL_BYTES).min_by_key(|lane| lane.bytes)
     }
 }
 
-/// The transfer whose data this packet must not overtake, if there is one.
-fn ordered_transfer(transmit: &Transmit) -> Option<TransferId> {
-    match &transmit.body {
-        Body::Burst(burst) => Some(burst.transfer),
-        Body::Control(Control::Offer(offer)) => Some(offer.transfer),
-        Body::Control(_) => None,
-    }
-}
-
-/// A turn has a few dozen bursts at most, so a list will do.
-fn data_by_transfer(transmits: &[Transmit]) -> Vec<(TransferId, usize)> {
-    let mut totals: Vec<(TransferId, usize)> = Vec::new();
-    for transmit in transmits {
-        let Body::Burst(burst) = &transmit.body else { continue };
-        match totals.iter_mut().find(|(transfer, _)| *transfer == burst.transfer) {
-            Some((_, bytes)) => *bytes += burst.payload.len(),
-            None => totals.push((burst.transfer, burst.payload.len())),
-        }
-    }
-    totals
-}
+/// Grants that are numbered, with the lane of each.
+#[must_use]
+pub struct Jobs(Vec<(usize, Job)>);
 
 impl Lane {
     fn start(socket: &UdpSocket) -> io::Result<Lane> {
-        let (shared, socket) = (Arc::new(Shared::default()), socket.try_clone()?);
+        let shared = Shared::new(socket.try_clone()?);
         let closer = CloseOnDrop(shared.clone());
         let thread = thread::Builder::new().name("lane".into());
-        let thread = thread.spawn(move || closer.0.send_all(&socket))?;
-        Ok(Lane { shared, thread: Some(thread), transfers: Vec::new(), bytes: 0 })
+        Ok(Lane { shared, thread: Some(thread.spawn(move || closer.0.send_all())?) })
     }
 }
 
@@ -202,27 +183,45 @@ impl Drop for Lane {
     }
 }
 
-const NOT_POISONED: &str = "neither a lane nor its event loop has panicked";
-
 impl Shared {
+    fn new(socket: UdpSocket) -> Arc<Shared> {
+        let (queue, wire_bytes, work_added, work_done) = Default::default();
+        Arc::new(Shared { socket, queue, wire_bytes, work_added, work_done })
+    }
+
     fn lock(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().expect(NOT_POISONED)
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn add(&self, job: Job) {
+        self.wire_bytes.fetch_add(job.packets.iter().map(|it| it.0).sum(), Ordering::Relaxed);
+        let mut queue = self.lock();
+        let was_idle = queue.jobs.is_empty();
+        queue.jobs.push_back(Arc::new(job));
+        drop(queue);
+        if was_idle {
+            self.work_added.notify_one();
+        }
     }
 
     fn close(&self) {
-        self.queue.lock().unwrap_or_else(std::sync::PoisonError::into_inner).is_closed = true;
+        self.lock().is_closed = true;
         self.work_added.notify_one();
         self.work_done.notify_one();
     }
 
     /// The lane's thread.
-    fn send_all(&self, socket: &UdpSocket) {
-        let mut outflow = Outflow::new(socket);
+    fn send_all(&self) {
+        let mut outflow = Outflow::new(&self.socket);
         while let Some(job) = self.next_job() {
             let mut counters = NetCounters::default();
+            let socket = job.port.as_deref().unwrap_or(&self.socket);
             outflow.start_turn_late(now() - job.queued_at);
-            job.packets.send(&mut outflow, socket, &mut counters);
-            outflow.send(socket, &mut counters);
+            for (wire_bytes, packets) in &job.packets {
+                packets.send(&mut outflow, socket, &mut counters);
+                outflow.send(socket, &mut counters);
+                self.wire_bytes.fetch_sub(*wire_bytes, Ordering::Release);
+            }
 
             let mut queue = self.lock();
             queue.jobs.pop_front();
@@ -235,8 +234,8 @@ impl Shared {
 
     fn next_job(&self) -> Option<Arc<Job>> {
         let is_idle = |queue: &mut Queue| queue.jobs.is_empty() && !queue.is_closed;
-        let queue = self.work_added.wait_while(self.lock(), is_idle).expect(NOT_POISONED);
-        queue.jobs.front().cloned()
+        let waited = self.work_added.wait_while(self.lock(), is_idle);
+        waited.unwrap_or_else(PoisonError::into_inner).jobs.front().cloned()
     }
 }
 
@@ -251,69 +250,94 @@ impl Drop for CloseOnDrop {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Addr, Burst, KeyId, Stamp};
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use chunkcast_wire::send_lanes::MIN_HANDED_BYTES;
+    use chunkcast_wire::{Addr, Body, Burst, KeyId, Stamp};
 
     use super::*;
     use crate::datagram::seal::Sealer;
     use crate::keys::{DatagramKeys, Secret};
 
-    /// Lanes whose threads never run, as if the scheduler kept them waiting.
-    fn stalled_lanes(count: usize) -> Lanes {
-        let lane = |_| Lane { shared: Arc::default(), thread: None, transfers: vec![], bytes: 0 };
-        Lanes { lanes: (0..count).map(lane).collect(), max_lanes: count }
+    const DATAGRAMS: u64 = MIN_HANDED_BYTES.div_ceil(1000) as u64;
+
+    fn bind() -> UdpSocket {
+        UdpSocket::bind("127.0.0.1:0").unwrap()
     }
 
-    /// Offers the lanes one turn with this many bytes of a transfer. Returns whether they took it.
-    fn takes(lanes: &mut Lanes, transfer: u64, bytes: usize) -> bool {
-        let to = Addr::new([127, 0, 0, 1].into(), 1);
+    /// One lane whose thread does not run, as if the scheduler kept it waiting.
+    fn stalled_lane() -> (Lanes, Arc<Shared>) {
+        let (mut lanes, shared) = (Lanes::for_cores(2, None), Shared::new(bind()));
+        lanes.lanes[0] = Some(Lane { shared: shared.clone(), thread: None });
+        (lanes, shared)
+    }
+
+    fn hand_over(lanes: &mut Lanes, transfer: u64, receiver: &UdpSocket) {
+        let to: Addr = receiver.local_addr().unwrap().to_string().parse().unwrap();
         let burst = Burst {
             transfer: TransferId(transfer),
             first_index: 0,
             repair: false,
             stamp: Stamp(0),
             piece_bytes: 1000,
-            payload: vec![0; bytes].into(),
+            payload: vec![0; MIN_HANDED_BYTES].into(),
         };
         let mut transmits = vec![Transmit { to, key: KeyId::default(), body: Body::Burst(burst) }];
         let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        lanes.take_from(&mut transmits, &socket, |it| Packets::new(it, to, to, &mut sealer));
-        transmits.is_empty()
+        let number = |transmit| Packets::new(transmit, to, to, &mut sealer);
+        let jobs = lanes.take_from(&mut transmits, &bind(), number);
+        lanes.start(jobs);
+        assert!(transmits.is_empty());
     }
 
-    #[test]
-    fn small_turns_start_no_thread() {
-        let mut lanes = Lanes::new();
-        assert!(!takes(&mut lanes, 1, MIN_HANDED_BYTES - 1));
-        assert!(lanes.lanes.is_empty());
-        assert_eq!(lanes.next_poll(Time::ZERO, Time::NEVER), Time::NEVER);
-    }
-
-    #[test]
-    fn a_full_lane_takes_only_the_transfers_that_it_has() {
-        let mut lanes = stalled_lanes(2);
-        assert!(takes(&mut lanes, 1, FULL_BYTES) && takes(&mut lanes, 2, MIN_HANDED_BYTES));
-        assert_eq!(Vec::from_iter(lanes.backlogged()), [TransferId(1)]);
-        assert!(takes(&mut lanes, 3, FULL_BYTES));
-        assert!(!takes(&mut lanes, 4, FULL_BYTES));
-        assert!(takes(&mut lanes, 1, 1));
+    /// Returns how many datagrams the lanes tried to send.
+    fn drain(lanes: &mut Lanes) -> u64 {
+        let mut counters = NetCounters::default();
+        while lanes.loads.is_busy() {
+            lanes.catch_up(&mut counters);
+        }
+        assert_eq!(lanes.loads.backlog().wire_bytes, 0);
+        counters.datagrams_sent + counters.send_drops
     }
 
     #[test]
     fn the_event_loop_waits_for_a_lane_that_lags() {
-        let mut lanes = stalled_lanes(1);
-        assert!(takes(&mut lanes, 1, MIN_HANDED_BYTES));
+        let ((mut lanes, shared), receiver) = (stalled_lane(), bind());
+        hand_over(&mut lanes, 1, &receiver);
+        assert!(lanes.loads.backlog().wire_bytes > MIN_HANDED_BYTES);
         thread::sleep(2 * MAX_LAG);
-        let shared = lanes.lanes[0].shared.clone();
-        lanes.lanes[0].thread = Some(thread::spawn(move || {
+        lanes.lanes[0].as_mut().unwrap().thread = Some(thread::spawn(move || {
             while !shared.lock().is_awaited && !shared.lock().is_closed {
                 thread::yield_now();
             }
-            shared.send_all(&UdpSocket::bind("127.0.0.1:0").unwrap());
+            shared.send_all();
         }));
         let mut counters = NetCounters::default();
         lanes.catch_up(&mut counters);
-        let datagrams = MIN_HANDED_BYTES.div_ceil(1000) as u64;
-        assert_eq!(counters.datagrams_sent + counters.send_drops, datagrams);
+        assert_eq!(counters.datagrams_sent + counters.send_drops, DATAGRAMS);
+    }
+
+    #[test]
+    fn a_lane_that_dies_is_replaced() {
+        let ((mut lanes, shared), receiver) = (stalled_lane(), bind());
+        hand_over(&mut lanes, 1, &receiver);
+        drop(CloseOnDrop(shared));
+        assert_eq!(drain(&mut lanes), 0);
+        hand_over(&mut lanes, 1, &receiver);
+        assert_eq!(drain(&mut lanes), DATAGRAMS);
+    }
+
+    #[test]
+    fn each_transfer_keeps_a_source_port_of_its_own() {
+        let mut lanes = Lanes::for_cores(4, Some(SourcePorts::new([127, 0, 0, 1].into())));
+        let ports = [1, 2, 3, 1].map(|transfer| {
+            let receiver = bind();
+            receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+            hand_over(&mut lanes, transfer, &receiver);
+            drain(&mut lanes);
+            receiver.recv_from(&mut [0; 2000]).unwrap().1.port()
+        });
+        assert_eq!((BTreeSet::from(ports).len(), ports[0]), (3, ports[3]));
     }
 }

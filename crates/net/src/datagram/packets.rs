@@ -41,13 +41,6 @@ impl Packets {
         Packets { hop, header, subkey, body }
     }
 
-    pub fn data_bytes(&self) -> usize {
-        match &self.body {
-            Body::Control(_) => 0,
-            Body::Burst(burst) => burst.payload.len(),
-        }
-    }
-
     /// Sends the datagrams after all that `outflow` holds. Some may stay there until it is flushed.
     pub fn send(&self, outflow: &mut Outflow, socket: &UdpSocket, counters: &mut NetCounters) {
         match &self.body {

@@ -1,19 +1,27 @@
 //! The one token bucket through which everything that a writer emits must pass.
+//!
+//! What has drawn its tokens may wait in a sending lane, or for the event loop, and a thread that has
+//! stalled then sends it all at once. So tokens and unsent bytes together have a bound, the *room*.
+//! Any span then sees at most the room, the debt, and the tokens that came within it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::send_lanes::{FULL_BYTES, MAX_LANES};
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, codec,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, Transmit, codec,
 };
 
 use crate::{LEAST_BURST_BYTES, MOST_STAMP_LEAD};
 
-/// Depth and debt together stay under the promised 256 KiB.
-const MOST_DEPTH_BYTES: f64 = 192.0 * 1024.0;
-/// The rate bound is promised over windows of this length.
+/// The rate bound is promised over windows of this length, with a burst of this size.
 const WINDOW_SECONDS: f64 = 0.1;
+const PROMISED_BURST_BYTES: f64 = 256.0 * 1024.0;
+/// The depth that the promised burst pays for, at any rate.
+const BASE_DEPTH_BYTES: f64 = 192.0 * 1024.0;
+/// [`PART_OF_BOUND`] leaves a margin in each window, which at 100 Gb/s is 19 MB. These parts of it
+/// pay for a bucket that outlasts a turn of the event loop, and for the room. The rest is for bunching.
+const DEPTH_PART_OF_MARGIN: f64 = 0.5;
+const ROOM_PART_OF_MARGIN: f64 = 0.75;
 /// Control packets borrow this much, so that they do not wait behind data.
 const MOST_DEBT_BYTES: f64 = 16.0 * 1024.0;
 /// The bucket makes up for a process that wakes this late.
@@ -31,6 +39,9 @@ pub struct TokenBucket {
     rate: f64,
     depth: f64,
     tokens: f64,
+    room: f64,
+    /// At least the wire bytes that have drawn tokens and have not reached the kernel.
+    unsent: f64,
     filled_at: Time,
     /// When a link as fast as the bound would have sent all the data that it has been given.
     link_free_at: Time,
@@ -40,34 +51,36 @@ pub struct TokenBucket {
     scratch: Vec<u8>,
 }
 
-/// At 100 Gb/s the usual bucket lasts 15 µs, which is less than a turn of the event loop, and too
-/// little to be handed to a sending lane. But at such rates the margin that [`PART_OF_BOUND`]
-/// leaves in each window is megabytes. Half of it pays for a deeper bucket, and for all that the
-/// lanes could let go at once. Below about 55 Gb/s this gives less than the usual depth.
-fn depth_within_margin(rate: f64) -> f64 {
-    let margin = rate * (1.0 - PART_OF_BOUND) * WINDOW_SECONDS;
-    // A full lane may be given one more bucketful.
-    let lanes = MAX_LANES as f64;
-    (margin / 2.0 - lanes * FULL_BYTES as f64) / (lanes + 1.0)
-}
-
 impl TokenBucket {
     pub fn new(bound_bits: Option<u64>, mtu: usize) -> TokenBucket {
         let rate =
             bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
+        let margin = rate * (1.0 - PART_OF_BOUND) * WINDOW_SECONDS;
         let depth = (rate * DEPTH_SECONDS)
             .max(2.0 * LEAST_BURST_BYTES.max(mtu as f64))
-            .min(MOST_DEPTH_BYTES.max(depth_within_margin(rate)));
+            .min(BASE_DEPTH_BYTES.max(DEPTH_PART_OF_MARGIN * margin));
         let (waiting, scratch) = (VecDeque::new(), Vec::new());
         TokenBucket {
             rate,
             depth,
             tokens: depth,
+            room: PROMISED_BURST_BYTES - MOST_DEBT_BYTES + ROOM_PART_OF_MARGIN * margin,
+            unsent: 0.0,
             filled_at: Time::ZERO,
             link_free_at: Time::ZERO,
             load: (0.0, Time::ZERO),
             waiting,
             scratch,
+        }
+    }
+
+    /// Call at the start of each poll. What has left since the last may have left only just now, so it
+    /// took up room until now.
+    pub fn note_unsent(&mut self, now: Time, net: &NetOut) {
+        if self.rate.is_finite() {
+            self.holds_at(now, 0.0);
+            let in_outbox: usize = net.transmits.iter().map(Transmit::wire_bytes).sum();
+            self.unsent = (net.backlog.wire_bytes + in_outbox) as f64;
         }
     }
 
@@ -101,7 +114,7 @@ impl TokenBucket {
                 return Some(at);
             }
             let (to, control, _) = self.waiting.pop_front()?;
-            self.tokens -= bytes as f64;
+            self.spend(bytes);
             net.control(to, KeyId::default(), control);
         }
         None
@@ -130,9 +143,8 @@ impl TokenBucket {
 
     /// Returns the burst's wire bytes.
     pub fn burst(&mut self, now: Time, to: Addr, burst: Burst, net: &mut NetOut) -> usize {
-        let bytes = burst.payload.len();
-        let wire_bytes = bytes + bytes.div_ceil(burst.piece_bytes.into()) * DATA_OVERHEAD_BYTES;
-        self.tokens -= wire_bytes as f64;
+        let wire_bytes = burst.wire_bytes();
+        self.spend(wire_bytes);
         let sending = Duration::from_secs_f64(wire_bytes as f64 / self.rate * PART_OF_BOUND);
         self.link_free_at = self.link_free_at.max(now) + sending;
         self.load = (self.load(now) + sending.div_duration_f64(LOAD_MEMORY), now);
@@ -140,13 +152,67 @@ impl TokenBucket {
         wire_bytes
     }
 
+    fn spend(&mut self, wire_bytes: usize) {
+        self.tokens -= wire_bytes as f64;
+        self.unsent += wire_bytes as f64;
+    }
+
     fn holds_at(&mut self, now: Time, tokens: f64) -> Time {
         if self.rate.is_infinite() {
             return now;
         }
-        self.tokens =
-            self.depth.min(self.tokens + (now - self.filled_at).as_secs_f64() * self.rate);
+        let most = self.depth.min(self.room - self.unsent);
+        self.tokens = most.min(self.tokens + (now - self.filled_at).as_secs_f64() * self.rate);
         self.filled_at = self.filled_at.max(now);
         now + Duration::from_nanos(((tokens - self.tokens) / self.rate * 1e9).ceil() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use chunkcast_wire::TransferId;
+
+    use super::*;
+
+    /// A greedy writer's lanes take all that they are given, and stall for `stall_ms` in every 150 ms.
+    /// Returns the most that left in any window, as a part of what is promised.
+    fn peak_over_bound(bits: u64, stall_ms: u64) -> f64 {
+        const TURN_US: u64 = 250;
+        let (mut bucket, mut net) = (TokenBucket::new(Some(bits), 9000), NetOut::default());
+        let burst = Burst {
+            transfer: TransferId(1),
+            first_index: 0,
+            repair: false,
+            stamp: Stamp(0),
+            piece_bytes: 8000,
+            payload: Bytes::from_static(&[0; 16_000]),
+        };
+        let mut left_by_turn = Vec::new();
+        for us in (0..400_000).step_by(TURN_US as usize) {
+            let now = Time::ZERO + Duration::from_micros(us);
+            let is_stalled = us % 150_000 < stall_ms * 1000;
+            let left = if is_stalled { 0 } else { std::mem::take(&mut net.backlog.wire_bytes) };
+            left_by_turn.push(left);
+            bucket.note_unsent(now, &net);
+            while bucket.burst_at(now, burst.wire_bytes()) <= now {
+                let to = Addr::new([10, 0, 0, 1].into(), 1);
+                net.backlog.wire_bytes += bucket.burst(now, to, burst.clone(), &mut net);
+            }
+            net.transmits.clear();
+        }
+        let windows = left_by_turn.windows((100_000 / TURN_US + 1) as usize);
+        let peak = windows.map(|window| window.iter().sum::<usize>()).max().unwrap();
+        peak as f64 / (bits as f64 / 8.0 * WINDOW_SECONDS + PROMISED_BURST_BYTES)
+    }
+
+    #[test]
+    fn the_bound_holds_when_stalled_lanes_send_their_backlog() {
+        for mbit in [100, 1000, 10_000, 100_000] {
+            for stall_ms in [0, 1, 4, 40] {
+                let peak = peak_over_bound(mbit * 1_000_000, stall_ms);
+                assert!((0.8..=1.0).contains(&peak), "{peak} at {mbit} Mb/s and {stall_ms} ms");
+            }
+        }
     }
 }
