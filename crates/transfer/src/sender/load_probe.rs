@@ -38,7 +38,7 @@ impl LoadProbe {
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> Option<LoadProbe> {
-        let (bytes, wait) = (payload.bytes.len(), shared.timing.retry());
+        let (bytes, wait) = (payload.total_bytes(), shared.timing.retry());
         let duration = Duration::from_secs_f64(bytes as f64 / shared.peers.usual_share());
         if shared.peers.load(shared.token_bucket.rate()) < LEAST_LOAD
             || bytes < LEAST_BYTES

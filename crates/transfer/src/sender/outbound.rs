@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, MEMBER_DEAF, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
@@ -10,6 +9,7 @@ use chunkcast_wire::{
     Stamp, Time, TransferId,
 };
 
+use super::batcher::BASE_BATCH_BYTES;
 use super::member::{LEAST_TRIES, Member, Step};
 use super::payload::Payload;
 use super::peers::{Peers, STRAGGLING_PORT};
@@ -92,10 +92,10 @@ impl Outbound {
         let pieces = payload.size().div_ceil(piece_bytes);
         // Servers that were busy a moment ago are likely to refuse again, so they are asked first.
         let doubtful = servers.iter().any(|&server| shared.peers[server].refused_lately(now));
-        // The chunks of a batch would have gone unasked one by one. Asking for credit would cost the
+        // The chunks of a small batch would have gone unasked one by one. Asking for credit would cost the
         // batch a status from each member at each step, and so more than it saves, just when the
         // cluster is short of time. The members' shares still pace it.
-        let is_batch = payload.chunks.len() > 1;
+        let is_batch = payload.chunks.len() > 1 && payload.total_bytes() <= BASE_BATCH_BYTES;
         let small = payload.size() <= prefix.max(piece_bytes) || (is_batch && !doubtful);
         let prefix = match (small, doubtful) {
             (true, _) => pieces,
@@ -251,7 +251,7 @@ impl Outbound {
     pub fn send_burst(
         &mut self,
         now: Time,
-        bytes: &Bytes,
+        payload: &Payload,
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> bool {
@@ -263,8 +263,8 @@ impl Outbound {
         let run = self.repairs.next_run(most, stamp);
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
         let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
-        let offset = |piece| bytes.len().min(piece as usize * usize::from(piece_bytes));
-        let payload = bytes.slice(offset(run.start)..offset(run.end));
+        let offset = |piece| payload.total_bytes().min(piece as usize * usize::from(piece_bytes));
+        let payload = payload.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.notices.counters.repair_bytes += payload.len() as u64;
             self.resent = self.resent.saturating_add(run.end - run.start);
