@@ -2,7 +2,11 @@
 //!
 //! It has no field tags, so whatever frames an encoded value also carries a version.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
+
+/// Room for a chunk with a short ID, so that most small values are allocated once.
+const USUAL_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -13,14 +17,40 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(USUAL_BYTES);
     encode_into(value, &mut bytes);
     bytes
 }
 
 /// Appends `value` to `bytes`.
 pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("our types have known lengths, and a Vec takes any");
+    postcard::serialize_with_flavor(value, Append(bytes)).expect("our types have known lengths");
+}
+
+/// A digest is encoded byte by byte, and through `io::Write` each of those would be a `memcpy`.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
