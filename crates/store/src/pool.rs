@@ -60,12 +60,21 @@ impl<T: Send + 'static> Pool<T> {
         let full = |queue: &mut Queue<T>| queue.items.len() >= MAX_QUEUED;
         let mut queue = self.has_room.wait_while(lock(&self.queue), full).expect(POISONED);
         let was_light = !queue.items.is_empty() && self.is_light(queue.weight);
+        let weight_before = queue.weight;
         for (weight, item) in items {
             queue.weight += weight;
             queue.items.push_back((weight, item));
         }
         // The thread that is out, or one that was woken already, will take these too.
         if self.is_light(queue.weight) && (queue.light_out || was_light && queue.idle > 0) {
+            return;
+        }
+        // A thread is on its way for the batch that these join, or none is idle.
+        let joins_batch = !self.is_light(weight_before)
+            && self.is_light(queue.weight - weight_before)
+            && weight_before.div_ceil(self.batch_weight)
+                == queue.weight.div_ceil(self.batch_weight);
+        if joins_batch {
             return;
         }
         if queue.weight > queue.idle * self.batch_weight && queue.threads.len() < self.max_threads {
