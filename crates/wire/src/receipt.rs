@@ -166,7 +166,9 @@ fn leaf(chunk: &Chunk) -> Hash {
 
 /// The lower comes first, so that a path need not say which way it turns.
 fn parent(a: Hash, b: Hash) -> Hash {
-    hash(&[&[1][..], &a.min(b), &a.max(b)].concat())
+    let mut bytes = [1; 1 + 2 * size_of::<Hash>()];
+    bytes[1..].copy_from_slice([a.min(b), a.max(b)].as_flattened());
+    hash(&bytes)
 }
 
 fn hash(bytes: &[u8]) -> Hash {

@@ -58,7 +58,7 @@ pub struct ClientCore {
     /// The calls to which the voter owes a reply.
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
-    calls: BTreeMap<u64, Open>,
+    calls: BTreeMap<u64, Box<Open>>,
     /// The deadlines of the calls that wait for their turn. Each is on the agenda.
     waiting: BTreeMap<u64, Time>,
     /// How many of the calls are writes.
@@ -360,7 +360,7 @@ impl ClientCore {
         if let Some(deadline) = self.waiting.remove(&token) {
             self.agenda.remove(&(deadline, token));
         }
-        let Some(Open { task, .. }) = self.calls.remove(&token) else { return };
+        let Some(task) = self.calls.remove(&token).map(|open| open.task) else { return };
         if let Some(id) = task.id() {
             self.by_id.remove(&(id.clone(), token));
         }
@@ -425,7 +425,7 @@ impl Core for ClientCore {
         self.open_writes += usize::from(matches!(task, Task::Put(_)));
         let called_at = Time(now.0.saturating_sub(waited.as_nanos() as u64));
         let deadline = now + timeout;
-        self.calls.insert(token, Open { task, started_at: now, called_at, deadline });
+        self.calls.insert(token, Box::new(Open { task, started_at: now, called_at, deadline }));
         self.stir(token);
     }
 

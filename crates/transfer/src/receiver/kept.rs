@@ -10,19 +10,29 @@ pub struct KeptChunks {
     pub first_ticket: Ticket,
     /// `None` while the disk has the chunk.
     stages: Vec<Option<Stage>>,
+    /// How many chunks have each rank of [`ranked`].
+    at_rank: [usize; 5],
     progress: Progress,
 }
 
 impl KeptChunks {
     pub fn new(first_ticket: Ticket, chunks: usize) -> KeptChunks {
-        KeptChunks { first_ticket, stages: vec![None; chunks], progress: Progress::Writing }
+        let (stages, at_rank) = (vec![None; chunks], [0, chunks, 0, 0, 0]);
+        KeptChunks { first_ticket, stages, at_rank, progress: Progress::Writing }
     }
 
     /// Returns the transfer's progress if this changed it.
     pub fn on_stage(&mut self, index: usize, stage: Stage) -> Option<Progress> {
-        *self.stages.get_mut(index)? = Some(stage);
+        let before = self.stages.get_mut(index)?.replace(stage);
+        self.at_rank[ranked(before).0] -= 1;
+        self.at_rank[ranked(Some(stage)).0] += 1;
         // One failure is told at once. The other keepers' claims for that chunk wait for a third.
-        let progress = self.stages.iter().map(|&stage| ranked(stage)).min_by_key(|it| it.0)?.1;
+        let lowest = self.at_rank.iter().position(|&chunks| chunks > 0)?;
+        // Chunks mostly advance in order, so the last is nearly always among the slowest.
+        let mut stages = self.stages.iter().map(|&stage| ranked(stage));
+        let is_lowest = |&(rank, _): &(usize, Progress)| rank == lowest;
+        let (_, progress) =
+            if lowest == 0 { stages.find(is_lowest)? } else { stages.rfind(is_lowest)? };
         (std::mem::replace(&mut self.progress, progress) != progress).then_some(progress)
     }
 
@@ -46,7 +56,7 @@ impl KeptChunks {
 }
 
 /// A chunk's progress, with a rank. The chunk of the lowest rank speaks for the transfer.
-fn ranked(stage: Option<Stage>) -> (u8, Progress) {
+fn ranked(stage: Option<Stage>) -> (usize, Progress) {
     match stage {
         Some(Stage::Failed(refusal)) => (0, Progress::Failed(refusal)),
         None => (1, Progress::Writing),
