@@ -8,7 +8,7 @@ use crate::{Chunk, Placement, Refusal, ServerId, Stamp, Suspects, TransferId};
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize = IP_UDP_BYTES + HEADER_BYTES + SEAL_BYTES;
 /// The most chunks that share one transfer. Each has a bit in a [`ChunkSet`].
-pub const MAX_BATCH_CHUNKS: usize = 128;
+pub const MAX_BATCH_CHUNKS: usize = 32;
 /// What a control packet may carry so that, with its headers, it fits an MTU of 1,500 bytes.
 pub const MAX_CONTROL_BYTES: usize = 1500 - DATA_OVERHEAD_BYTES;
 /// The most transfers that one [`Poll`] asks about.
@@ -73,21 +73,6 @@ pub struct Status {
     pub transfers: Vec<TransferStatus>,
 }
 
-impl Status {
-    /// An upper bound on the encoded size of a status about no transfer.
-    pub const EMPTY_BYTES: usize = 96;
-
-    /// The same for one about a transfer of so many chunks, each with a verdict of its own.
-    pub const fn max_bytes(chunks: usize) -> usize {
-        Status::EMPTY_BYTES + transfer_status_bytes(chunks, chunks)
-    }
-}
-
-/// An upper bound. A set takes a byte for each seven chunks, and is counted as five at least.
-const fn transfer_status_bytes(verdicts: usize, chunks: usize) -> usize {
-    28 + verdicts * (36 + chunks.div_ceil(7).saturating_sub(5))
-}
-
 /// A member's word about one transfer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferStatus {
@@ -99,17 +84,9 @@ pub struct TransferStatus {
     pub verdicts: Vec<(Verdict, ChunkSet)>,
 }
 
-impl TransferStatus {
-    /// An upper bound on its encoded size.
-    pub fn max_bytes(&self) -> usize {
-        let chunks = self.verdicts.iter().map(|(_, chunks)| chunks.span()).max();
-        transfer_status_bytes(self.verdicts.len(), chunks.unwrap_or(0))
-    }
-}
-
 /// Bit `n` stands for the chunk at index `n` of [`Offer::chunks`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChunkSet(u128);
+pub struct ChunkSet(u32);
 
 impl ChunkSet {
     pub fn insert(&mut self, index: usize) {
@@ -118,12 +95,7 @@ impl ChunkSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..self.span()).filter(move |index| self.0 >> index & 1 == 1)
-    }
-
-    /// One more than the highest index.
-    fn span(self) -> usize {
-        (u128::BITS - self.0.leading_zeros()) as usize
+        (0..MAX_BATCH_CHUNKS).filter(move |index| self.0 >> index & 1 == 1)
     }
 }
 

@@ -10,6 +10,11 @@ use chunkcast_wire::{
 
 use super::inbound::Key;
 
+/// Upper bounds on the encoded sizes of the parts of a status.
+const REPORT_BYTES: usize = 96;
+const TRANSFER_BYTES: usize = 28;
+const VERDICT_BYTES: usize = 36;
+
 /// It is emptied in every turn, so the packets that one turn takes in bound it.
 #[derive(Default)]
 pub struct Replies(BTreeMap<Source, Reply>);
@@ -42,20 +47,19 @@ impl Replies {
 }
 
 impl Reply {
-    /// As few packets as will hold it. Only the verdicts on one large batch can exceed
-    /// [`MAX_CONTROL_BYTES`], and its writer has allowed for that.
+    /// As few packets as will hold it.
     pub fn into_statuses(self, report: Report) -> Vec<Status> {
         let mut statuses = Vec::new();
         let mut status = Status { report, transfers: Vec::new() };
-        let mut bytes = Status::EMPTY_BYTES;
+        let mut bytes = REPORT_BYTES;
         for transfer in self.transfers.into_values() {
-            let more = transfer.max_bytes();
-            if bytes + more > MAX_CONTROL_BYTES && !status.transfers.is_empty() {
+            let more = TRANSFER_BYTES + VERDICT_BYTES * transfer.verdicts.len();
+            if bytes + more > MAX_CONTROL_BYTES {
                 // One question gives one sample of the round trip.
                 let next =
                     Status { report: Report { echo: None, ..report }, transfers: Vec::new() };
                 statuses.push(std::mem::replace(&mut status, next));
-                bytes = Status::EMPTY_BYTES;
+                bytes = REPORT_BYTES;
             }
             bytes += more;
             status.transfers.push(transfer);
@@ -64,3 +68,9 @@ impl Reply {
         statuses
     }
 }
+
+const _: () = assert!(
+    REPORT_BYTES + TRANSFER_BYTES + VERDICT_BYTES * chunkcast_wire::MAX_BATCH_CHUNKS
+        <= MAX_CONTROL_BYTES,
+    "a transfer whose chunks all have different verdicts fits one packet"
+);

@@ -1,7 +1,7 @@
 //! Chunks that wait for a transfer to share.
 //!
-//! A transfer costs about the same packets, wake-ups and syncs whether it carries one chunk or a
-//! hundred. The rule is Nagle's (RFC 896): a chunk goes at once while few batches are open, so a lone
+//! A transfer costs about the same packets, wake-ups and syncs whether it carries one chunk or
+//! thirty. The rule is Nagle's (RFC 896): a chunk goes at once while few batches are open, so a lone
 //! write never waits. Otherwise it waits until one of those is decided, or until a batch is full. The
 //! slower the cluster answers, the larger the batches grow, and the less work each chunk makes.
 //!
@@ -12,18 +12,15 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::timeouts::BATCH_DELAY_MAX;
-use chunkcast_wire::{Chunk, MAX_BATCH_CHUNKS, MAX_CONTROL_BYTES, Status, Time};
+use chunkcast_wire::{Chunk, MAX_BATCH_CHUNKS, MAX_CONTROL_BYTES, Time};
 
 use super::item::Item;
-use super::window::Throughput;
 
 /// What a batch may hold at any rate. A batch of this size is sent without asking for credit.
 pub const BASE_BATCH_BYTES: usize = 240 << 10;
-/// Their verdicts fit a packet of [`MAX_CONTROL_BYTES`], however they differ.
-const BASE_BATCH_CHUNKS: usize = 32;
 /// Beyond this, a transfer's fixed cost is a small part of the whole.
 const MAX_BATCH_BYTES: usize = 4 << 20;
-/// A batch holds the window's [`Throughput`] divided by this, which is 6 ms of it.
+/// A batch holds the window's throughput divided by this, which is 6 ms of it.
 const BATCHES_PER_WINDOW: usize = 8;
 /// A chunk shares a transfer if it is at most the throughput divided by this, within these bounds.
 /// A larger one pays for a transfer by itself.
@@ -41,33 +38,19 @@ pub struct BatchLimits {
     /// The largest chunk that shares a transfer.
     pub chunk_bytes: usize,
     bytes: usize,
-    /// So many chunks may need control packets as large as the batch's data packets.
-    chunks: usize,
-    piece_bytes: usize,
 }
 
 impl BatchLimits {
-    pub fn new(throughput: Throughput, piece_bytes: usize) -> BatchLimits {
+    pub fn new(throughput: usize) -> BatchLimits {
         let (least, most) = SHARING_CHUNK_BYTES;
         BatchLimits {
-            chunk_bytes: (throughput.bytes / SHARING_CHUNKS_PER_WINDOW).clamp(least, most),
-            bytes: (throughput.bytes / BATCHES_PER_WINDOW).clamp(BASE_BATCH_BYTES, MAX_BATCH_BYTES),
-            chunks: (throughput.chunks / BATCHES_PER_WINDOW).min(MAX_BATCH_CHUNKS),
-            piece_bytes,
+            chunk_bytes: (throughput / SHARING_CHUNKS_PER_WINDOW).clamp(least, most),
+            bytes: (throughput / BATCHES_PER_WINDOW).clamp(BASE_BATCH_BYTES, MAX_BATCH_BYTES),
         }
     }
 
     pub fn accepts(&self, chunk: &Chunk) -> bool {
         chunk.size as usize <= self.chunk_bytes
-    }
-
-    /// Every offer names all the chunks of its transfer, and a status may have a verdict for each.
-    /// Both must fit one packet, of a size that any path carries or that the data needs anyway.
-    fn allow(&self, chunks: usize, offer_bytes: usize, data_bytes: usize) -> bool {
-        let fits_any_path = chunks <= BASE_BATCH_CHUNKS && offer_bytes <= MAX_CONTROL_BYTES;
-        let control_bytes = offer_bytes.max(Status::max_bytes(chunks));
-        let fits_this_path = control_bytes <= self.piece_bytes.min(data_bytes);
-        data_bytes <= self.bytes && (fits_any_path || (chunks <= self.chunks && fits_this_path))
     }
 }
 
@@ -96,19 +79,17 @@ impl Batcher {
         (0..count).filter_map(|_| self.waiting.pop_first()).map(|(_, item)| item).collect()
     }
 
+    /// Every offer names all the chunks of its transfer, and must fit one packet.
     fn fitting(&self, limits: BatchLimits) -> usize {
-        let (mut chunks, mut offer_bytes, mut data_bytes) = (0, OFFER_BYTES, 0);
+        let (mut offer_bytes, mut data_bytes) = (OFFER_BYTES, 0);
         let fits = |item: &&Item| {
-            chunks += 1;
             offer_bytes += CHUNK_BYTES + item.chunk.id.as_str().len();
             data_bytes += item.bytes.len();
-            limits.allow(chunks, offer_bytes, data_bytes)
+            offer_bytes <= MAX_CONTROL_BYTES && data_bytes <= limits.bytes
         };
-        self.waiting.values().take_while(fits).count()
+        self.waiting.values().take(MAX_BATCH_CHUNKS).take_while(fits).count()
     }
 }
-
-const _: () = assert!(Status::max_bytes(BASE_BATCH_CHUNKS) <= MAX_CONTROL_BYTES);
 
 #[cfg(test)]
 mod tests {
@@ -117,10 +98,8 @@ mod tests {
 
     use super::*;
 
-    const JUMBO: usize = 8896;
-
     /// The chunks in the first batch of a long backlog, for a writer of so many MB/s.
-    fn batch(size: usize, mb_s: usize, piece_bytes: usize) -> usize {
+    fn batch(size: usize, mb_s: usize) -> usize {
         let (mut batcher, bytes) = (Batcher::default(), Bytes::from(vec![0; size]));
         for number in 0..200 {
             let id = ChunkId::new(&format!("run/{number:08}")).unwrap();
@@ -128,22 +107,18 @@ mod tests {
             let item = Item::new(Time::ZERO, number, chunk, bytes.clone(), Time::NEVER);
             batcher.waiting.insert(number, item);
         }
-        let throughput = Throughput { bytes: mb_s * 50_000, chunks: mb_s * 50_000 / size };
-        batcher.take_batch(BatchLimits::new(throughput, piece_bytes)).len()
+        batcher.take_batch(BatchLimits::new(mb_s * 50_000)).len()
     }
 
     #[test]
     fn a_batch_holds_a_few_milliseconds_of_the_writers_rate() {
-        assert_eq!([0, 100, 400, 5000].map(|mb_s| batch(60_000, mb_s, JUMBO)), [4, 10, 41, 69]);
-        assert_eq!([0, 5000].map(|mb_s| batch(1_000_000, mb_s, JUMBO)), [1, 4]);
+        assert_eq!([0, 100, 400, 5000].map(|mb_s| batch(200_000, mb_s)), [1, 3, 12, 20]);
+        assert_eq!([0, 5000].map(|mb_s| batch(1_000_000, mb_s)), [1, 4]);
     }
 
     #[test]
-    fn an_offer_is_never_larger_than_a_small_packet_or_its_own_data_packets() {
-        assert_eq!(batch(16_000, 5000, JUMBO), MAX_BATCH_CHUNKS);
-        let in_small_packet = (MAX_CONTROL_BYTES - OFFER_BYTES) / (CHUNK_BYTES + 12);
-        assert_eq!(batch(16_000, 5000, MAX_CONTROL_BYTES), in_small_packet);
-        assert_eq!(batch(1, 5000, JUMBO), in_small_packet);
-        assert_eq!(batch(1000, 0, JUMBO), in_small_packet);
+    fn an_offer_fits_one_packet_at_any_rate() {
+        let in_packet = (MAX_CONTROL_BYTES - OFFER_BYTES) / (CHUNK_BYTES + 12);
+        assert_eq!([0, 5000].map(|mb_s| batch(1000, mb_s)), [in_packet; 2]);
     }
 }
