@@ -1,5 +1,6 @@
 //! Senders and receivers on the switch model, in virtual time. The disks and the log are only delays.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -119,8 +120,10 @@ impl Assembly for Checked {
     }
 }
 
-/// A transfer of up to this size may be a batch, which is not a prefix of the payload.
-const MAX_BATCH_BYTES: usize = 256 << 10;
+thread_local! {
+    /// Whether the offer that a receiver is taking is of a batch, which is not a prefix of the payload.
+    static IS_BATCH: Cell<bool> = const { Cell::new(false) };
+}
 
 /// Keeps the bytes, so that each chunk can be checked when it is handed over.
 struct Copied(Vec<u8>, usize);
@@ -234,9 +237,9 @@ impl World {
         };
         let payload = self.payload.clone();
         let assembler = move |size| -> Box<dyn Assembly> {
-            match size {
-                0..=MAX_BATCH_BYTES => Box::new(Copied(vec![0; size], 0)),
-                _ => Box::new(Checked {
+            match IS_BATCH.get() {
+                true => Box::new(Copied(vec![0; size], 0)),
+                false => Box::new(Checked {
                     payload: payload.slice(..size),
                     bytes_put: 0,
                     prefix_bytes: 0,
@@ -428,6 +431,7 @@ impl World {
                 let from = Source { addr: delivery.run().from, key: WRITER_KEY };
                 match delivery.payload() {
                     Body::Control(control) => {
+                        IS_BATCH.set(matches!(control, Control::Offer(it) if it.chunks.len() > 1));
                         server.receiver.on_control(now, from, control.clone())
                     }
                     Body::Burst(burst) => {
