@@ -110,7 +110,7 @@ impl Mounts {
             lists: on_the_disks.chain(off_the_disks.clone()).collect(),
             machines_lists: off_the_disks,
             cluster_file: file.cluster.clone(),
-            allowed_on_system_disk: vec![std::env::temp_dir(), USUAL_STATE_FOLDER.into()],
+            allowed_on_system_disk: temporary_folders(std::env::temp_dir()),
             fstab: "/etc/fstab".into(),
             mounted: MOUNT_TABLE.into(),
         }
@@ -448,6 +448,11 @@ fn resolve(path: &Path) -> PathBuf {
     path.ancestors().find_map(through).map_or(path.clone(), |real| real.components().collect())
 }
 
+/// A `TMPDIR` that is empty or `/` would take in every folder.
+fn temporary_folders(tmpdir: PathBuf) -> Vec<PathBuf> {
+    [tmpdir, USUAL_STATE_FOLDER.into()].into_iter().filter(|it| it.parent().is_some()).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use chunkcast_wire::ServerId;
@@ -611,6 +616,17 @@ mod tests {
                 assert!(!start.is_finished(), "a store is founded beneath the mount point");
                 machine.mount(&["a"]);
             });
+        }
+    }
+
+    #[test]
+    fn no_tmpdir_makes_the_whole_system_disk_temporary() {
+        let machine = Machine::new();
+        machine.mount(&[]);
+        for tmpdir in ["", "/"] {
+            let allowed_on_system_disk = temporary_folders(tmpdir.into());
+            let mounts = Mounts { allowed_on_system_disk, ..machine.mounts.clone() };
+            assert!(mounts.needs_a_disk("/srv/absent/chunks".as_ref()), "with {tmpdir:?}");
         }
     }
 
