@@ -334,4 +334,7 @@ The causes were read from the records. The judge was not changed.
 | The same | D15: six writes with a timeout of 2 s took up to 4.1 s | Writes that began together ended up to 1.4 s apart, and a read that began later took 0.4 s. So the client's core ran, and its callers' threads did not. The judge allows only for the stalls of one watching thread, and that one once stalled for 4 s while other calls ended |
 | `recover-lost` | B8 and D2: 23 writes of two clients said `busy` after 2 s | This was before the first fault. Those two took 1.0 to 1.5 s for a read, while another client's reads took 0.02 s and its writes 0.05 s. So the servers were well, and the two were short of processor time |
 
-The first is the harness alone. The other two point to starved clients, but the records have no processor times to prove that.
+The first is the harness alone. The other two point to starved clients, but the records had no processor times, and were not kept.
+
+Both scenarios then held at a load of 90. Next, only the clients were starved, on one core beside six busy loops. Their threads ran for 8 s in all, and waited 5,724 s for that core.
+That broke D7 and B8 in `recover-without-a-server`, again with no wrong answer. D15's late calls did not come again, and `recover-lost` wrote too little to be staged.

@@ -18,7 +18,7 @@ Two small servers and two large ones, with 3,214 MB free in all, took 576 and 68
 | All servers fill at one pace | 751 MB | Tried first, and the test refused it: writers follow load, and the small servers got more than their share |
 | The worst order: all but the two emptiest, or three times the third emptiest if that is more | 563 MB | Chosen |
 
-The rest is shown apart. So six equal servers show two thirds of their room as free, and 600 show 99.7%. Racks are only a preference of placement, and change nothing here.
+The rest is shown apart. So six equal servers show two thirds of their room as free, and 600 show 99.7%. It is a floor: six equal servers took 640 MB of chunks, where `status` had said 433 MB, or 691 MB with the rest. Racks are only a preference of placement, and change nothing here.
 
 `status` asks each server that is up for its failed disks, as `doctor` does. The count first went through the leader, with the report of space. That one byte more changed nearly every simulated history, and two tests then
 failed on faults that are known and open: `none_of_64_writers_starves_behind_full_uplinks_on_the_first_seeds` (seed 2) and `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` (209 lost, of 200 allowed).

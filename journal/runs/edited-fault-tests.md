@@ -1,0 +1,32 @@
+# Are the edited fault tests as strict as before?
+
+Every change to an existing fault test or script from f7c1d65 to 84a6740f was read, independently of the fix that made it. Renames were only searched for changed numbers and assertions.
+
+## Weaker, and restored
+
+| Commit | Change | Now |
+|---|---|---|
+| 8f84d49b | The checker passed over generation 0 in any answer, and the outside check's judge passed over such answers whole | Only an unconfirmed answer may have it. The judge also demands three holders and an earlier `recover`, and met 233 such answers in four scenarios |
+| 584a0b20 | `of_two_successors_one_yields` repeated `recover` after the two had met, which could end a stand-off | It tells both beforehand, and runs no command afterwards |
+| 584a0b20 | The rival's test lost three servers, where it had lost none | [The case that is left](../bugs/recovery/bug-recover-adopts-a-rival.md#what-cannot-be-fixed) has a test again |
+| d4764dc8 | A unit test of the client replaced two tests of foreign servers on real processes | `a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold` has both, on a saved cluster. It has one foreign server, where the first also tried two |
+
+## As strict
+
+| Commit | Change | Why |
+|---|---|---|
+| 584a0b20 | `--lost` and `--servers` added | Each names only what the test has emptied, so the fault under test is still the one reason to wait |
+| 584a0b20 | An old store, not a bare folder, beneath the mount in two scripts; used disks in the log's unit tests | A bare folder is now refused before the rule under test is reached. `a_disk_that_is_only_not_mounted_is_waited_for` has the bare one |
+| 584a0b20 | `scripts/promise-check` passes `--adopt ''` | It checks as much, on the operator's word that the promise now asks for |
+| d4764dc8 | `drained-while-off` writes nothing after its second `init` | The log is now shut there. `drain` must still refuse |
+| 0455fa97 | Two scripts and a test wait for `degraded`, not `healthy` | `healing` outranks `degraded`, so the copies must still be rebuilt. Each also counts the failed disks |
+| 6432b710 | A cursor from before `recover` is taken; the ring's test is gone | Cursors no longer expire, and the ring is no longer written. The model test now compares cursors and prefixes too |
+| 7f0f8b20 | The model excuses a leader that asks every server | Only in the new mixes with three bad disks or more |
+| f5d53556 | Four tests of old formats are gone | No release wrote those. A saved cluster of each release is now opened |
+| 883b1d61 | The HTTP parser's fuzzer is gone | So is the parser |
+| d76d1906 | A run that discards its bytes may be void | It still demands every chunk, and allows no other incident |
+| 9a3f00f3, fd59f191, 851c5e9c, 1c0bc242 | Staged through new interfaces | The faults and limits are the same |
+
+Stricter: the simulator has no operator (7f0f8b20), and the tests of mended known issues no longer expect to fail.
+
+`scripts/promise_judge.py` is unchanged, and takes 0 for a generation. By reading, it can call two unconfirmed answers after a `recover` a breach.
