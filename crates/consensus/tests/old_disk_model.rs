@@ -11,8 +11,8 @@
 //! If the seats change, the entry of term 1 is the change, and it concerns the last voter. The log does
 //! not grow while a change is uncommitted, so what follows it is again one entry for each leader.
 //!
-//! An empty folder stands for a damaged one too. The servers are left out: what is checked is that a
-//! leader which may lack a commit asks every one of them.
+//! A damaged folder passes for an empty one, and may open again with all that it had. The servers are
+//! left out: what is checked is that a leader which may lack a commit asks every one of them.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -86,7 +86,7 @@ enum RecoveryState {
     Whole,
     Asking(RecoveryRound),
     BelowFloor { floor: u8, again: Option<RecoveryRound> },
-    Empty,
+    Empty { may_reopen: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -133,6 +133,8 @@ enum Disk {
     WithoutItsLastEntry,
     AsFounded,
     Empty,
+    /// Intact, but reported as empty until it opens.
+    Damaged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -149,6 +151,7 @@ enum Action {
     Conclude(usize),
     MeasureAgain(usize),
     LearnOfChange(usize),
+    Reopen(usize),
 }
 
 /// A part of the rule to leave out, to show that the model would notice.
@@ -192,7 +195,7 @@ struct Rule {
     measures_again: bool,
     /// Whether all restarts come at one moment, before anyone stands against the first leader.
     restarts_together: bool,
-    /// If not empty, what the restarts find, in turn, in place of `disks`. No voter restarts twice.
+    /// If not empty, what the restarts find, in turn, in place of `disks`. Only recovered voters restart.
     mix: &'static [Disk],
     change: Option<Change>,
     omits: Option<Omission>,
@@ -223,14 +226,14 @@ impl Voter {
     }
 
     fn takes_part(&self) -> bool {
-        !matches!(self.recovery_state, RecoveryState::Asking(_) | RecoveryState::Empty)
+        !matches!(self.recovery_state, RecoveryState::Asking(_) | RecoveryState::Empty { .. })
     }
 
     fn recovery_round(&mut self) -> Option<&mut RecoveryRound> {
         match &mut self.recovery_state {
             RecoveryState::Asking(recovery_round) => Some(recovery_round),
             RecoveryState::BelowFloor { again, .. } => again.as_mut(),
-            RecoveryState::Whole | RecoveryState::Empty => None,
+            RecoveryState::Whole | RecoveryState::Empty { .. } => None,
         }
     }
 
@@ -301,7 +304,7 @@ impl Rule {
     fn is_cover(&self, recovery_round: &RecoveryRound, me: usize, all: Voters) -> bool {
         let useless = all & !recovery_round.reported;
         let second_may_be_old = all & recovery_round.unsure != 0
-            && all & recovery_round.emptied == 0
+            && all & recovery_round.emptied & !recovery_round.reported == 0
             && self.has(Omission::RecoveredWitnesses);
         useless & !bit(me) == 0
             || useless.count_ones() + u32::from(second_may_be_old) <= all.count_ones() / 2
@@ -389,7 +392,11 @@ impl Rule {
             Action::AppendArrives { voter: me, term } => self.append(world, me, term)?,
             Action::Restart(me, disk) => self.restart(world, me, disk)?,
             Action::Report { voter: me, to } => {
-                let heard = |it: &RecoveryRound| (it.reported | it.emptied) & bit(me) != 0;
+                // A folder that has opened again reports, and stays among the emptied.
+                let is_empty = matches!(voters[me].recovery_state, RecoveryState::Empty { .. });
+                let heard = |it: &RecoveryRound| {
+                    (it.reported | if is_empty { it.emptied } else { 0 }) & bit(me) != 0
+                };
                 let mut recovery_round = *voters[to].recovery_round().filter(|it| !heard(it))?;
                 let is_asked =
                     self.electorates(recovery_round.change).iter().any(|all| all & bit(me) != 0);
@@ -426,6 +433,11 @@ impl Rule {
                     .then_some(())?;
                 voter.knows_of_change = true;
             }
+            Action::Reopen(me) => {
+                let is_damaged = RecoveryState::Empty { may_reopen: true };
+                (voters[me].recovery_state == is_damaged).then_some(())?;
+                voters[me].recovery_state = self.start_asking(&voters[me]);
+            }
             Action::Conclude(me) => self.conclude(&mut voters[me], me)?,
             Action::MeasureAgain(me) => {
                 let (promise, change) = (Some(voters[me].term), self.own_progress(&voters[me]));
@@ -452,7 +464,7 @@ impl Rule {
     }
 
     fn report(&self, voter: &mut Voter, me: usize, to: usize, recovery_round: &mut RecoveryRound) {
-        if voter.recovery_state == RecoveryState::Empty {
+        if matches!(voter.recovery_state, RecoveryState::Empty { .. }) {
             recovery_round.emptied |= bit(me);
             return;
         }
@@ -504,7 +516,7 @@ impl Rule {
     fn restart(&self, world: &mut World, me: usize, disk: Disk) -> Option<()> {
         let others_old = (0..self.voters).filter(|&it| it != me && world.voters[it].was_old);
         let is_allowed = match (disk, world.voters[me].recovery_state) {
-            (_, RecoveryState::Empty) => false,
+            (_, RecoveryState::Empty { .. }) => false,
             (_, recovery_state) if !self.mix.is_empty() => recovery_state == RecoveryState::Whole,
             (Disk::Noted, _) if world.voters[me].wants_full_roll_call => false,
             (Disk::Noted, recovery_state) => recovery_state == RecoveryState::Whole,
@@ -526,7 +538,7 @@ impl Rule {
         }
         (voter.role, voter.wants_full_roll_call) = (Role::Follower, false);
         match disk {
-            Disk::Noted | Disk::Intact | Disk::WithoutItsVote => {}
+            Disk::Noted | Disk::Intact | Disk::Damaged | Disk::WithoutItsVote => {}
             Disk::WithoutItsLastEntry => voter.log = voter.log & !bit(last_term(voter.log)) | 1,
             Disk::AsFounded | Disk::Empty => voter.log = 1,
         }
@@ -534,18 +546,23 @@ impl Rule {
         voter.knows_of_change = voter.log & world.informed != 0;
         voter.recovery_state = match disk {
             Disk::Noted => RecoveryState::Whole,
-            Disk::Empty => RecoveryState::Empty,
-            _ => RecoveryState::Asking(RecoveryRound {
-                change: self.own_progress(voter),
-                ..RecoveryRound::default()
-            }),
+            Disk::Empty | Disk::Damaged => {
+                RecoveryState::Empty { may_reopen: disk == Disk::Damaged }
+            }
+            _ => self.start_asking(voter),
         };
+        if !matches!(disk, Disk::Noted | Disk::Intact | Disk::Damaged) {
+            (voter.term, voter.vote) = (last_term(voter.log), 0);
+        }
         if !matches!(disk, Disk::Noted | Disk::Intact) {
-            voter.term = last_term(voter.log);
-            voter.vote = 0;
             (voter.is_old, voter.was_old) = (true, true);
         }
         Some(())
+    }
+
+    fn start_asking(&self, voter: &Voter) -> RecoveryState {
+        let change = self.own_progress(voter);
+        RecoveryState::Asking(RecoveryRound { change, ..RecoveryRound::default() })
     }
 
     fn conclude(&self, voter: &mut Voter, me: usize) -> Option<()> {
@@ -661,6 +678,7 @@ impl Model for Rule {
         for voter in 0..self.voters {
             let own = [Stand, AskForConfirmations, Win, AskForPromise, Conclude, MeasureAgain];
             actions.extend(own.map(|action| action(voter)));
+            actions.push(Reopen(voter));
             actions.extend(self.change.map(|_| LearnOfChange(voter)));
             if world.restarts < self.restarts {
                 let turn = usize::from(world.restarts);
@@ -827,6 +845,43 @@ fn a_leader_that_lacks_a_commit_beside_two_empty_folders_asks_every_server() {
     verify_rule(mix_rule(5, &[Empty, Empty, AsFounded, Intact, Intact]));
     verify_rule(mix_rule(5, &[Empty, Empty, AsFounded, AsFounded, AsFounded]));
     verify_rule(mix_rule(3, &[Empty, AsFounded, Intact]));
+}
+
+#[test]
+fn the_rule_for_empty_folders_holds_while_the_seats_change() {
+    use Change::*;
+    use Disk::*;
+    verify_rule(Rule { change: Some(Removal), ..mix_rule(5, &[Empty, Empty, Intact]) });
+    for (voters, change) in [(5, Promotion), (6, Promotion), (6, Removal)] {
+        verify_rule(Rule { change: Some(change), ..mix_rule(voters, &[Empty, Empty, AsFounded]) });
+    }
+}
+
+#[test]
+fn the_rule_for_empty_folders_holds_with_restarts_at_any_moments_and_floors_that_fall() {
+    use Disk::*;
+    let apart = |voters, mix| Rule { restarts_together: false, ..mix_rule(voters, mix) };
+    verify_rule(apart(5, &[Empty, Empty, Intact]));
+    verify_rule(apart(5, &[Empty, Empty, AsFounded]));
+    verify_rule(Rule { last_term: 4, ..apart(3, &[Empty, AsFounded, Intact, Intact]) });
+    verify_rule(Rule { measures_again: true, ..apart(3, &[AsFounded, Empty, Intact]) });
+    verify_rule(Rule { measures_again: true, ..mix_rule(5, &[Empty, Empty, AsFounded]) });
+}
+
+#[test]
+fn a_damaged_folder_may_open_again_but_counts_as_a_bad_disk() {
+    use Disk::*;
+    let rule = mix_rule(3, &[Damaged, AsFounded, Intact]);
+    verify_rule(rule.clone());
+    refute(Rule { old_disks: 2, ..rule });
+}
+
+#[test]
+#[ignore = "takes a minute and gigabytes, for 9 million states"]
+fn a_damaged_folder_may_open_again_among_five_voters() {
+    use Disk::*;
+    verify_rule(mix_rule(5, &[Damaged, AsFounded]));
+    verify_rule(mix_rule(5, &[Damaged, Empty, AsFounded]));
 }
 
 /// So the voters alone cannot make this mix safe, and the servers must be asked.

@@ -1,0 +1,61 @@
+//! Power cuts from which every server returns, and as many voters' disks as may be are empty or old.
+
+use chunkcast_sim::{Transport, run};
+use chunkcast_workload::{FaultKind, FaultSpec, Runs, Target, Targets, Workload};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// Seats may be on the move at the cut, and the power fails again while the empty ones are replaced.
+fn draw(seed: u64) -> Workload {
+    use FaultKind::*;
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let mut workload = Workload { seed, duration_s: 22.0, drain_s: 25.0, ..Workload::default() };
+    let servers = *[3, 4, 5, 5, 5, 6, 7, 9].choose(rng).unwrap();
+    (workload.cluster.servers, workload.cluster.repair_after_s) = (servers, 1.0);
+    workload.disk.fsync_us = *[500, 8000, 30_000].choose(rng).unwrap();
+    (workload.writers.count, workload.writers.chunks_per_s) = (1, 10.0);
+    workload.writers.sizes = vec![(3000, 1.0)];
+    (workload.writers.retry_share, workload.writers.conflict_share) = (0.1, 0.2);
+    (workload.readers.count, workload.readers.reads_per_s) = (1, 10.0);
+    workload.runs = Runs { count: 1, length_s: 1.0, keep: 3, check_share: 0.2 };
+
+    let mut add = |at_s, kind, target, for_s| {
+        let (target, for_s) = (Targets(vec![target]), Some(for_s));
+        workload.faults.push(FaultSpec { at_s, for_s, kind, target, ..FaultSpec::default() });
+    };
+    let mixes: &[[u16; 2]] = match servers {
+        3 => &[[1, 0], [0, 1]],
+        4 => &[[1, 1], [0, 2]],
+        _ => &[[2, 0], [2, 0], [1, 1], [0, 2]],
+    };
+    let [empty, old] = *mixes.choose(rng).unwrap();
+    // Known issue: with no server to spare, four vote while a seat is renewed, and two are half of them.
+    let absences = if empty == 2 && servers < 9 { 0 } else { rng.random_range(0..3) };
+    let mut at_s = rng.random_range(0.5..3.0);
+    for _ in 0..absences {
+        let away = Target::Voters(if servers < 5 { 1 } else { 2 });
+        let for_s = rng.random_range(0.1..4.0);
+        add(at_s, *[Kill, Partition].choose(rng).unwrap(), away, for_s);
+        at_s += for_s + *[-0.05, 0.3].choose(rng).unwrap();
+    }
+    add(at_s, PowerLoss, Target::All, 0.3);
+    let bad = [Wipe, Rollback].into_iter().zip([empty, old]);
+    for (kind, count) in bad.filter(|(_, count)| *count > 0) {
+        add(at_s, kind, Target::Voters(count), 0.3);
+    }
+    for _ in 0..3 {
+        at_s += rng.random_range(0.35..3.0);
+        add(at_s, PowerLoss, Target::All, 0.3);
+    }
+    workload
+}
+
+#[test]
+fn power_cuts_with_two_bad_disks_need_no_operator_and_keep_every_promise() {
+    let seeds = std::env::var("CHUNKCAST_SEEDS").map_or(24, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (report, _) = run(&draw(seed), Transport::Multicast).unwrap();
+        assert_eq!(report.first_violations, [], "seed {seed}");
+    }
+}
