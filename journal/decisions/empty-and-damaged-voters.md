@@ -32,7 +32,7 @@ had happened to miss (seed 11000726, and 284 frames lost behind a slow leader). 
 Three mixes used to stop, and now rest on the servers' evidence. All have more bad disks than are promised.
 
 - **Two empty and one or more old, of five; one empty and one old, of three.** A lost commit goes unnoticed only if no unfenced server knows of it. For an acknowledged chunk, all three holders must then have lost their
-  disks, been rolled back, or be both silent and fenced in the old log, and no other server may have saved the position, which each does within a second. With no copy and no witness, the disks equal those of a
+  disks, been rolled back, or be both slow and fenced in the old log or [unknown to it](../runs/power-cuts-with-bad-disks.md#what-stays-open), and no other server may have saved the position, which each does within a second. With no copy and no witness, the disks equal those of a
   cluster that never had the commit, so no rule that goes on can do better. `recover`, which the old stop led to, would have answered the same.
 - **One damaged and two or more old.** It is now what one empty and two old always were: the ordinary roll call notices, late if the only witnesses are two silent servers.
 
