@@ -4,6 +4,7 @@ mod clients;
 mod conductor;
 mod device;
 mod meter;
+mod peaks;
 mod space;
 
 use std::fs::File;
@@ -125,7 +126,7 @@ pub fn run(
 
     journal.phase("Running the load");
     let clock = clients.go(&cluster)?;
-    let mut meter = Meter::start(&cluster, &admin, clock)?;
+    let mut meter = Meter::start(&cluster, workload, &admin, clock)?;
     let mut conductor = Conductor::new(workload, &admin, clock);
     conductor.conduct(&mut cluster, &clients, &mut meter, &mut journal)?;
     meter.stop(&cluster, workload)?;

@@ -142,6 +142,20 @@ fn real_multicast_sends_each_byte_once_where_fanout_sends_it_thrice() {
     assert!(once["nack_packets"].is_null());
 }
 
+/// The bound is low enough for any machine to reach, and high enough for the writer to start lanes.
+#[test]
+fn the_kernels_counters_show_a_greedy_writer_within_its_bound() {
+    if !has_namespaces() {
+        return;
+    }
+    let room = Room::take();
+    let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
+                    [writers]\ncount = 1\nin_flight = 16\nrate_limit_mbit = 4000";
+    fs::write(room.dir().join("w.toml"), workload).unwrap();
+    let over_bound = bench(&room, "--fabric multicast")["rate_over_bound"].as_f64().unwrap();
+    assert!(0.0 < over_bound && over_bound <= 1.0, "{over_bound}");
+}
+
 #[test]
 fn faults_of_processes_and_links_break_no_promise() {
     let faults = [

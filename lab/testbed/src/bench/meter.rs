@@ -14,6 +14,7 @@ use chunkcast_workload::{CoresBusy, Host, Measured, Nanos, Sample, TICK_NS, Work
 use super::Settings;
 use super::clients::Effort;
 use super::device::DeviceMeter;
+use super::peaks::PeakMeter;
 use super::space::SpaceMeter;
 use crate::process::Usage;
 use crate::{Clock, Cluster, FabricKind, lab_disk, status};
@@ -51,13 +52,19 @@ pub struct Meter {
     status_before: Option<ClusterStatus>,
     space: Option<SpaceMeter>,
     device: Option<DeviceMeter>,
+    peak_meter: Option<PeakMeter>,
     measured: Measured,
     peaks: Vec<Peak>,
 }
 
 impl Meter {
     /// Takes the readings that the others are counted from, and returns as the load starts.
-    pub fn start(cluster: &Cluster, admin: &Client, clock: Clock) -> Result<Meter> {
+    pub fn start(
+        cluster: &Cluster,
+        workload: &Workload,
+        admin: &Client,
+        clock: Clock,
+    ) -> Result<Meter> {
         let mut meter =
             Meter { status_before: status(admin), clock: Some(clock), ..Meter::default() };
         meter.sample(cluster, &cluster.servers());
@@ -66,7 +73,12 @@ impl Meter {
         let folders = (0..cluster.plan.servers_max).map(|server| cluster.data(server));
         meter.space = Some(SpaceMeter::start(folders.collect()));
         match cluster.plan.fabric {
-            FabricKind::Multicast => meter.bridge_before = BridgeTotals::read(cluster)?,
+            FabricKind::Multicast => {
+                meter.bridge_before = BridgeTotals::read(cluster)?;
+                if workload.writer_bound_bits().is_some() {
+                    meter.peak_meter = Some(PeakMeter::start(cluster.bridge()?));
+                }
+            }
             FabricKind::Relay => {
                 let mut relay = cluster.relay()?;
                 // A little early: otherwise the first packets could go uncounted.
@@ -116,6 +128,9 @@ impl Meter {
                 self.measured.host_drops = Some(after.drops - before.drops);
                 let note = "Interface counters see one IP and UDP header for each GSO batch.";
                 self.measured.notes.push(note.into());
+                if let Some(meter) = self.peak_meter.take() {
+                    self.note_peaks(meter.stop()?, workload);
+                }
             }
         }
         Ok(())
@@ -138,10 +153,14 @@ impl Meter {
             let at_ns = ticks * TICK_NS;
             measured.samples.push(Sample { at_ns, nack_packets, injected_drops, overflow_drops });
         }
+        self.note_peaks(counters.writers.iter().map(|(&n, it)| (n, it.peak_bytes)), workload);
+    }
+
+    fn note_peaks(&mut self, peaks: impl IntoIterator<Item = (u16, u64)>, workload: &Workload) {
         let Some(bound_bits_per_s) = workload.writer_bound_bits() else { return };
-        self.peaks.extend(counters.writers.iter().map(|(&number, writer)| Peak {
+        self.peaks.extend(peaks.into_iter().map(|(number, bytes)| Peak {
             host: Host::Writer(number),
-            bytes: writer.peak_bytes,
+            bytes,
             bound_bits_per_s,
         }));
     }
