@@ -1,5 +1,5 @@
-//! The Rust side of `goodput.py`: `rust_writer CLUSTER FRAMES SIZE IN_FLIGHT` prints the seconds that
-//! it took. It never copies a frame, and hashes on every core.
+//! The Rust side of `goodput.py`: `rust_writer CLUSTER FRAMES SIZE IN_FLIGHT DISTINCT` prints the
+//! seconds that it took. It never copies a frame, and hashes on every core.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -10,15 +10,16 @@ use tokio::task::JoinSet;
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [cluster, frames, size, in_flight] = &arguments[..] else {
-        return Err("give CLUSTER FRAMES SIZE IN_FLIGHT".into());
+    let [cluster, frames, size, in_flight, distinct] = &arguments[..] else {
+        return Err("give CLUSTER FRAMES SIZE IN_FLIGHT DISTINCT".into());
     };
     let (frames, size, in_flight): (usize, usize, usize) =
         (frames.parse()?, size.parse()?, in_flight.parse()?);
     let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
     let client = Client::connect(&ClusterFile::load(cluster)?, options)?;
-    let frame: Bytes = (0..size).map(|at| at as u8).collect();
-    client.put(ChunkId::new("warm-up")?, frame.clone()).await?;
+    let make = |first: usize| Bytes::from_iter((first..first + size).map(|at| at as u8));
+    let ring = Vec::from_iter((0..distinct.parse()?).map(make));
+    client.put(ChunkId::new("warm-up")?, ring[0].clone()).await?;
 
     let (began, mut writes) = (Instant::now(), JoinSet::new());
     for index in 0..frames {
@@ -27,8 +28,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
         {
             outcome??;
         }
-        let (client, id, frame) =
-            (client.clone(), ChunkId::new(&format!("run/{index:08}"))?, frame.clone());
+        let (client, id, frame) = (
+            client.clone(),
+            ChunkId::new(&format!("run/{index:08}"))?,
+            ring[index % ring.len()].clone(),
+        );
         writes.spawn(async move { client.put(id, frame).await });
     }
     for outcome in writes.join_all().await {

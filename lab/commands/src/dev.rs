@@ -118,6 +118,9 @@ pub struct Up {
     /// The space that each server may use [default: what its file system has]
     #[arg(long, value_name = "GB", value_parser = gigabytes)]
     disk_gb: Option<f64>,
+    /// NOT DURABLE: servers verify chunks and keep no bytes, to time a writer for up to a minute
+    #[arg(long)]
+    discard: bool,
 }
 
 fn gigabytes(text: &str) -> Result<f64, &'static str> {
@@ -136,12 +139,16 @@ impl Up {
                 self.racks.unwrap_or(USUAL_RACKS),
                 self.repair_after.unwrap_or(USUAL_REPAIR_AFTER).as_secs_f64(),
             );
-            Cluster::create(&self.dir, Plan { disk_gb: self.disk_gb.unwrap_or(0.0), ..plan })?
+            let disk_gb = self.disk_gb.unwrap_or(0.0);
+            Cluster::create(&self.dir, Plan { disk_gb, discard: self.discard, ..plan })?
         };
         let was_up = cluster.is_up();
         cluster.start_fabric()?;
         cluster.heal()?;
         cluster.up().inspect_err(|_| drop((!was_up).then(|| cluster.down())))?;
+        if cluster.plan.discard {
+            output::note("NOT DURABLE (--discard): this cluster keeps no chunk's bytes.");
+        }
         let (servers, dir) = (cluster.servers().len(), cluster.dir.display());
         output::note(format_args!(
             "{servers} servers take writes. `chunkcast dev down {dir}` stops them. To use them:"
@@ -153,6 +160,7 @@ impl Up {
         let cluster = Cluster::open(&self.dir)?;
         let Plan { servers, fabric, racks, repair_after_s, disk_gb, .. } = cluster.plan;
         let is_same = self.servers.is_none_or(|asked| asked == servers)
+            && (!self.discard || cluster.plan.discard)
             && self.fabric.is_none_or(|asked| asked == fabric)
             && self.racks.is_none_or(|asked| asked == racks)
             && self.disk_gb.is_none_or(|asked| asked == disk_gb)
