@@ -28,12 +28,15 @@ use crate::output;
 
 const BAR: &str =
     "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta}";
+const USUAL_JOBS: u64 = 16;
+/// Each job waits for its file's acknowledgement, so a fast link needs about this many.
+const MOST_PUT_JOBS: u64 = 64;
 
 #[derive(clap::Args)]
 pub struct Parallel {
-    /// For a folder: how many files at once
-    #[arg(long, default_value = "16", value_parser = clap::value_parser!(u16).range(1..=256))]
-    jobs: u16,
+    /// For a folder: how many files at once [default: 16; for put up to 64, as memory allows]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    jobs: Option<u16>,
 }
 
 #[derive(PartialEq)]
@@ -72,7 +75,10 @@ pub fn put(
     if files.is_empty() {
         return Err(bad_input(format_args!("{} holds no file; check the path", folder.display())));
     }
-    let mut copying = Copying::new(files.iter().map(|file| file.stamp.size).sum(), how)?;
+    let sizes = || files.iter().map(|file| file.stamp.size);
+    let held_by_a_job = sizes().max().unwrap_or(0).clamp(1, MAX_CHUNK_BYTES as u64);
+    let jobs = (options.memory_bytes as u64 / held_by_a_job).clamp(USUAL_JOBS, MOST_PUT_JOBS);
+    let mut copying = Copying::new(sizes().sum(), how, jobs)?;
     let summary = &copying.summary;
     let looks = Mutex::new(BTreeMap::new());
     for_each(files.iter().map(Ok), &mut copying.jobs, |file| {
@@ -147,7 +153,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     let absolute = std::path::absolute(folder)?;
     let top = absolute.ancestors().skip(1).find(|it| it.exists()).unwrap_or(&absolute);
     let folders = Mutex::new(BTreeSet::new());
-    let mut copying = Copying::new(total_bytes, how)?;
+    let mut copying = Copying::new(total_bytes, how, USUAL_JOBS)?;
     let read = |file: &FileInfo, path: &Path| -> Result<()> {
         let is_saved = local_files::is_saved(file, path)?;
         if !is_saved {
@@ -282,10 +288,14 @@ impl Summary {
 }
 
 impl Copying {
-    fn new(total_bytes: u64, how: &Parallel) -> Result<Copying> {
+    fn new(total_bytes: u64, how: &Parallel, default_jobs: u64) -> Result<Copying> {
         let bar = ProgressBar::new(total_bytes).with_style(ProgressStyle::with_template(BAR)?);
         let summary = Summary { bar, copied: AtomicU64::new(0), skipped: AtomicU64::new(0) };
-        Ok(Copying { jobs: how.jobs.into(), total_bytes, summary })
+        Ok(Copying {
+            jobs: how.jobs.map_or(default_jobs as usize, usize::from),
+            total_bytes,
+            summary,
+        })
     }
 
     fn report(self, outcome: Result<()>, json: bool) -> Result<()> {

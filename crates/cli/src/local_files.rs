@@ -11,6 +11,7 @@ use anyhow::Result;
 use chunkcast_client::{Bytes, ChunkId, Error};
 use chunkcast_files::saving::{self, SaveError};
 use chunkcast_files::{FileInfo, Files, Reader, Written};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::connection::run_tasks;
 use crate::exit::bad_input;
@@ -33,6 +34,7 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -
     let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
     let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
+    writer.reserve(watch.as_ref().map_or(0, |it| it.stamp.size.saturating_sub(it.start)));
     loop {
         let bytes = match &mut watch {
             Some(watch) => watch.read_next(&input),
@@ -84,7 +86,7 @@ impl Stamp {
 #[derive(Clone, Copy)]
 pub struct Look {
     stamp: Stamp,
-    hash: blake3::Hash,
+    hash: u128,
     at: Instant,
 }
 
@@ -102,45 +104,44 @@ impl Look {
 /// Watches a plain file while it is read.
 struct Watch {
     start: u64,
+    position: u64,
     stamp: Stamp,
-    read: blake3::Hasher,
+    /// It need not resist forgery: whoever can change the file chooses its bytes anyway.
+    read: Xxh3Default,
 }
 
 impl Watch {
     fn begin(file: &mut File) -> io::Result<Option<Watch>> {
         let metadata = file.metadata()?;
         let start = metadata.is_file().then(|| file.stream_position()).transpose()?;
-        let (stamp, read) = (Stamp::of(&metadata), blake3::Hasher::new());
-        Ok(start.map(|start| Watch { start, stamp, read }))
+        let (stamp, read) = (Stamp::of(&metadata), Xxh3Default::new());
+        Ok(start.map(|start| Watch { start, position: start, stamp, read }))
     }
 
     fn look(&self) -> Look {
-        Look { stamp: self.stamp, hash: self.read.finalize(), at: Instant::now() }
-    }
-
-    fn position(&self) -> u64 {
-        self.start + self.read.count()
+        Look { stamp: self.stamp, hash: self.read.digest128(), at: Instant::now() }
     }
 
     /// Gives no bytes at the file's end. Like a plain read, it moves the file's position.
     fn read_next(&mut self, mut file: &File) -> io::Result<Bytes> {
-        let bytes = chunkcast_sys::read_fresh(file, self.position())?;
+        let bytes = chunkcast_sys::read_fresh(file, self.position)?;
         self.read.update(&bytes);
-        file.seek(io::SeekFrom::Start(self.position()))?;
+        self.position += bytes.len() as u64;
+        file.seek(io::SeekFrom::Start(self.position))?;
         Ok(bytes)
     }
 
     /// Stops soon after `end`, since a file that grows may have no end.
     fn read_past(&mut self, file: &File, end: u64) -> io::Result<()> {
-        while self.position() <= end && !self.read_next(file)?.is_empty() {}
+        while self.position <= end && !self.read_next(file)?.is_empty() {}
         Ok(())
     }
 
     /// It reads the file again, because a write through a memory map need not change its time.
     fn saw_change(self, file: &File) -> io::Result<bool> {
-        let mut again = Watch { read: blake3::Hasher::new(), ..self };
-        again.read_past(file, self.position())?;
-        Ok(again.read.finalize() != self.read.finalize()
+        let mut again = Watch { position: self.start, read: Xxh3Default::new(), ..self };
+        again.read_past(file, self.position)?;
+        Ok(again.read.digest128() != self.read.digest128()
             || Stamp::of(&file.metadata()?) != self.stamp)
     }
 }

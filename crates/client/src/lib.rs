@@ -26,6 +26,7 @@ mod client;
 pub mod core;
 mod error;
 mod follower;
+mod hashed;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
@@ -39,3 +40,4 @@ pub use self::client::{Client, ConnectError, Options, Page, default_key};
 pub use self::core::Located;
 pub use self::error::{Error, PutError};
 pub use self::follower::Follower;
+pub use self::hashed::Hashed;

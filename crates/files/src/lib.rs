@@ -33,7 +33,7 @@ mod writer;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use chunkcast_client::{Bytes, ChunkId, Client, Error, Located, Placement, Record};
+use chunkcast_client::{Bytes, ChunkId, Client, Error, Hashed, Located, Placement, Record};
 use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
 
 pub use chunkcast_wire::INTERNAL_PREFIX;
@@ -128,21 +128,34 @@ impl Files {
     /// Writes a file that is in memory. `Ok` means what it does for a chunk, for every part.
     /// The placement is that of the chunk under `id`.
     pub async fn put(&self, id: ChunkId, bytes: Bytes) -> Result<Placement, Error> {
+        match bytes.len() > MAX_CHUNK_BYTES {
+            true => self.put_in_parts(id, &bytes).await,
+            false => self.put_hashed(id, Hashed::new(bytes)).await,
+        }
+    }
+
+    /// The same for bytes whose digest the caller needs too.
+    pub async fn put_hashed(&self, id: ChunkId, hashed: Hashed) -> Result<Placement, Error> {
         check_name(&id)?;
+        let (bytes, digest) = (hashed.bytes(), hashed.digest());
         // Bytes that would be taken for a manifest are stored as a part, which nothing interprets.
-        if bytes.len() > MAX_CHUNK_BYTES || Manifest::decode(&id, &bytes).is_some() {
-            let mut parts = self.part_writer(id.clone())?;
-            parts.write(&bytes).await?;
-            return self.commit(id, &parts.finish().await?, IfPresent::Succeed).await;
+        if bytes.len() > MAX_CHUNK_BYTES || Manifest::decode(&id, bytes).is_some() {
+            return self.put_in_parts(id, bytes).await;
         }
         let began = Instant::now();
-        match self.client.put(id.clone(), bytes).await {
+        match self.client.put_hashed(id.clone(), hashed).await {
             Err(failed) if failed.error == Error::Conflict => {
                 let file = self.with_time_left(began).locate(id).await?;
-                self.settle_conflict(&file, Digest::of(&failed.bytes)).await
+                self.settle_conflict(&file, digest).await
             }
             outcome => outcome.map_err(|failed| failed.error),
         }
+    }
+
+    async fn put_in_parts(&self, id: ChunkId, bytes: &[u8]) -> Result<Placement, Error> {
+        let mut parts = self.part_writer(id.clone())?;
+        parts.write(bytes).await?;
+        self.commit(id, &parts.finish().await?, IfPresent::Succeed).await
     }
 
     /// Begins a file whose bytes come bit by bit. Nothing is visible until the writer finishes.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chunkcast_client::{ChunkId, Client, Error, Placement};
+use chunkcast_client::{ChunkId, Client, Error, Hashed, Placement};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +29,13 @@ impl Writer {
         Writer { files, held: Some(Vec::new()), parts }
     }
 
+    /// Says how many more bytes are likely to come, which spares copying those that are held.
+    pub fn reserve(&mut self, bytes: u64) {
+        if let Some(held) = &mut self.held {
+            held.reserve_exact(bytes.min((MAX_CHUNK_BYTES - held.len()) as u64) as usize);
+        }
+    }
+
     pub async fn write(&mut self, bytes: &[u8]) -> Result<(), Error> {
         if let Some(held) = self.held.take_if(|held| held.len() + bytes.len() > MAX_CHUNK_BYTES) {
             self.parts.write(&held).await?;
@@ -44,11 +51,12 @@ impl Writer {
     pub async fn finish(self) -> Result<Written, Error> {
         let id = self.parts.file.clone();
         if let Some(bytes) = self.held {
-            let (size, digest) = (bytes.len() as u64, Digest::of(&bytes));
+            let (size, hashed) = (bytes.len() as u64, Hashed::new(bytes));
+            let digest = hashed.digest();
             return Ok(Written {
                 size,
                 digest,
-                placement: self.files.put(id, bytes.into()).await?,
+                placement: self.files.put_hashed(id, hashed).await?,
             });
         }
         let content = self.parts.finish().await?;
@@ -116,9 +124,10 @@ impl PartWriter {
         let (client, file) = (self.client.clone(), self.file.clone());
         let bytes = std::mem::take(&mut self.filling);
         self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            let part = Part { digest: Digest::of(&bytes), size: bytes.len() as u32 };
+            let (size, hashed) = (bytes.len() as u32, Hashed::new(bytes));
+            let part = Part { digest: hashed.digest(), size };
             let id = Naming::for_new(&file).id(&file, part.digest)?;
-            client.put(id, bytes).await.map(|_| part).map_err(|failed| failed.error)
+            client.put_hashed(id, hashed).await.map(|_| part).map_err(|failed| failed.error)
         })));
         Ok(())
     }

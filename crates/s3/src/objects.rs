@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use chunkcast_client::{Bytes, ChunkId, Error};
+use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
 use chunkcast_files::{
     Content, FileInfo, IfPresent, PART_BYTES, READ_MEMORY_BYTES, WRITE_MEMORY_BYTES,
 };
@@ -53,12 +53,13 @@ impl Gateway {
             all.extend_from_slice(&bytes);
         }
         let checksums = body.verify()?;
-        let digest = Digest::of(&all);
+        let hashed = Hashed::new(all);
+        let digest = hashed.digest();
         let attributes = Attributes::of_single_upload(&checksums);
         if !attributes.are_implied() {
             attributes.save(&self.files, &id, digest).await?;
         }
-        self.files.put(id, all.into()).await.map_err(to_s3)?;
+        self.files.put_hashed(id, hashed).await.map_err(to_s3)?;
         self.counters.stored_bytes.fetch_add(size, Relaxed);
         Ok((digest, checksums))
     }
