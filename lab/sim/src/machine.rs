@@ -187,6 +187,7 @@ impl World {
         let config = ServerConfig {
             socket_bytes: self.processors.socket_bytes(),
             link_bits: self.workload.server_link_bits().filter(|_| !self.hazards.untold_servers),
+            heal_bytes_per_s: ServerConfig::heal_rate_for(self.workload.server_link_bits()),
             ..ServerConfig::new(at, verifier, self.rng.random())
         };
         let core = ServerCore::new(config, map, recovered, assembler, clock.read(self.now));

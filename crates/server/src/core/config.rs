@@ -11,10 +11,10 @@ pub struct ServerConfig {
     /// The receive buffer that the datagram socket really has.
     pub socket_bytes: usize,
     pub link_bits: Option<u64>,
-    /// How fast this server rebuilds copies, and verifies its own when that is urgent.
+    /// The highest rate at which it rebuilds copies, and verifies its own when that is urgent.
     pub heal_bytes_per_s: u64,
-    /// How fast it verifies its own copies as a routine.
-    pub scrub_bytes_per_s: u64,
+    /// How fast it verifies its own copies as a routine. By default that follows what it holds.
+    pub scrub_bytes_per_s: Option<u64>,
     /// Must differ at every start.
     pub seed: u64,
     /// Where each disk's store lies. It is empty if the stores are in no folders.
@@ -30,11 +30,16 @@ impl ServerConfig {
             memory_bytes: 256 << 20,
             socket_bytes: 4 << 20,
             link_bits: None,
-            heal_bytes_per_s: 100_000_000,
-            // A shift's share of 5.8 TB is then verified in little over a week.
-            scrub_bytes_per_s: 8_000_000,
+            heal_bytes_per_s: ServerConfig::heal_rate_for(None),
+            scrub_bytes_per_s: None,
             seed,
             sites: Vec::new(),
         }
+    }
+
+    /// 8% of the link, and of 10 Gb/s at least. All servers heal at once, even those that no writer
+    /// uses just then, and this leaves two thirds of an uplink that is oversubscribed four to one.
+    pub fn heal_rate_for(link_bits: Option<u64>) -> u64 {
+        link_bits.unwrap_or(0).max(10_000_000_000) / 100
     }
 }

@@ -1,5 +1,7 @@
 //! Choosing why and how fast the server scrubs its own copies, and rebuilds those of others.
 
+use std::time::Duration;
+
 use chunkcast_wire::{NetOut, Time};
 
 use super::ServerCore;
@@ -9,6 +11,10 @@ use super::scrubber::{Rates, ScrubReason, Scrubber};
 
 /// While ingest is busy, the rates of healing are divided by this.
 const YIELD_TO_INGEST: u64 = 4;
+/// How long a routine scrub may take. It ends within a month even if it yields all the time.
+const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
+/// No disk notices this much, so a server that holds little goes round sooner.
+const MIN_SCRUB_BYTES_PER_S: u64 = 8_000_000;
 
 pub struct Healing {
     pub rebuilder: Rebuilder,
@@ -65,8 +71,14 @@ impl ServerCore {
 
         let share = if self.data_path.is_busy() { YIELD_TO_INGEST } else { 1 };
         let rate = self.config.heal_bytes_per_s / share;
-        let routine_bytes_per_s = self.config.scrub_bytes_per_s / share;
-        let rates = Rates { routine_bytes_per_s, urgent_bytes_per_s: rate };
+        let chosen = self.config.scrub_bytes_per_s;
+        let space = self.disks.space().filter(|_| chosen.is_none()).unwrap_or_default();
+        let used_bytes = space.capacity_bytes.saturating_sub(space.free_bytes);
+        let rates = Rates {
+            routine_bytes_per_s: chosen.unwrap_or(MIN_SCRUB_BYTES_PER_S) / share,
+            timely_bytes_per_s: used_bytes / SCRUB_PERIOD.as_secs() / share,
+            urgent_bytes_per_s: rate,
+        };
         let mut wake = self.healing.scrubber.poll(now, rates, &mut self.copies, &mut self.jobs);
         let map = self.attachment.map();
         if self.may_rebuild(now) {

@@ -20,11 +20,13 @@ const MAX_ADVISED: usize = 1024;
 const MAX_OPEN: usize = 512;
 /// What a rebuilt chunk is charged at least, against the rate and the turn: one block of the disk.
 const MIN_CHARGE_BYTES: u32 = 4 << 10;
-const MAX_OPEN_BYTES: u64 = 16 << 20;
+const MAX_OPEN_BYTES: u64 = 64 << 20;
 /// For this long after a writer's chunk, rebuilding goes in short turns with rests between.
 const INGEST_LASTS: Duration = Duration::from_secs(1);
-/// A turn ends with the chunk that reaches this size.
-const TURN_BYTES: u64 = 2 << 20;
+/// A turn starts as many bytes as the last one would have finished in this time, so on any hardware
+/// a write waits about this long behind it at worst.
+const TURN_TIME: Duration = Duration::from_millis(20);
+const MIN_TURN_BYTES: u64 = 2 << 20;
 /// A rest is so many times as long as the turn before it. Whatever the turn waited for, be it a
 /// link or a disk, here or at the source, it thus leaves to the writers for most of the time.
 const REST_PER_TURN: u32 = 3;
@@ -50,6 +52,8 @@ pub struct Rebuilder {
     /// When the turn under way began, and the bytes that it has started.
     turn: Option<(Time, u64)>,
     last_turn: Range<Time>,
+    /// A turn ends with the chunk that reaches this size.
+    turn_bytes: u64,
 }
 
 impl Rebuilder {
@@ -66,6 +70,7 @@ impl Rebuilder {
             ingest_until: Time::ZERO,
             turn: None,
             last_turn: Time::ZERO..Time::ZERO,
+            turn_bytes: MIN_TURN_BYTES,
         }
     }
 
@@ -107,9 +112,11 @@ impl Rebuilder {
         }
         let yielding = now < self.ingest_until;
         if (!yielding || self.open.is_empty())
-            && let Some((began, _)) = self.turn.take()
+            && let Some((began, bytes)) = self.turn.take()
         {
             self.last_turn = began..now;
+            let in_time = bytes as f64 * TURN_TIME.div_duration_f64(now - began);
+            self.turn_bytes = (in_time as u64).clamp(MIN_TURN_BYTES, MAX_OPEN_BYTES);
         }
         while self.has_room()
             && let Some((_, next)) = self.advised.front()
@@ -184,7 +191,7 @@ impl Rebuilder {
     fn has_room(&self) -> bool {
         self.open.len() < MAX_OPEN
             && self.open_bytes < MAX_OPEN_BYTES
-            && self.turn.is_none_or(|(_, started)| started < TURN_BYTES)
+            && self.turn.is_none_or(|(_, started)| started < self.turn_bytes)
     }
 }
 
@@ -239,6 +246,19 @@ mod tests {
         }
         rebuilder.start_fetches(ms(0), u64::MAX, &map(2), &Copies::default());
         rebuilder
+    }
+
+    #[test]
+    fn a_turn_is_as_large_as_the_last_one_was_quick() {
+        for (took_ms, chunks) in [(2, 10), (5, 4), (50, 1)] {
+            let (mut rebuilder, copies) = (advised(true), &Copies::default());
+            let large = |n| Chunk { size: 4_000_000, ..chunk(n) };
+            rebuilder.advise(ms(0), (3..50).map(|n| Record::new(large(n), placement())).collect());
+            rebuilder.close(&large(0));
+            let rested = rebuilder.start_fetches(ms(took_ms), u64::MAX, &map(2), copies);
+            rebuilder.start_fetches(rested, u64::MAX, &map(2), copies);
+            assert_eq!((rested, rebuilder.open.len()), (ms(4 * took_ms), chunks));
+        }
     }
 
     #[test]

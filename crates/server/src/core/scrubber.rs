@@ -21,7 +21,9 @@ use super::pace::Pace;
 const PAGE_COPIES: usize = 256;
 /// What a copy is charged at least against the rate: small ones cost seeks and claims, not bytes.
 const MIN_CHARGE_BYTES: u32 = 32 << 10;
-/// The same for the claim that earns a receipt. All servers make those at once, so at the default rate
+/// About what an empty chunk takes on the disk, with its header and its row in the index.
+const MIN_RECORD_BYTES: u32 = 256;
+/// The least charge for the claim that earns a receipt. All servers make those at once, so at the default rate
 /// 600 of them take under a third of what the log can order, and a quarter of that beside ingest.
 const MIN_RENEWAL_CHARGE_BYTES: u32 = 1 << 20;
 const MAX_OPEN: usize = 64;
@@ -68,6 +70,8 @@ impl ScrubReason {
 #[derive(Clone, Copy)]
 pub struct Rates {
     pub routine_bytes_per_s: u64,
+    /// What takes a walk round the disk in time. Small copies pay no surcharge against it.
+    pub timely_bytes_per_s: u64,
     pub urgent_bytes_per_s: u64,
 }
 
@@ -254,7 +258,10 @@ impl Scrubber {
                     (Want::Report { placement, is_noted: true }, u64::MAX)
                 }
             };
-            self.pace.charge(now, chunk.size.max(MIN_CHARGE_BYTES), rate);
+            let charge = chunk.size.max(MIN_CHARGE_BYTES);
+            let timely = rates.timely_bytes_per_s.saturating_mul(charge.into())
+                / u64::from(chunk.size.max(MIN_RECORD_BYTES));
+            self.pace.charge(now, charge, rate.max(timely));
             walk.open.push(chunk.clone());
             self.cursor = Some(chunk.clone());
             copies.want(chunk, want, jobs);
@@ -343,10 +350,22 @@ mod tests {
 
     /// Walks a disk of 1,000 copies, and returns the copies verified and the last cursor saved.
     fn walk(scrubber: &mut Scrubber, seconds: u64) -> (Vec<Chunk>, Option<Chunk>) {
+        walk_in_time(scrubber, seconds, 0)
+    }
+
+    fn walk_in_time(
+        scrubber: &mut Scrubber,
+        seconds: u64,
+        timely_bytes_per_s: u64,
+    ) -> (Vec<Chunk>, Option<Chunk>) {
         let on_disk: BTreeSet<Chunk> = (0..1000).map(chunk).collect();
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
         let bytes_per_s = 10 * u64::from(MIN_CHARGE_BYTES);
-        let rates = Rates { routine_bytes_per_s: bytes_per_s, urgent_bytes_per_s: bytes_per_s };
+        let rates = Rates {
+            timely_bytes_per_s,
+            routine_bytes_per_s: bytes_per_s,
+            urgent_bytes_per_s: bytes_per_s,
+        };
         let (mut verified, mut saved) = (Vec::new(), None);
         for step in 0..seconds * 100 {
             let now = Time::ZERO + Duration::from_millis(step * 10);
@@ -388,6 +407,17 @@ mod tests {
     }
 
     #[test]
+    fn small_copies_do_not_make_a_routine_walk_late() {
+        let in_20_s = 1000 * u64::from(chunk(0).size.max(MIN_RECORD_BYTES)) / 20;
+        let verified_after = |seconds| {
+            let seconds = REST_BETWEEN_ROUTINE_WALKS.as_secs() + seconds;
+            walk_in_time(&mut Scrubber::new(Time::ZERO, None), seconds, in_20_s).0.len()
+        };
+        assert!((490..510).contains(&verified_after(10)));
+        assert_eq!(verified_after(21), 1000);
+    }
+
+    #[test]
     fn a_walk_from_any_cursor_meets_each_copy_once() {
         for cursor in [None, Some(0), Some(500), Some(999), Some(5000)] {
             let mut scrubber = Scrubber::new(Time::ZERO, cursor.map(chunk));
@@ -416,7 +446,11 @@ mod tests {
 
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
         let bytes_per_s = 10 * u64::from(MIN_CHARGE_BYTES);
-        let rates = Rates { routine_bytes_per_s: bytes_per_s, urgent_bytes_per_s: bytes_per_s };
+        let rates = Rates {
+            timely_bytes_per_s: 0,
+            routine_bytes_per_s: bytes_per_s,
+            urgent_bytes_per_s: bytes_per_s,
+        };
         let (mut scrubber, mut verified) = (Scrubber::new(Time::ZERO, None), BTreeSet::new());
         scrubber.request(ScrubReason::Urgent);
         let has_ended = (0..1000).any(|step| {
@@ -453,7 +487,8 @@ mod tests {
     #[test]
     fn a_walk_ends_only_when_its_last_copy_is_verified() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        let rates = Rates { routine_bytes_per_s: 1, urgent_bytes_per_s: u64::MAX };
+        let rates =
+            Rates { timely_bytes_per_s: 0, routine_bytes_per_s: 1, urgent_bytes_per_s: u64::MAX };
         let (mut scrubber, now) = (Scrubber::new(Time::ZERO, None), Time::ZERO);
         let number = scrubber.request(ScrubReason::Urgent);
         scrubber.poll(now, rates, copies, jobs);

@@ -181,12 +181,14 @@ impl ServerFile {
     ) -> ServerConfig {
         let usual = ServerConfig::new(location, verifier, rand::random());
         let million = |count: u64| count * 1_000_000;
+        let link_bits = self.link_mbit.map(million);
+        let card = link_bits.or_else(|| chunkcast_sys::link_bits((*location.addr.ip()).into()));
         ServerConfig {
             socket_bytes,
             memory_bytes: self.memory_mib.map_or(usual.memory_bytes, |mib| mib << 20),
-            link_bits: self.link_mbit.map(million),
-            heal_bytes_per_s: self.heal_mb_s.map_or(usual.heal_bytes_per_s, million),
-            scrub_bytes_per_s: self.scrub_mb_s.map_or(usual.scrub_bytes_per_s, million),
+            link_bits,
+            heal_bytes_per_s: self.heal_mb_s.map_or(ServerConfig::heal_rate_for(card), million),
+            scrub_bytes_per_s: self.scrub_mb_s.map(million),
             ..usual
         }
     }

@@ -14,7 +14,10 @@ use super::backlog::History;
 const MAX_REPAIR_TASKS: usize = 32_768;
 /// As many small chunks as a server takes in one turn between writes.
 const MAX_CHUNKS_PER_SERVER: u32 = 512;
-const MAX_BYTES_PER_SERVER: u64 = 32 << 20;
+/// A server is given this much, or what it has lately finished in `WORK_AHEAD` if that is more.
+const MIN_BYTES_PER_SERVER: u64 = 32 << 20;
+/// A chunk that is down to its last copy may queue behind this much of a server's work.
+const WORK_AHEAD: Duration = Duration::from_millis(250);
 const SLOWEST_NANOS_PER_BYTE: u64 = 100;
 /// After this many failures, any rack is better than a missing copy.
 const MAX_TRIES_FOR_A_RACK: u8 = 2;
@@ -31,6 +34,8 @@ struct Load {
     chunks: u32,
     bytes: u64,
     last_success: Time,
+    /// The bytes finished as of `last_success`, which fade over `WORK_AHEAD`.
+    recent_bytes: f64,
     /// When the newest repair task that it has finished was given.
     finished_through: Time,
     avoid_until: Time,
@@ -78,7 +83,8 @@ impl RepairTasks {
                 continue;
             }
             let load = self.loads.get(&server).copied().unwrap_or_default();
-            let busy = load.chunks >= MAX_CHUNKS_PER_SERVER || load.bytes >= MAX_BYTES_PER_SERVER;
+            let max_bytes = MIN_BYTES_PER_SERVER.max(load.recent_bytes as u64);
+            let busy = load.chunks >= MAX_CHUNKS_PER_SERVER || load.bytes >= max_bytes;
             let crowds = history.failures < MAX_TRIES_FOR_A_RACK && racks.contains(&rack);
             let flaws = [history.last_tried == Some(server), now < load.avoid_until, crowds, busy];
             if best.is_none_or(|(least, _)| flaws < least) {
@@ -107,6 +113,8 @@ impl RepairTasks {
     pub fn finish(&mut self, now: Time, id: &ChunkId) {
         if let Some(repair_task) = self.open.remove(id) {
             let load = self.unload(&repair_task);
+            let fading = (-(now - load.last_success).div_duration_f64(WORK_AHEAD)).exp();
+            load.recent_bytes = load.recent_bytes * fading + f64::from(repair_task.size);
             (load.last_success, load.avoid_until) = (now, Time::ZERO);
             load.finished_through = load.finished_through.max(repair_task.started);
         }
