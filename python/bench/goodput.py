@@ -1,7 +1,7 @@
 """Compares Python's writer, `put`, the detector's receiver and the S3 gateway with one Rust writer.
 
 cargo build --release && cargo build --release -p chunkcast-python --example rust_writer
-pip install ./python boto3 cbor2 numpy pyzmq && python python/bench/goodput.py
+pip install ./python boto3 cbor2 numpy && python python/bench/goodput.py
 
 The relay is slower than any writer. To load them fully, run as root with --fabric multicast, and
 add --discard to take the disks out of the way. Each figure is MB/s, and the writer's own CPU s/GB.
@@ -11,6 +11,7 @@ import argparse
 import http.client
 import os
 import resource
+import socket
 import statistics
 import subprocess
 import sys
@@ -27,7 +28,6 @@ import boto3
 import botocore.config
 import cbor2
 import numpy as np
-import zmq
 
 import chunkcast
 
@@ -108,34 +108,48 @@ def serving(line: list[str | Path]) -> Iterator[str]:
             it.communicate()
 
 
+def accept_as_detector(listener: socket.socket) -> socket.socket:
+    """Greets a receiver as a PUSH socket does, by ZMTP 3.0."""
+    connection, _ = listener.accept()
+    connection.sendall(b"\xff" + bytes(8) + b"\x7f\x03\x00" + b"NULL".ljust(52, b"\0"))
+    connection.recv(64, socket.MSG_WAITALL)
+    connection.sendall(b"\x04\x1a\x05READY\x0bSocket-Type\0\0\0\x04PUSH")
+    connection.recv(256)
+    return connection
+
+
 def time_ingest(load: Load, *more: str) -> Timing:
-    """From the first message, sent as fast as it is taken, until all are acknowledged."""
+    """From the first image, sent as fast as it is taken, until all are acknowledged.
 
-    def message(kind: str, **fields: object) -> bytearray:
-        head = {"type": kind, "series_id": 1, "series_unique_id": "X"}
-        return bytearray(cbor2.dumps(head | fields))
+    ZeroMQ's own sender is no faster than the receiver, so this one sends pixels without a copy.
+    """
 
-    # An image's number is its last four bytes, and is filled in as it is sent.
-    ring = [message("image", data=it.tobytes(), image_id=2**32 - 1) for it in load.ring()]
-    with zmq.Context() as context, context.socket(zmq.PUSH) as push:
-        push.sndhwm, push.linger = max(1, len(ring) // 4), 0
-        address = f"tcp://127.0.0.1:{push.bind_to_random_port('tcp://127.0.0.1')}"
+    def opening(kind: str, size: int, **fields: object) -> bytes:
+        """A framed message, all but the `size` bytes of its data."""
+        head = {"type": kind, "series_id": 1, "series_unique_id": "X", **fields, "data": b""}
+        encoded = cbor2.dumps(head)[:-1] + b"\x5a" + size.to_bytes(4, "big")
+        return b"\x02" + (len(encoded) + size).to_bytes(8, "big") + encoded
+
+    folder = load.cluster.parent
+    with socket.create_server(("127.0.0.1", 0)) as listener, open(folder / "ring", "w+b") as ring:
+        for frame in load.ring():
+            frame.tofile(ring)
+        address = f"tcp://127.0.0.1:{listener.getsockname()[1]}"
         line = load.command("ingest", "dectris", address, "--run", "run", *more)
-        line += ["--spool", load.cluster.parent / "spool", "--metrics", "127.0.0.1:0"]
-        with serving(line) as url:
+        line += ["--spool", folder / "spool", "--metrics", "127.0.0.1:0"]
+        with serving(line) as url, accept_as_detector(listener) as push:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
             def await_acknowledged(count: int) -> None:
                 while f"acknowledged_total {count}\n".encode() not in opener.open(url).read():
                     time.sleep(0.01)
 
-            push.send(message("start", number_of_images=load.frames))
+            push.sendall(opening("start", 0, number_of_images=load.frames))
             await_acknowledged(1)
             began = time.perf_counter()
             for index in range(load.frames):
-                image = ring[index % len(ring)]
-                image[-4:] = index.to_bytes(4, "big")
-                push.send(image, copy=False)
+                push.sendall(opening("image", load.size, image_id=index), socket.MSG_MORE)
+                push.sendfile(ring, index % load.distinct * load.size, load.size)
             await_acknowledged(1 + load.frames)
             seconds = time.perf_counter() - began
     return seconds, children_cpu_s()
