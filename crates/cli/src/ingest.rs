@@ -137,6 +137,7 @@ impl Dectris {
             return Err(bad_input("set --spool-gb to 0 or more"));
         }
         let file = connection.file()?;
+        chunkcast_sys::keep_freed_c_memory();
         // Both come before connecting, which may move this thread into a local cluster's network.
         let metrics = self.metrics.map(listen).transpose()?;
         let stream = Stream::new(&self.address)?;
