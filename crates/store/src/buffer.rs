@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use chunkcast_disk::{Aligned, BLOCK_BYTES};
@@ -14,8 +16,10 @@ use crate::lock;
 /// From this size on a record has its blocks to itself and its header takes a whole one, so that
 /// its bytes are written without a copy. Smaller records are packed.
 pub(crate) const LARGE_BYTES: usize = 256 << 10;
-/// The most that one pool keeps while nobody uses it.
-const MAX_IDLE_BYTES: usize = 64 << 20;
+/// The pool grows only while less than this is idle. So it never exceeds its greatest use by more.
+const SLACK_BYTES: usize = 64 << 20;
+/// A buffer that has been idle for this long goes back to the kernel.
+const IDLE_LIFE: Duration = Duration::from_secs(10);
 /// The allocator is good enough at smaller buffers.
 const MIN_POOLED_BYTES: usize = 64 << 10;
 
@@ -30,13 +34,23 @@ pub fn assembler() -> Assembler {
     })
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Buffers(Arc<Mutex<Idle>>);
 
 #[derive(Default)]
 struct Idle {
-    oldest_first: VecDeque<Aligned>,
+    /// Each with the time at which it expires.
+    oldest_first: VecDeque<(Aligned, Instant)>,
     bytes: usize,
+    has_sweeper: bool,
+}
+
+/// The process's one pool, which receiving and all disks share.
+impl Default for Buffers {
+    fn default() -> Buffers {
+        static POOL: LazyLock<Buffers> = LazyLock::new(|| Buffers(Arc::default()));
+        POOL.clone()
+    }
 }
 
 impl Buffers {
@@ -44,13 +58,43 @@ impl Buffers {
     pub fn take(&self, len: usize) -> Buffer {
         // Eight sizes to each doubling, so that chunks of similar sizes share buffers.
         let capacity = len.next_multiple_of((len.next_power_of_two() / 16).max(BLOCK_BYTES));
-        let mut idle = lock(&self.0);
-        let place = idle.oldest_first.iter().rposition(|memory| memory.len() == capacity);
-        let used = place.and_then(|place| idle.oldest_first.remove(place));
-        idle.bytes -= used.as_ref().map_or(0, |memory| memory.len());
-        drop(idle);
+        let used = (capacity >= MIN_POOLED_BYTES).then(|| self.take_idle(capacity)).flatten();
         let memory = used.unwrap_or_else(|| Aligned::zeroed(capacity));
         Buffer { memory, len, home: self.clone() }
+    }
+
+    /// If there is none of that size, this makes room for a new one.
+    fn take_idle(&self, capacity: usize) -> Option<Aligned> {
+        let mut idle = lock(&self.0);
+        if let Some(place) = idle.oldest_first.iter().rposition(|(it, _)| it.len() == capacity) {
+            return idle.remove(place);
+        }
+        let to_keep = idle.bytes.saturating_sub(capacity).max(SLACK_BYTES);
+        drop(idle);
+        self.free_while(|idle| idle.bytes > to_keep);
+        None
+    }
+
+    /// Frees the oldest buffers, outside the lock.
+    fn free_while(&self, goes_on: impl Fn(&Idle) -> bool) {
+        let next = || Some(lock(&self.0)).filter(|idle| goes_on(idle))?.remove(0);
+        while next().is_some() {}
+    }
+
+    /// Frees what has expired by `now`. Returns when to call again, unless nothing is left.
+    fn sweep(&self, now: Instant) -> Option<Instant> {
+        self.free_while(|idle| idle.oldest_first.front().is_some_and(|(_, end)| *end <= now));
+        let mut idle = lock(&self.0);
+        idle.has_sweeper = !idle.oldest_first.is_empty();
+        idle.oldest_first.front().map(|&(_, end)| end)
+    }
+}
+
+impl Idle {
+    fn remove(&mut self, place: usize) -> Option<Aligned> {
+        let (memory, _) = self.oldest_first.remove(place)?;
+        self.bytes -= memory.len();
+        Some(memory)
     }
 }
 
@@ -67,9 +111,16 @@ impl Drop for Buffer {
         }
         let mut idle = lock(&self.home.0);
         idle.bytes += self.memory.len();
-        idle.oldest_first.push_back(std::mem::take(&mut self.memory));
-        while idle.bytes > MAX_IDLE_BYTES {
-            idle.bytes -= idle.oldest_first.pop_front().map_or(0, |memory| memory.len());
+        let expiry = Instant::now() + IDLE_LIFE;
+        idle.oldest_first.push_back((std::mem::take(&mut self.memory), expiry));
+        if !idle.has_sweeper {
+            let pool = self.home.clone();
+            let sweeper = thread::Builder::new().name("buffers".into()).spawn(move || {
+                while let Some(next) = pool.sweep(Instant::now()) {
+                    thread::sleep(next.saturating_duration_since(Instant::now()));
+                }
+            });
+            idle.has_sweeper = sweeper.is_ok();
         }
     }
 }
@@ -147,11 +198,22 @@ mod tests {
     }
 
     #[test]
-    fn buffers_are_used_again_and_idle_ones_are_bounded() {
-        let buffers = Buffers::default();
+    fn buffers_are_used_again_and_the_pool_stays_near_its_greatest_use() {
+        let buffers = Buffers(Arc::default());
         buffers.take(4_000_000)[0] = 7;
         assert_eq!(buffers.take(4_100_000)[0], 7);
-        drop(Vec::from_iter((0..20).map(|_| buffers.take(4 << 20))));
-        assert_eq!(lock(&buffers.0).bytes, MAX_IDLE_BYTES);
+        for mib in [4, 2, 8, 16] {
+            drop(Vec::from_iter((0..160 / mib).map(|_| buffers.take(mib << 20))));
+            assert!((160 << 20..=(160 << 20) + SLACK_BYTES).contains(&lock(&buffers.0).bytes));
+        }
+    }
+
+    #[test]
+    fn idle_buffers_expire() {
+        let buffers = Buffers(Arc::default());
+        drop(buffers.take(4 << 20));
+        let expiry = buffers.sweep(Instant::now()).unwrap();
+        assert!(lock(&buffers.0).has_sweeper);
+        assert_eq!((buffers.sweep(expiry), lock(&buffers.0).bytes), (None, 0));
     }
 }
