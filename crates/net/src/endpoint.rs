@@ -101,7 +101,7 @@ impl Endpoint {
         };
         let bytes = endpoint.socket_bytes();
         if config.listen.is_some() && config.datagrams && bytes < AMPLE_SOCKET_BYTES {
-            let remedy = "for full speed, run: sysctl net.core.rmem_max=16777216";
+            let remedy = "for full speed, run: sysctl net.core.rmem_max=67108864";
             tracing::warn!(bytes, "the receive buffer is small; {remedy}");
         }
         Ok(endpoint)

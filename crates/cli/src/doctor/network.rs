@@ -168,6 +168,6 @@ fn buffers(vitals: &[Vitals]) -> Finding {
     let Some(names) = some_of(small.map(|it| it.server)) else {
         return Finding::ok("buffers", format!("every server can queue {least} KiB or more"));
     };
-    let remedy = "There, run `sysctl net.core.rmem_max=16777216` and restart the server.";
+    let remedy = "There, run `sysctl net.core.rmem_max=67108864` and restart the server.";
     Finding::warning("buffers", format!("as little as {least} KiB can queue at {names}"), remedy)
 }

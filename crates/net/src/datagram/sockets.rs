@@ -13,11 +13,16 @@ use socket2::{Domain, InterfaceIndexOrAddress, SockRef, Socket, Type};
 use super::inlet::Inlet;
 use crate::sys;
 
-/// What we ask for. The kernel charges only for what is queued, and may grant less.
-const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// Socket `n` has token `n`.
 pub const SOCKETS_MAX: usize = 1024;
+
+/// The receive buffer that we ask for. It bounds all writers' credit together, and so the rate. The
+/// kernel charges only for what is queued, and may grant less.
+fn wanted_socket_bytes() -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores * (2 << 20)).min((sys::memory_bytes() / 256) as usize).clamp(16 << 20, 64 << 20)
+}
 
 pub struct Port {
     pub inlet: Arc<Inlet>,
@@ -139,7 +144,7 @@ impl Port {
         // Otherwise it would hear every group that any socket of the machine has joined.
         socket.set_multicast_all_v4(false)?;
         for (privileged, capped, bytes) in [
-            (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF, RECEIVE_BUFFER_BYTES),
+            (libc::SO_RCVBUFFORCE, libc::SO_RCVBUF, wanted_socket_bytes()),
             (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF, SEND_BUFFER_BYTES),
         ] {
             sys::set_option(&socket, libc::SOL_SOCKET, privileged, bytes as _)
