@@ -39,8 +39,8 @@ pub trait Core {
         None
     }
 
-    /// For the last `busy`, one thread or more has been receiving datagrams. A core reads no clock, so
-    /// this is how it learns what receiving costs.
+    /// The event loop has just spent `busy` on receiving datagrams. A core reads no clock, so this is
+    /// how it learns what receiving costs.
     fn on_receive_time(&mut self, _now: Time, _busy: Duration) {}
 
     /// More of a message has come on this stream, and it is not whole yet. A driver need not say so.

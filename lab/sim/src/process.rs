@@ -276,10 +276,10 @@ impl Process {
     /// How long the real event loop would now sleep where no packet can wake it.
     pub fn nap(&mut self, now: Time) -> Duration {
         let (last_at, bytes) = self.dense_data;
-        if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
-            return SHORTEST_NAP;
-        }
         let gathering = with_core!(&mut self.program, core, _out => core.gather_for());
+        if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
+            return gathering.clamp(SHORTEST_NAP, 3 * SHORTEST_NAP);
+        }
         let left = gathering.saturating_sub(now - self.last_turn_at);
         if left >= SHORTEST_NAP { left } else { Duration::ZERO }
     }

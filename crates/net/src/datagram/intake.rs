@@ -3,7 +3,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::relay::Notice;
@@ -19,6 +19,10 @@ use crate::{NetCounters, clock};
 /// One turn of the event loop reads about this much, which stands for a few hundred microseconds.
 const BYTES_PER_TURN: usize = 1 << 20;
 
+/// One more lane is called each time that the event loop has been behind with data for this long. A
+/// shorter burst is cheaper to read alone.
+const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
+
 pub struct Intake {
     pub sockets: Sockets,
     pub gate: Gate,
@@ -31,6 +35,7 @@ pub struct Intake {
     pub has_input: bool,
     /// Whether lanes may have read more since. They do not wake the event loop.
     pub has_busy_lanes: bool,
+    behind_since: Option<Time>,
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,
@@ -67,6 +72,7 @@ impl Intake {
             bulk_bytes: 0,
             has_input: false,
             has_busy_lanes: false,
+            behind_since: None,
             reader: Reader::new(config.clone()),
             lanes: ReceivingLanes::new(config),
             destinations,
@@ -101,7 +107,11 @@ impl Intake {
                 break;
             }
         }
-        if self.has_input && 2 * on_data > spent {
+        let now = delivery.now;
+        if !self.has_input || 2 * on_data <= spent {
+            self.behind_since = None;
+        } else if now - *self.behind_since.get_or_insert(now) >= BEHIND_BEFORE_A_CALL {
+            self.behind_since = Some(now);
             self.lanes.call(self.sockets.inlets().cloned().collect());
             self.has_busy_lanes = true;
         }

@@ -35,6 +35,10 @@ use super::jobs::{Jobs, Purpose, Read};
 /// Over this range of chunks received a second, the server goes from answering each event at once
 /// to gathering them into batches.
 const COALESCE_CHUNKS_PER_S: Range<f64> = 400.0..1400.0;
+/// The same for the bytes that it hears, from a rate that lone writes do not reach. Data waits no
+/// longer than [`LONGEST_GATHERING_OF_BYTES`], by when a turn's own cost is small.
+const COALESCE_BYTES_PER_S: Range<f64> = 0.8e9..2.0e9;
+const LONGEST_GATHERING_OF_BYTES: Duration = Duration::from_micros(300);
 /// Reads get the memory divided by this, and writes the rest.
 const READ_MEMORY_SHARE: usize = 4;
 
@@ -59,6 +63,7 @@ pub struct DataPath {
     coalescing: Coalescing,
     /// The chunks received that `coalescing` has yet to count.
     newly_received: u64,
+    byte_coalescing: Coalescing,
     metrics: Metrics,
 }
 
@@ -77,6 +82,7 @@ impl DataPath {
             reads: ReadQueue::new(read_bytes),
             coalescing: Coalescing::new(COALESCE_CHUNKS_PER_S),
             newly_received: 0,
+            byte_coalescing: Coalescing::new(COALESCE_BYTES_PER_S),
             metrics: Metrics::default(),
         }
     }
@@ -84,6 +90,7 @@ impl DataPath {
     /// A run of authenticated packets of one transfer.
     pub fn on_pieces(&mut self, now: Time, from: Source, pieces: &Pieces<'_>) {
         self.metrics.on_pieces(pieces.indexes.len() as u64, pieces.repair);
+        self.byte_coalescing.count(now, pieces.bytes() as u64);
         self.receiver.on_pieces(now, from, pieces);
     }
 
@@ -171,6 +178,8 @@ impl DataPath {
     /// Writes ahead if the disks have no queue, and starts the reads that there is memory for.
     pub fn submit_jobs(&mut self, now: Time, jobs: &mut Jobs) {
         self.coalescing.count(now, std::mem::take(&mut self.newly_received));
+        self.byte_coalescing.count(now, 0);
+        self.write_ahead.wants_large_parts = !self.byte_coalescing.gathering().is_zero();
         while let Some((id, arrival)) = self.receiver.next_arrival() {
             self.write_ahead.on_arrival(now, id, arrival, jobs);
         }
@@ -191,7 +200,8 @@ impl DataPath {
 
     /// See [`chunkcast_wire::Core::gather_for`].
     pub fn gather_for(&self) -> Duration {
-        self.coalescing.gathering()
+        let for_bytes = self.byte_coalescing.gathering().min(LONGEST_GATHERING_OF_BYTES);
+        self.coalescing.gathering().max(for_bytes)
     }
 
     /// Whether ingest uses most of the port, the memory or the disk, so that healing should yield.

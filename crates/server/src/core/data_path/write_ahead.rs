@@ -23,9 +23,12 @@ const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
 const MAX_OPEN_JOBS: usize = 2;
 /// Only a chunk's first part may be smaller, so that the disk starts early.
 const MIN_PART_BYTES: usize = 512 << 10;
+const LARGE_PART_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct WriteAhead {
+    /// Set while data comes so fast that small parts would save little time for their cost.
+    pub wants_large_parts: bool,
     arrivals: BTreeMap<ArrivalId, Progress>,
     /// Transfers that have stalled are not begun again, which could write a slow chunk many times.
     /// The receiver's bound on transfers bounds these.
@@ -58,7 +61,10 @@ impl WriteAhead {
         let Some(progress) = self.arrivals.get_mut(&id) else { return };
         progress.grew_at = now;
         let submitted = progress.partial.submitted_bytes();
-        let is_long_enough = submitted == 0 || bytes.len() >= submitted + MIN_PART_BYTES;
+        let is_long_enough = match self.wants_large_parts {
+            true => bytes.len() >= submitted + LARGE_PART_BYTES,
+            false => submitted == 0 || bytes.len() >= submitted + MIN_PART_BYTES,
+        };
         if disk_keeps_up && is_long_enough {
             self.open_jobs += 1;
             jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead);
@@ -115,6 +121,14 @@ mod tests {
         let mut rig = Rig::default();
         let parts = (1..7).filter_map(|step| rig.prefix(1, step * 256 * KIB));
         assert_eq!(Vec::from_iter(parts), [256, 512, 512].map(|it| it * KIB));
+    }
+
+    #[test]
+    fn a_fast_flow_is_written_in_large_parts() {
+        let mut rig = Rig::default();
+        rig.write_ahead.wants_large_parts = true;
+        let parts = (1..20).filter_map(|step| rig.prefix(1, step * 256 * KIB));
+        assert_eq!(Vec::from_iter(parts), [LARGE_PART_BYTES; 2]);
     }
 
     #[test]
