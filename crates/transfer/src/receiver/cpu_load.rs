@@ -4,10 +4,13 @@ use chunkcast_wire::Time;
 
 /// Data may wait this long in the socket of a process that keeps up with ease.
 const USUAL_WAIT: Duration = Duration::from_micros(500);
-/// A thread that does nothing but receive counts as a port with this load. Writers narrow from a
-/// load of a half, so they begin to spare a thread that receives for 60% of its time. It has
-/// claims and reads to serve as well.
+/// A thread that does nothing but receive counts as a port with this load.
 const LOAD_OF_BUSY_THREAD: f64 = 0.85;
+/// Spare copies are half of all receiving, and writers give them up between loads of 0.5 and 0.6. So
+/// the load rises this steeply at first, to get there when receiving takes a fifth of the thread. It
+/// then rests below the load at which writers would avoid the server.
+const FIRST_SLOPE: f64 = 2.5;
+const LOAD_WITHOUT_SPARES: f64 = 0.65;
 const MEMORY_SECONDS: f64 = 0.2;
 
 /// How near this process is to the most that it can receive.
@@ -41,7 +44,9 @@ impl CpuLoad {
     }
 
     pub fn level(&self, now: Time) -> f64 {
-        self.behind.level(now).max(LOAD_OF_BUSY_THREAD * self.busy.level(now))
+        let busy = self.busy.level(now);
+        let by_busy = (FIRST_SLOPE * busy).min(LOAD_WITHOUT_SPARES).max(LOAD_OF_BUSY_THREAD * busy);
+        self.behind.level(now).max(by_busy)
     }
 }
 
@@ -77,6 +82,18 @@ mod tests {
         assert!(after_two_seconds(100, 3000) > 0.99);
         assert!(after_two_seconds(20_000, 2000) < 0.11);
         assert_eq!(after_two_seconds(100, 200), 0.0);
+    }
+
+    #[test]
+    fn spares_are_given_up_long_before_the_thread_is_full() {
+        let levels = [100, 300, 700].map(|busy_us| {
+            let (mut load, end) = (CpuLoad::default(), 2_000_000_000);
+            for now in (0..=end).step_by(1_000_000) {
+                load.on_receive_time(Time(now), Duration::from_micros(busy_us));
+            }
+            (100.0 * load.level(Time(end))).round()
+        });
+        assert_eq!(levels, [25.0, 65.0, 65.0]);
     }
 
     #[test]
