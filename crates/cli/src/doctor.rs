@@ -1,6 +1,7 @@
 //! `doctor`: tries what a write needs, from this machine, and says what to change.
 
 mod disks;
+mod limits;
 mod network;
 mod presence;
 mod setup;
@@ -91,6 +92,9 @@ impl Doctor {
             let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
             findings.push(presence::reads(&client, &servers, presence::STREAM_WITHIN).0);
         }
+        findings.extend(limits::of_servers(&vitals, file.mtu));
+        let link_bits = examiner.addr.and_then(|it| chunkcast_sys::link_bits((*it.ip()).into()));
+        findings.push(limits::of_writer(chunkcast_sys::equipment(link_bits), file.mtu));
         findings.extend(disks::failed(&vitals));
         findings.extend(disks::of_servers(&vitals));
         findings.extend(disks::space(&vitals));

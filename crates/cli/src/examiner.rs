@@ -68,6 +68,7 @@ pub struct Persistence {
 }
 
 pub struct Examiner {
+    pub addr: Option<Addr>,
     handle: Handle<(Addr, Control)>,
     news: mpsc::Receiver<News>,
     map: Option<ClusterMap>,
@@ -87,6 +88,7 @@ impl Examiner {
         let place = connection.enter(file)?;
         let config = EndpointConfig { datagrams: true, place, ..EndpointConfig::default() };
         let endpoint = Endpoint::bind(file, &credential, config).map_err(ConnectError::from)?;
+        let addr = endpoint.addr();
         let (driver, (tell, news)) = (Driver::new(endpoint), mpsc::sync_channel(NEWS_MAX));
         let (handle, spread) = (driver.handle(), rand::random::<u16>().into());
         let trust = Trust::new(credential.verifier(), &file.seed_map());
@@ -94,7 +96,7 @@ impl Examiner {
             Attachment::new(file.seed_map(), None, spread, chunkcast_net::now()).with_trust(trust);
         let core = Messenger { attachment, answers: Vec::new() };
         std::thread::spawn(move || driver.run(core, |news| drop(tell.try_send(news))).map(drop));
-        Ok(Examiner { handle, news, map: None, next_token: 0, deadline: None })
+        Ok(Examiner { addr, handle, news, map: None, next_token: 0, deadline: None })
     }
 
     /// The newest map that has come from a voter, or the first to come.

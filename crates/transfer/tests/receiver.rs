@@ -98,6 +98,28 @@ fn data_may_overtake_its_offer_and_replays_change_nothing() {
     assert_eq!((receiver.poll(Time::ZERO, &mut net), net.transmits.len()), (Time::NEVER, 1));
 }
 
+#[test]
+fn a_slow_disk_gets_no_long_queue_however_large_the_memory() {
+    let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 30, 1 << 20);
+    let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: None, seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let (writer, pieces) = (source(1, true), 4_000_000 / PIECE.len());
+    let (offer, mut tickets) = (offer(1, pieces), Vec::new());
+    // A chunk comes every two milliseconds, and the disk writes one in forty.
+    for n in 1..=150 {
+        let (now, transfer) = (Time(n * 2_000_000), TransferId(n));
+        receiver.on_control(now, writer, Control::Offer(Offer { transfer, ..offer.clone() }));
+        for index in 0..pieces as u32 {
+            receiver.on_data(now, writer, Data { transfer, ..piece(index) });
+        }
+        tickets.extend(receiver.next_keep().map(|keep| keep.ticket));
+        if n % 20 == 0 {
+            receiver.report(now, tickets.remove(0), Stage::Stored);
+        }
+    }
+    assert!((150 << 20..250 << 20).contains(&receiver.held_bytes()));
+}
+
 /// Sends `pieces`, and returns the length of the prefix that the receiver then hands out.
 fn prefix_after(receiver: &mut Receiver, pieces: std::ops::Range<u32>) -> Option<usize> {
     pieces.for_each(|index| receiver.on_data(Time::ZERO, source(1, true), piece(index)));

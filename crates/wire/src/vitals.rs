@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, ServerId, Session, Space};
+use crate::{Equipment, Refusal, ServerId, Session, Space};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
@@ -25,6 +25,9 @@ pub struct Vitals {
     pub working_disks: u64,
     /// Those that its file names, and that are out of use.
     pub failed_disks: u64,
+    pub equipment: Equipment,
+    /// The most that chunks on their way in may take.
+    pub write_memory_bytes: u64,
     /// The receive buffer that its datagram socket really has.
     pub socket_bytes: u64,
     /// Memory taken by chunks that are arriving or waiting for the disk.

@@ -12,8 +12,8 @@ use chunkcast_voter::{
     self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
 };
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Location, Role, SeatId, ServerId, SimulatedAdmin, SimulatedKey,
-    Time, VOTERS, VoterState,
+    Addr, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
+    SimulatedKey, Time, VOTERS, VoterState,
 };
 use chunkcast_workload::{Host, Workload};
 use rand::Rng;
@@ -184,7 +184,14 @@ impl World {
         let map = seed_map(&self.workload);
         let founders = Vec::from_iter(map.seats.iter().map(|seat| seat.server));
         let verifier = SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders);
+        let equipment = Equipment {
+            cores: self.processors.cores() as u32,
+            memory_bytes: u64::MAX,
+            link_bits: self.workload.server_link_bits(),
+            ..Equipment::default()
+        };
         let config = ServerConfig {
+            memory_bytes: ServerConfig::memory_for(equipment),
             socket_bytes: self.processors.socket_bytes(),
             link_bits: self.workload.server_link_bits().filter(|_| !self.hazards.untold_servers),
             heal_bytes_per_s: ServerConfig::heal_rate_for(self.workload.server_link_bits()),

@@ -164,6 +164,7 @@ fn failures(lab: &Lab) -> Vec<String> {
 fn the_doctor_passes_a_sound_cluster_and_names_a_server_that_is_cut_off() {
     let lab = Lab::up("--servers 7 --repair-after 600");
     eventually("all was well", || failures(&lab).is_empty());
+    assert_eq!(lab.run("doctor --timeout 60").text().matches("GB/s, bounded by its").count(), 2);
     lab.run("dev fault . partition server:6").ok();
     assert!(failures(&lab)[0].starts_with("servers: no answer from server:6: "));
 }

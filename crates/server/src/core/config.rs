@@ -1,11 +1,19 @@
 //! What a server's core is told when it starts.
 
-use chunkcast_wire::{Location, RetirementVerifier, Site};
+use chunkcast_wire::{Equipment, Location, RetirementVerifier, Site};
+
+/// Reads get the memory divided by this, and writes the rest.
+const READ_MEMORY_SHARE: usize = 4;
+/// The bounds of the default memory.
+const LEAST_MEMORY_BYTES: usize = 256 << 20;
+const MOST_MEMORY_BYTES: usize = 2 << 30;
 
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     pub location: Location,
     pub verifier: RetirementVerifier,
+    /// Only to tell operators.
+    pub equipment: Equipment,
     /// For chunks on their way in and out.
     pub memory_bytes: usize,
     /// The receive buffer that the datagram socket really has.
@@ -27,7 +35,8 @@ impl ServerConfig {
         ServerConfig {
             location,
             verifier,
-            memory_bytes: 256 << 20,
+            equipment: Equipment::default(),
+            memory_bytes: LEAST_MEMORY_BYTES,
             socket_bytes: 4 << 20,
             link_bits: None,
             heal_bytes_per_s: ServerConfig::heal_rate_for(None),
@@ -41,5 +50,40 @@ impl ServerConfig {
     /// uses just then, and this leaves two thirds of an uplink that is oversubscribed four to one.
     pub fn heal_rate_for(link_bits: Option<u64>) -> u64 {
         link_bits.unwrap_or(0).max(10_000_000_000) / 100
+    }
+
+    /// What the link or the cores, whichever are slower, take in during a tenth of a second, and at
+    /// most a sixteenth of the machine's memory.
+    pub fn memory_for(equipment: Equipment) -> usize {
+        let by_link = equipment.link_bits.map_or(u64::MAX, |bits| bits / 8 / 10);
+        let by_cores = u64::from(equipment.cores) * (32 << 20);
+        let bytes = by_link.min(by_cores).min(equipment.memory_bytes / 16);
+        (bytes as usize).clamp(LEAST_MEMORY_BYTES, MOST_MEMORY_BYTES)
+    }
+
+    pub(super) fn write_memory_bytes(&self) -> usize {
+        self.memory_bytes - self.memory_bytes / READ_MEMORY_SHARE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_follows_the_scarcest_of_cores_memory_and_link() {
+        let mib = |cores, gib: u64, gbit: Option<u64>| {
+            let (memory_bytes, link_bits) = (gib << 30, gbit.map(|it| it * 1_000_000_000));
+            let equipment = Equipment { cores, memory_bytes, link_bits, hashed_bytes_per_s: 0 };
+            ServerConfig::memory_for(equipment) >> 20
+        };
+        assert_eq!(
+            [mib(32, 128, None), mib(32, 8, None), mib(64, 128, Some(100))],
+            [1024, 512, 1192]
+        );
+        assert_eq!(
+            [mib(1, 1, None), mib(64, 128, Some(10)), mib(256, 999, None)],
+            [256, 256, 2048]
+        );
     }
 }

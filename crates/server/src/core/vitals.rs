@@ -34,6 +34,8 @@ impl ServerCore {
             space: self.disks.space(),
             working_disks: self.disks.working() as u64,
             failed_disks: (self.configured_disks - self.disks.working()) as u64,
+            equipment: self.config.equipment,
+            write_memory_bytes: self.config.write_memory_bytes() as u64,
             socket_bytes: self.config.socket_bytes as u64,
             held_bytes: self.data_path.held_bytes() as u64,
             copies_in_progress: self.copies.len() as u64,

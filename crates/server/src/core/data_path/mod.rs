@@ -39,8 +39,6 @@ const COALESCE_CHUNKS_PER_S: Range<f64> = 400.0..1400.0;
 /// longer than [`LONGEST_GATHERING_OF_BYTES`], by when a turn's own cost is small.
 const COALESCE_BYTES_PER_S: Range<f64> = 0.8e9..2.0e9;
 const LONGEST_GATHERING_OF_BYTES: Duration = Duration::from_micros(300);
-/// Reads get the memory divided by this, and writes the rest.
-const READ_MEMORY_SHARE: usize = 4;
 
 /// A whole chunk of which this server is a keeper. Its bytes are **not yet verified**: the store
 /// hashes what it writes.
@@ -71,7 +69,7 @@ impl DataPath {
     /// It refuses writes until [`Self::poll`] is told otherwise.
     pub fn new(config: &ServerConfig, assembler: Assembler) -> DataPath {
         let ServerConfig { location, memory_bytes, socket_bytes, link_bits, seed, .. } = *config;
-        let read_bytes = memory_bytes / READ_MEMORY_SHARE;
+        let read_bytes = memory_bytes - config.write_memory_bytes();
         let (me, memory_bytes) = (location.server, memory_bytes - read_bytes);
         let receiving = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed };
         let mut receiver = Receiver::new(receiving, assembler);
