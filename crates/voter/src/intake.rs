@@ -1,15 +1,16 @@
 //! Commands on their way into the log.
 //!
-//! No timer delays a decision. A follower forwards what one turn gathered; the leader proposes at
-//! once unless several entries are already on their way, or the batch can decide nothing (see
-//! [`Deferral`]). So entries are as large as the log is busy.
+//! A follower forwards what one turn gathered. The leader proposes at once unless several entries are
+//! already on their way, the batch can decide nothing (see [`Deferral`]), or gigabytes are committed
+//! each second (see [`Spacing`]). So entries are as large as the log is busy.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Claims, Time};
+use chunkcast_wire::{Claims, Coalescing, Time};
 
 use crate::deferral::Deferral;
 
@@ -23,6 +24,9 @@ const MAX_CLAIMS_PER_COMMAND: usize = 128;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
+/// Committed bytes a second, over which the leader begins to space its entries. An entry costs the
+/// voters as much as a megabyte costs its keepers, and lone writes do not reach these rates.
+const SPACING_RATES: Range<f64> = 1e9..2e9;
 
 /// First in, first out, which keeps each server's claims in order.
 #[derive(Default)]
@@ -31,6 +35,19 @@ pub(crate) struct Intake {
     bytes: usize,
     losses: u32,
     deferral: Deferral,
+    spacing: Spacing,
+}
+
+/// Keeps entries that are not full up to 2 ms apart.
+struct Spacing {
+    coalescing: Coalescing,
+    next_entry_at: Time,
+}
+
+impl Default for Spacing {
+    fn default() -> Spacing {
+        Spacing { coalescing: Coalescing::new(SPACING_RATES), next_entry_at: Time::ZERO }
+    }
 }
 
 impl Intake {
@@ -98,14 +115,28 @@ impl Intake {
     pub fn due(&mut self, now: Time, in_flight: u64) -> Option<&[u8]> {
         let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
         let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
-        let batch = self.batches.front().filter(|_| full || in_flight < window)?;
+        let batch = self
+            .batches
+            .front()
+            .filter(|_| full || (in_flight < window && now >= self.spacing.next_entry_at))?;
         let is_ripe = self.deferral.propose_at(now, batch) <= now;
         (is_ripe || self.batches.len() > 1).then_some(batch)
     }
 
     /// When a deferred batch becomes due.
     pub fn wake_at(&self, now: Time) -> Time {
-        self.deferral.deadline().filter(|&at| at > now).unwrap_or(Time::NEVER)
+        let spaced = (!self.batches.is_empty()).then_some(self.spacing.next_entry_at);
+        self.deferral.deadline().max(spaced).filter(|&at| at > now).unwrap_or(Time::NEVER)
+    }
+
+    pub fn on_proposed(&mut self, now: Time) {
+        self.pop();
+        self.spacing.next_entry_at = now + 2 * self.spacing.coalescing.gathering();
+    }
+
+    /// Call on every turn, with the bytes of the chunks that it has committed.
+    pub fn on_committed(&mut self, now: Time, bytes: u64) {
+        self.spacing.coalescing.count(now, bytes);
     }
 
     pub fn pop(&mut self) -> Option<Bytes> {
@@ -142,6 +173,21 @@ mod tests {
         assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
         intake.push_claims(claims(1000));
         assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_some());
+    }
+
+    #[test]
+    fn small_entries_are_spaced_only_while_bytes_come_fast() {
+        for (bytes_per_s, wait_ns) in [(900_000_000, 0), (3_000_000_000, 2_000_000)] {
+            let (mut intake, now) = (Intake::default(), Time(1_000_000_000));
+            intake.on_committed(now, bytes_per_s);
+            intake.push_claims(claims(3));
+            intake.on_proposed(now);
+            intake.push_claims(claims(3));
+            let due_at = if intake.due(now, 0).is_some() { now } else { intake.wake_at(now) };
+            assert!(due_at.0 == now.0 + wait_ns && intake.due(due_at, 0).is_some());
+            intake.push_claims(claims(1000));
+            assert!(intake.due(now, 0).is_some());
+        }
     }
 
     #[test]

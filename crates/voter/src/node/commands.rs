@@ -37,7 +37,7 @@ impl VoterCore {
                 self.intake.due(now, self.replica.last_proposed() - self.replica.commit_index())
                 && self.replica.propose(dated_entry(batch, time)).is_ok()
             {
-                self.intake.pop();
+                self.intake.on_proposed(now);
                 proposed = true;
             }
         } else if let Some(leader) =
