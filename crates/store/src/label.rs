@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{OpenError, StoreConfig};
 
 /// Covers every format in the folder. It is the first four bytes of the label's content.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 /// Its files are read as they are. The label is raised before anything of a later format is written,
 /// so that an old build refuses the folder instead of taking new journal pages for damage.
 const OLDEST_VERSION: u32 = 1;
@@ -123,8 +123,8 @@ mod tests {
 
     #[test]
     fn a_label_of_another_version_is_refused() {
-        let error = Label::decode(&seal(&[5, 0, 0, 0, 9, 9, 9]));
-        assert!(matches!(error, Err(OpenError::UnknownVersion(5))));
+        let error = Label::decode(&seal(&[6, 0, 0, 0, 9, 9, 9]));
+        assert!(matches!(error, Err(OpenError::UnknownVersion(6))));
     }
 
     #[test]

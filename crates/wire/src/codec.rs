@@ -2,7 +2,7 @@
 //!
 //! It has no field tags, so whatever frames an encoded value also carries a version.
 
-use postcard::ser_flavors::Flavor;
+use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};
 
 /// Room for a chunk with a short ID, so that most small values are allocated once.
@@ -25,6 +25,11 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 /// Appends `value` to `bytes`.
 pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("our types have known lengths");
+}
+
+/// How many bytes [`encode`] would give.
+pub fn encoded_len<T: Serialize>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("our types have known lengths")
 }
 
 /// A digest is encoded byte by byte, and through `io::Write` each of those would be a `memcpy`.

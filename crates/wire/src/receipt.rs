@@ -5,11 +5,14 @@
 //! commits at once, in which each server has a branch. The server works out the path from each of its
 //! leaves, which spares the voter that.
 
+mod shared;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::shared::SharedProof;
 use crate::{
     Chunk, ClusterId, Founding, Role, ServerId, VoterCertificate, VoterCertificateSigner, codec,
 };
@@ -182,7 +185,7 @@ mod tests {
 
     const CLUSTER: ClusterId = ClusterId(1);
 
-    fn chunk(number: usize) -> Chunk {
+    pub(super) fn chunk(number: usize) -> Chunk {
         Chunk::of(format!("run/{number}").parse().unwrap(), b"frame").unwrap()
     }
 
@@ -196,7 +199,7 @@ mod tests {
         Trust::new(SimulatedAdmin.verifier(CLUSTER), &seed).is_committed(&seed, chunk, receipt)
     }
 
-    fn receipts(
+    pub(super) fn receipts(
         count: usize,
         by: u16,
         log: Founding,

@@ -17,9 +17,11 @@ use std::sync::{Arc, Mutex};
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
-use self::receipts::Vouchers;
+use self::receipts::{ReceiptLayer, Vouchers};
 pub(crate) use self::rows::Head;
-use self::rows::{COPY, HEAD, POSITION, RECEIPT, RETIRING, SEGMENT, UNDECIDED, VOUCHER};
+use self::rows::{
+    COPY, HEAD, POSITION, RECEIPT, RETIRING, SEGMENT, SHARED_RECEIPT, UNDECIDED, VOUCHER,
+};
 pub(crate) use self::usage::{Occupancy, Sweep};
 use self::usage::{Usage, Usages, ancestors};
 use crate::journal::{Entry, Tail};
@@ -58,8 +60,6 @@ struct Changed {
 
 /// By `COPY` key.
 type Layer = BTreeMap<Vec<u8>, Changed>;
-/// The rows that have changed, by `RECEIPT` key.
-type ReceiptLayer = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// The index at one page of the journal, less what the table has.
 pub(crate) struct Checkpoint {
@@ -415,9 +415,10 @@ impl Index {
 
     /// One thread at a time may freeze and save.
     pub fn save(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let ranges = |run| [COPY, RECEIPT, UNDECIDED].map(|kind| rows::run_range(kind, run));
+        let kinds = [COPY, RECEIPT, SHARED_RECEIPT, UNDECIDED];
+        let ranges = |run| kinds.map(|kind| rows::run_range(kind, run));
         let cleared = Vec::from_iter(checkpoint.cleared.iter().flat_map(ranges));
-        self.table.clear_and_commit(&cleared, checkpoint.changes())?;
+        self.table.clear_and_commit(&cleared, checkpoint.changes(&*self.table)?)?;
         let state = &mut *lock(&self.state);
         let Usages { sweeps, swept, .. } = &state.usages;
         state.outdated.retain(|run| sweeps.contains_key(run) || swept.contains(run));
@@ -472,7 +473,10 @@ impl State {
             Entry::Identity(identity) => self.head.identity = identity,
             Entry::Position(position) => self.position = Some(position),
             Entry::Receipt(chunk, receipt) => {
-                self.receipts.insert(rows::key(RECEIPT, &chunk), Some(codec::encode(&receipt)));
+                self.receipts.add(rows::key(RECEIPT, &chunk), &receipt)
+            }
+            Entry::SharedReceipt(directory, number, shared) => {
+                self.receipts.add(rows::shared_receipt_key(&directory, number), &shared);
             }
             Entry::Voucher(name, part) => {
                 self.vouchers.insert(name, part.clone());
@@ -486,9 +490,7 @@ impl State {
     fn update_copy(&mut self, chunk: &Chunk, old: Option<Slot>, slot: Option<Slot>) {
         let first = Changed { slot, was_undecided: is_undecided(old) };
         self.recent.entry(rows::key(COPY, chunk)).or_insert(first).slot = slot;
-        if slot.is_none() && !is_undecided(old) {
-            self.receipts.insert(rows::key(RECEIPT, chunk), None);
-        }
+        self.receipts.on_copy_changed(chunk, old, slot);
 
         let (old, new) = (old.map(|slot| slot.extent), slot.map(|slot| slot.extent));
         if old == new {
@@ -509,7 +511,7 @@ impl State {
 }
 
 impl Checkpoint {
-    fn changes(&self) -> Changes {
+    fn changes(&self, table: &dyn Table) -> io::Result<Changes> {
         let mut changes = vec![(vec![HEAD], Some(codec::encode(&self.head)))];
         changes.extend(self.position.map(|it| (vec![POSITION], Some(codec::encode(&it)))));
         for (file, usage) in &self.files {
@@ -528,12 +530,11 @@ impl Checkpoint {
                 changes.push(([&[UNDECIDED], &key[1..]].concat(), undecided.then(Vec::new)));
             }
         }
-        let receipts = self.receipts.iter().filter(|(key, _)| !self.clears(key));
-        changes.extend(receipts.map(|(key, row)| (key.clone(), row.clone())));
+        changes.extend(self.receipts.changes(table, |key| !self.clears(key))?);
         for (name, part) in &self.vouchers {
             changes.push((codec::encode(&(VOUCHER, name)), Some(part.to_vec())));
         }
-        changes
+        Ok(changes)
     }
 
     fn clears(&self, key: &[u8]) -> bool {

@@ -22,6 +22,8 @@ pub(super) const RECEIPT: u8 = b'q';
 pub(super) const RETIRING: u8 = b'r';
 /// A segment file's number, and its [`Usage`].
 pub(super) const SEGMENT: u8 = b's';
+/// A directory and a number, and that [`SharedReceipt`](crate::journal::SharedReceipt).
+pub(super) const SHARED_RECEIPT: u8 = b't';
 /// A chunk with no note, and nothing. A restart finds these without reading every copy's row.
 pub(super) const UNDECIDED: u8 = b'u';
 /// The name of a part of a voucher, and that part.
@@ -44,6 +46,11 @@ pub(super) fn id_prefix(kind: u8, id: &ChunkId) -> Vec<u8> {
 pub(super) fn key(kind: u8, chunk: &Chunk) -> Vec<u8> {
     [&[kind], chunk.id.as_str().as_bytes(), &[0], &chunk.digest.0, &chunk.size.to_be_bytes()]
         .concat()
+}
+
+/// It lies in the range of every run that the directory's chunks belong to.
+pub(super) fn shared_receipt_key(directory: &str, number: u64) -> Vec<u8> {
+    [&[SHARED_RECEIPT], directory.as_bytes(), &[0], &number.to_be_bytes()].concat()
 }
 
 pub(super) fn file_key(file: u32) -> Vec<u8> {

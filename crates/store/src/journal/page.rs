@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
-use chunkcast_wire::{Chunk, LogPosition, Placement, Run, codec};
+use chunkcast_wire::{Chunk, LogPosition, Placement, Run, SharedProof, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
@@ -15,9 +15,42 @@ const ENTRY_ROOM_BYTES: usize = BLOCK_BYTES - 32;
 
 /// Where a copy lies, and its note if it has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(Extent, Note)", into = "(Extent, Note)")]
 pub(crate) struct Slot {
     pub extent: Extent,
     pub noted: Option<Placement>,
+    /// The number of the [`SharedReceipt`] that has the receipt of a noted copy.
+    pub shared_receipt: Option<u64>,
+}
+
+/// The first two are encoded as the `Option` that formats before 5 had here.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    None,
+    Alone(Placement),
+    Sharing(Placement, u64),
+}
+
+impl From<(Extent, Note)> for Slot {
+    fn from((extent, note): (Extent, Note)) -> Slot {
+        let (noted, shared_receipt) = match note {
+            Note::None => (None, None),
+            Note::Alone(placement) => (Some(placement), None),
+            Note::Sharing(placement, number) => (Some(placement), Some(number)),
+        };
+        Slot { extent, noted, shared_receipt }
+    }
+}
+
+impl From<Slot> for (Extent, Note) {
+    fn from(slot: Slot) -> (Extent, Note) {
+        let note = match (slot.noted, slot.shared_receipt) {
+            (None, _) => Note::None,
+            (Some(placement), None) => Note::Alone(placement),
+            (Some(placement), Some(number)) => Note::Sharing(placement, number),
+        };
+        (slot.extent, note)
+    }
 }
 
 /// The start of a voucher's hash.
@@ -31,6 +64,13 @@ pub(crate) struct KeptReceipt {
     pub proof: Bytes,
 }
 
+/// The receipts of copies of one directory, which a voter signed together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SharedReceipt {
+    pub voucher: VoucherName,
+    pub proof: SharedProof,
+}
+
 /// Each entry is a whole new state, which needs no earlier entry to make sense.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -42,12 +82,24 @@ pub(crate) enum Entry {
     Recycle(SegmentId),
     /// The newest entry of the log that the server has heard of.
     Position(LogPosition),
-    /// It goes when its copy does.
+    /// Its copy's entry follows it. It goes when that copy does.
     Receipt(Chunk, KeptReceipt),
     Voucher(PartName, Bytes),
+    /// With its directory and number. Its copies' entries follow it, and it goes with the last of them.
+    SharedReceipt(String, u64, Box<SharedReceipt>),
 }
 
 impl Entry {
+    /// How many of the next entries must be in its page, so that no torn batch leaves a note
+    /// without its receipt.
+    fn followers(&self) -> usize {
+        match self {
+            Entry::Receipt(..) => 1,
+            Entry::SharedReceipt(_, _, shared) => shared.proof.users(),
+            _ => 0,
+        }
+    }
+
     /// Whether it may use the last pages of a full disk.
     pub fn is_vital(&self) -> bool {
         matches!(self, Entry::Identity(_) | Entry::Retire(_) | Entry::Recycle(_))
@@ -63,22 +115,25 @@ pub(crate) struct Page {
 }
 
 impl Page {
+    pub fn holds<'a>(entries: impl Iterator<Item = &'a Entry>) -> bool {
+        entries.map(codec::encoded_len).sum::<usize>() <= ENTRY_ROOM_BYTES
+    }
+
     /// One batch of pages, numbered from `first`.
     pub fn pack(first: u64, entries: impl IntoIterator<Item = Entry>) -> Vec<Page> {
         let mut pages: Vec<Page> = Vec::new();
-        let (mut room, mut encoded) = (0, Vec::new());
-        for entry in entries {
-            encoded.clear();
-            codec::encode_into(&entry, &mut encoded);
-            match pages.last_mut() {
-                Some(page) if encoded.len() <= room => page.entries.push(entry),
-                _ => {
-                    let number = first + pages.len() as u64;
-                    pages.push(Page { number, synced: first, entries: vec![entry] });
-                    room = ENTRY_ROOM_BYTES;
-                }
+        let (mut entries, mut room, mut together) = (entries.into_iter(), 0, Vec::new());
+        while let Some(entry) = entries.next() {
+            let followers = entries.by_ref().take(entry.followers());
+            together.extend([entry].into_iter().chain(followers));
+            let bytes = together.iter().map(codec::encoded_len).sum();
+            if bytes > room {
+                let number = first + pages.len() as u64;
+                pages.push(Page { number, synced: first, entries: Vec::new() });
+                room = ENTRY_ROOM_BYTES;
             }
-            room -= encoded.len();
+            room = room.checked_sub(bytes).expect("a page holds an entry with its followers");
+            pages.last_mut().expect("there was no room at first").entries.append(&mut together);
         }
         pages
     }

@@ -1,5 +1,6 @@
 //! The store itself. It has no threads and reads no clock; any number of threads may call it.
 
+mod batch;
 mod commit;
 mod compaction;
 mod inventory;
@@ -199,12 +200,13 @@ impl Store {
             }
             SoloJob::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
-                let record = |(chunk, slot): (_, Slot)| Some(Record::new(chunk, slot.noted?));
-                let mut found = rivals.into_iter().find_map(record);
-                if let Some(Record { chunk, receipt, .. }) = &mut found {
-                    *receipt = self.index.receipt(chunk).map_err(|it| self.fail(it))?.map(Box::new);
-                }
-                Ok(Done::Found(found))
+                let noted = |(chunk, slot): (_, Slot)| Some((chunk, slot, slot.noted?));
+                let Some((chunk, slot, placement)) = rivals.into_iter().find_map(noted) else {
+                    return Ok(Done::Found(None));
+                };
+                let receipt = self.index.receipt(&chunk, slot).map_err(|it| self.fail(it))?;
+                let receipt = receipt.map(Box::new);
+                Ok(Done::Found(Some(Record { receipt, ..Record::new(chunk, placement) })))
             }
             SoloJob::List { after, limit } => self.list(after, limit, |_| true),
             SoloJob::Walk { after, limit, begins } => {

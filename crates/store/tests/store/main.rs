@@ -2,6 +2,7 @@ mod crashes;
 mod damage;
 mod hooked;
 mod jobs;
+mod receipts;
 mod salvage;
 mod space;
 mod threads;
