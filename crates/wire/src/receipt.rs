@@ -102,10 +102,18 @@ impl Branch {
     pub fn receipts(&self, voucher: &Bytes) -> impl Iterator<Item = (u64, Receipt)> {
         let tree = Tree::over(self.leaves.iter().map(|it| it.1));
         let is_possible = size_of_val(&self.path[..]) + self.signature.len() <= MAX_PROOF_BYTES;
+        let signature = codec::encode(&self.signature);
+        let most = 1 + (tree.0.len() + self.path.len()) * size_of::<Hash>() + signature.len();
         self.leaves.iter().enumerate().filter(move |_| is_possible).map(move |(place, leaf)| {
-            let path = Vec::from_iter(tree.path(place).chain(self.path.iter().copied()));
-            let proof = codec::encode(&(path, &self.signature)).into();
-            (leaf.0, Receipt { voucher: voucher.clone(), proof })
+            // These are the bytes of an encoded `(Vec<Hash>, Bytes)`, made a hash at a time.
+            let mut proof = Vec::with_capacity(most);
+            proof.push(0);
+            for hash in tree.path(place).chain(self.path.iter().copied()) {
+                proof[0] += 1;
+                proof.extend_from_slice(&hash);
+            }
+            proof.extend_from_slice(&signature);
+            (leaf.0, Receipt { voucher: voucher.clone(), proof: proof.into() })
         })
     }
 }

@@ -18,7 +18,7 @@ use chunkcast_links::{Attachment, Fetcher, Heard, Quorum};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
+    RetirementVerifier, SerialMap, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -58,7 +58,7 @@ pub struct ClientCore {
     /// The calls to which the voter owes a reply.
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
-    calls: BTreeMap<u64, Box<Open>>,
+    calls: SerialMap<Box<Open>>,
     /// The deadlines of the calls that wait for their turn. Each is on the agenda.
     waiting: BTreeMap<u64, Time>,
     /// How many of the calls are writes.
@@ -148,7 +148,7 @@ impl ClientCore {
             retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
-            calls: BTreeMap::new(),
+            calls: SerialMap::default(),
             waiting: BTreeMap::new(),
             open_writes: 0,
             by_id: BTreeSet::new(),
@@ -176,7 +176,7 @@ impl ClientCore {
 
     /// The call's task, which is put on the agenda because the caller is about to change it.
     fn stir(&mut self, token: u64) -> Option<&mut Task> {
-        let open = self.calls.get_mut(&token)?;
+        let open = self.calls.get_mut(token)?;
         self.agenda.insert((Time::ZERO, token));
         Some(&mut open.task)
     }
@@ -259,7 +259,7 @@ impl ClientCore {
         if now - std::mem::replace(&mut self.polled_at, now) < timeouts::CLIENT_STALLED {
             return;
         }
-        for (&token, open) in &mut self.calls {
+        for (token, open) in self.calls.iter_mut() {
             if let Task::Put(put) = &mut open.task
                 && self.sender.is_open(token)
             {
@@ -294,7 +294,7 @@ impl ClientCore {
             let (result, counters) = (Err(error), self.counters());
             return out.effects.push(Finished { token, result, counters });
         }
-        let Some(open) = self.calls.get_mut(&token) else { return };
+        let Some(open) = self.calls.get_mut(token) else { return };
         let quorum = match open.task {
             _ if now < open.called_at + timeouts::NEW_CALL_GRACE => Quorum::Awaited,
             Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
@@ -360,7 +360,7 @@ impl ClientCore {
         if let Some(deadline) = self.waiting.remove(&token) {
             self.agenda.remove(&(deadline, token));
         }
-        let Some(task) = self.calls.remove(&token).map(|open| open.task) else { return };
+        let Some(task) = self.calls.remove(token).map(|open| open.task) else { return };
         if let Some(id) = task.id() {
             self.by_id.remove(&(id.clone(), token));
         }
@@ -462,7 +462,7 @@ impl Core for ClientCore {
         };
         let owns =
             |task: &Task| matches!(task, Task::QuestionTask(it) if it.own_stream == Some(stream));
-        let Some((&token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
+        let Some((token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
             return;
         };
         match event {
@@ -534,7 +534,7 @@ impl Core for ClientCore {
                     && matches!(&open.task, Task::Put(put) if put.is_sending())
             };
             let stirred = self.calls.iter().filter(|(_, open)| !waits(open));
-            self.agenda.extend(stirred.map(|(&token, _)| (Time::ZERO, token)));
+            self.agenda.extend(stirred.map(|(token, _)| (Time::ZERO, token)));
         }
         self.take_news(now);
         while let Some(&(at, token)) = self.agenda.first()

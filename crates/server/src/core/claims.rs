@@ -4,12 +4,12 @@
 //! may have lost something, so no timer repeats a claim that the log has yet to answer. However slow
 //! the log is, a waiting claim costs only its memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, Time, timeouts};
+use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, SerialMap, Time, timeouts};
 
 /// With many claims open, a damaged copy waits this long for each of them before it is claimed
 /// again, so that a ruined disk cannot flood the log.
@@ -24,11 +24,11 @@ pub struct OpenClaims {
     /// The number of each chunk's claim. It is never iterated, so its order cannot change a run.
     numbers: HashMap<Chunk, u64>,
     /// Each claim is in one of these three, by number. They are sent in the order of their numbers.
-    unsent: BTreeMap<u64, Open>,
+    unsent: SerialMap<Open>,
     /// With the time at which each was sent.
-    unanswered: BTreeMap<u64, (Open, Time)>,
+    unanswered: SerialMap<(Open, Time)>,
     /// Those that the log has counted, with the time at which to ask about each again.
-    pending: BTreeMap<u64, (Open, Time)>,
+    pending: SerialMap<(Open, Time)>,
     window: ClaimWindow,
     last_number: u64,
     last_sent: u64,
@@ -58,9 +58,9 @@ impl OpenClaims {
     }
 
     fn forget(&mut self, number: u64) {
-        self.unsent.remove(&number);
-        self.unanswered.remove(&number);
-        self.pending.remove(&number);
+        self.unsent.remove(number);
+        self.unanswered.remove(number);
+        self.pending.remove(number);
     }
 
     /// The highest number that the log can have seen.
@@ -75,18 +75,18 @@ impl OpenClaims {
 
     /// Whether it owes more answers than it is likely to give soon.
     pub fn is_backed_up(&self, now: Time) -> bool {
-        let oldest_sent_at = self.unanswered.values().next().map(|&(_, at)| at);
+        let oldest_sent_at = self.unanswered.first().map(|(_, &(_, at))| at);
         let waiting = self.unanswered.len() + self.unsent.len();
         self.window.is_backed_up(now, waiting, oldest_sent_at) && !planted(Flaw::NoBatching)
     }
 
     /// The chunk that the outcome is about, unless a later claim has replaced this one.
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
-        let first_answer = self.unanswered.remove(&number);
+        let first_answer = self.unanswered.remove(number);
         if first_answer.is_some() {
             self.window.on_answer(now);
         }
-        let (open, _) = first_answer.or_else(|| self.pending.remove(&number))?;
+        let (open, _) = first_answer.or_else(|| self.pending.remove(number))?;
         if outcome != Outcome::Pending {
             self.numbers.remove(&open.chunk);
             return Some(open.chunk);
@@ -105,17 +105,16 @@ impl OpenClaims {
 
     /// Asks again about the claims that the log has left pending for long.
     pub fn repeat_due(&mut self, now: Time) {
-        let due: Vec<_> = self.pending.extract_if(.., |_, (_, at)| *at <= now).collect();
-        for (_, (Open { chunk, kind, disk }, _)) in due {
+        for (Open { chunk, kind, disk }, _) in self.pending.remove_where(|(_, at)| *at <= now) {
             self.open(chunk, kind, disk);
         }
     }
 
     /// Makes every claim anew, oldest first. Call when claims or outcomes may have been lost.
     pub fn repeat_all(&mut self) {
-        let sent = std::mem::take(&mut self.pending).into_values();
-        let sent = sent.chain(std::mem::take(&mut self.unanswered).into_values());
-        let all = sent.map(|(open, _)| open).chain(std::mem::take(&mut self.unsent).into_values());
+        let sent = [&mut self.pending, &mut self.unanswered].map(|it| it.remove_where(|_| true));
+        let sent = sent.into_iter().flatten().map(|(open, _)| open);
+        let all = sent.chain(self.unsent.remove_where(|_| true));
         for Open { chunk, kind, disk } in all {
             self.open(chunk, kind, disk);
         }
@@ -123,13 +122,13 @@ impl OpenClaims {
 
     /// Takes the claims that the window lets out now, for as long as they are of one disk.
     pub fn take_batch(&mut self, now: Time) -> Option<(DiskNumber, Vec<Claim>)> {
-        let disk = self.unsent.values().next()?.disk;
+        let disk = self.unsent.first()?.1.disk;
         let limit = self.window.limit(now);
         let mut batch = Vec::new();
         while self.unanswered.len() < limit
-            && let Some(next) = self.unsent.first_entry().filter(|next| next.get().disk == disk)
+            && self.unsent.first().is_some_and(|(_, next)| next.disk == disk)
+            && let Some((number, open)) = self.unsent.pop_first()
         {
-            let (number, open) = next.remove_entry();
             batch.push(Claim { number, chunk: open.chunk.clone(), kind: open.kind });
             self.unanswered.insert(number, (open, now));
             self.last_sent = number;

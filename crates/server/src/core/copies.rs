@@ -11,21 +11,23 @@
 //! something. So a release first goes through `Releasing`, which reads the mark.
 
 mod inherited;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Receipt, Record, Refusal,
-    Run, Stage, Suspects, Time, Verdict,
+    Chunk, ChunkId, ClaimKind, DiskNumber, Outcome, Placement, Receipt, Record, Refusal, Run,
+    Stage, Suspects, Time, Verdict,
 };
 
 use self::inherited::Inherited;
+use self::table::Table;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
 
@@ -72,10 +74,10 @@ pub enum Want {
 /// The copies that are not at rest. A copy leaves the disk only when the log releases it.
 #[derive(Default)]
 pub struct Copies {
-    table: BTreeMap<Chunk, Copy>,
+    table: Table,
     pub claims: OpenClaims,
     /// For the outcomes that are being taken, by the number of the claim.
-    pub receipts: BTreeMap<u64, Receipt>,
+    pub receipts: HashMap<u64, Receipt>,
     /// What to tell writers.
     pub reports: Vec<(Ticket, Stage)>,
     /// Rises with every damaged copy found.
@@ -183,8 +185,7 @@ impl Copies {
 
     /// How many are damaged copies that the log has counted.
     pub fn damaged(&self) -> usize {
-        let is_damaged = |copy: &&Copy| matches!(copy.phase, Phase::Damaged { counted: true });
-        self.table.values().filter(is_damaged).count()
+        self.table.count(|_, copy| matches!(copy.phase, Phase::Damaged { counted: true }))
     }
 
     /// Whether some writer waits for a verdict.
@@ -201,7 +202,7 @@ impl Copies {
 
     /// The record in which the log has named this server a holder, if the disk may not say so yet.
     pub fn unnoted_record(&self, id: &ChunkId) -> Option<&Record> {
-        self.rivals(id).find_map(|copy| match &copy.phase {
+        self.table.rivals(id).find_map(|copy| match &copy.phase {
             Phase::Noting { record, .. } | Phase::Unnoted { record, .. } => Some(record),
             _ => None,
         })
@@ -214,15 +215,10 @@ impl Copies {
         }
     }
 
-    fn rivals(&self, id: &ChunkId) -> impl Iterator<Item = &Copy> + use<'_> {
-        let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
-        let last = Chunk { id: id.clone(), digest: Digest([u8::MAX; 32]), size: u32::MAX };
-        self.table.range(first..=last).map(|(_, copy)| copy)
-    }
-
     /// For an ID with a copy that is not at rest: whether a note may be expected.
     pub fn note_expected(&self, id: &ChunkId) -> Option<bool> {
-        self.rivals(id)
+        self.table
+            .rivals(id)
             .filter(|copy| !matches!(copy.phase, Phase::Unfreed))
             .map(|copy| !matches!(copy.phase, Phase::Unnoted { .. } | Phase::Damaged { .. }))
             .max()
@@ -280,10 +276,7 @@ impl Copies {
 
     /// Frees those of a retired run's copies that are not at rest. The disks free all others.
     pub fn discard_run(&mut self, run: &Run, jobs: &mut Jobs) {
-        let first = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
-        let chunks = self.table.range(first..).map(|(chunk, _)| chunk.clone());
-        let in_run = chunks.take_while(|chunk| chunk.id.as_str().starts_with(run.prefix()));
-        for chunk in in_run.collect::<Vec<_>>() {
+        for chunk in self.table.chunks_where(|it, _| it.id.as_str().starts_with(run.prefix())) {
             self.want(chunk, Want::Discard, jobs);
         }
     }
@@ -331,7 +324,7 @@ impl Copies {
         self.writers_waiting += tickets.len();
         self.table.insert(
             chunk,
-            Copy {
+            Box::new(Copy {
                 phase,
                 disk: 0,
                 tickets,
@@ -342,7 +335,7 @@ impl Copies {
                 is_noted,
                 is_discarded,
                 deferred: VecDeque::new(),
-            },
+            }),
         );
     }
 
@@ -416,7 +409,8 @@ impl Copies {
             _ => None,
         };
         if let Some(phase) = next {
-            self.table.insert(chunk.clone(), Copy { phase, disk, ..copy });
+            (copy.phase, copy.disk) = (phase, disk);
+            self.table.insert(chunk.clone(), copy);
         }
         for want in deferred {
             self.want(chunk.clone(), want, jobs);
@@ -433,9 +427,8 @@ impl Copies {
 
     /// Whether a walk must claim the forgotten copies again, now that the disk takes changes.
     pub fn take_forgotten(&mut self) -> bool {
-        let is_due = self.has_forgotten
-            && !self.is_reporting
-            && !self.table.values().any(|copy| copy.was_refused);
+        let is_due =
+            self.has_forgotten && !self.is_reporting && !self.table.any(|_, copy| copy.was_refused);
         self.has_forgotten &= !is_due;
         is_due
     }
@@ -506,10 +499,11 @@ impl Copies {
 
     /// Forgets the claims for copies on a disk that is no longer used. They die with the session.
     pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
-        let lost = self.table.extract_if(.., |_, copy| {
+        let lost = self.table.chunks_where(|_, copy| {
             copy.disk == disk && matches!(copy.phase, Phase::Claimed { .. } | Phase::Damaged { .. })
         });
-        for (chunk, mut copy) in lost.collect::<Vec<_>>() {
+        for chunk in lost {
+            let Some(mut copy) = self.table.remove(&chunk) else { continue };
             self.claims.close(&chunk);
             self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
         }
@@ -518,7 +512,8 @@ impl Copies {
     /// Call a few times a second.
     pub fn on_tick(&mut self, now: Time, jobs: &mut Jobs) {
         self.claims.repeat_due(now);
-        for (chunk, copy) in &mut self.table {
+        let is_refused = |it: &Copy| matches!(it.phase, Phase::Unnoted { .. } | Phase::Unfreed);
+        for (chunk, copy) in self.table.copies_where(is_refused) {
             if let Phase::Unnoted { record, verdict } = &copy.phase {
                 jobs.submit_to(
                     Some(copy.disk),
@@ -532,8 +527,8 @@ impl Copies {
             }
         }
         if planted(Flaw::FreeOnLocalTimeout) {
-            let claimed = self.table.iter().find(|(_, c)| matches!(c.phase, Phase::Claimed { .. }));
-            if let Some(chunk) = claimed.map(|(chunk, _)| chunk.clone()) {
+            let claimed = self.table.chunks_where(|_, c| matches!(c.phase, Phase::Claimed { .. }));
+            if let Some(chunk) = claimed.into_iter().next() {
                 self.claims.close(&chunk);
                 self.free(chunk, Stage::Failed(Refusal::Unavailable), jobs);
             }

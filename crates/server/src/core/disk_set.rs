@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
-use chunkcast_wire::{Chunk, DiskNumber, Mark, Space, Time};
+use chunkcast_wire::{Chunk, DiskNumber, Mark, SerialMap, Space, Time};
 
 use super::health::DiskHealth;
 
@@ -28,9 +28,9 @@ pub struct DiskSet {
     /// The dropped disks that still answer.
     read_only: BTreeMap<DiskNumber, DiskHealth>,
     /// By the tag of the server's job.
-    pending_jobs: BTreeMap<u64, PendingJob>,
+    pending_jobs: SerialMap<PendingJob>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
-    open: BTreeMap<u64, (DiskNumber, u64)>,
+    open: SerialMap<(DiskNumber, u64)>,
     /// Likewise, the jobs that met a shortage of descriptors or memory. They run again at the
     /// next tick, so to the server the disk is only slow.
     postponed: Vec<(DiskNumber, u64)>,
@@ -64,8 +64,8 @@ impl DiskSet {
         DiskSet {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
             read_only: BTreeMap::new(),
-            pending_jobs: BTreeMap::new(),
-            open: BTreeMap::new(),
+            pending_jobs: SerialMap::default(),
+            open: SerialMap::default(),
             postponed: Vec::new(),
             complain_at: Time::ZERO,
             duplicates: BTreeSet::new(),
@@ -144,7 +144,7 @@ impl DiskSet {
     }
 
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
-        let Some((disk, tag)) = self.open.remove(&own_tag) else { return };
+        let Some((disk, tag)) = self.open.remove(own_tag) else { return };
         match (self.disks.get_mut(&disk), &outcome) {
             (Some(health), Err(Failure::Shortage)) if tag == NO_SERVER_JOB => {
                 health.on_not_measured();
@@ -156,7 +156,7 @@ impl DiskSet {
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
-        let job = self.pending_jobs.get(&tag).map(|pending_job| &pending_job.job);
+        let job = self.pending_jobs.get(tag).map(|pending_job| &pending_job.job);
         let binds =
             matches!(job, Some(Job::SaveLogBinding { retirements, .. }) if retirements.is_empty());
         if binds || matches!(job, Some(Job::SaveIdentity(_))) {
@@ -178,14 +178,14 @@ impl DiskSet {
             tracing::warn!("{}", Failure::Shortage);
         }
         for (disk, tag) in self.postponed.drain(..) {
-            let Some(pending_job) = self.pending_jobs.get(&tag) else { continue };
+            let Some(pending_job) = self.pending_jobs.get(tag) else { continue };
             self.last_tag += 1;
             self.open.insert(self.last_tag, (disk, tag));
             self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
         }
         for (&disk, health) in self.disks.iter_mut().chain(&mut self.read_only) {
             let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
-            health.on_tick(now, oldest.map(|(&own_tag, _)| own_tag));
+            health.on_tick(now, oldest.map(|(own_tag, _)| own_tag));
             if health.start_measuring() {
                 self.last_tag += 1;
                 self.open.insert(self.last_tag, (disk, NO_SERVER_JOB));
@@ -210,7 +210,7 @@ impl DiskSet {
     }
 
     fn give_up_jobs_of(&mut self, disk: DiskNumber) {
-        let open = self.open.extract_if(.., |_, (on, _)| *on == disk).map(|(_, job)| job);
+        let open = self.open.remove_where(|(on, _)| *on == disk).into_iter();
         let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
         for (_, tag) in Vec::from_iter(open.chain(postponed)) {
             self.take_outcome(tag, disk, Err(Failure::Missing));
@@ -218,7 +218,7 @@ impl DiskSet {
     }
 
     fn take_outcome(&mut self, tag: u64, disk: DiskNumber, outcome: Outcome) {
-        let Some(pending_job) = self.pending_jobs.get_mut(&tag) else { return };
+        let Some(pending_job) = self.pending_jobs.get_mut(tag) else { return };
         pending_job.awaited -= 1;
         if let (Job::Walk { .. }, Some((_, Ok(Done::Listed(earlier)))), Ok(Done::Listed(later))) =
             (&pending_job.job, &pending_job.best, &outcome)
@@ -254,7 +254,7 @@ impl DiskSet {
 
     /// Asks `count` more disks, or finishes if there are none.
     fn go_on(&mut self, tag: u64, count: usize) {
-        let Some(pending_job) = self.pending_jobs.get_mut(&tag) else { return };
+        let Some(pending_job) = self.pending_jobs.get_mut(tag) else { return };
         let is_read = is_read(&pending_job.job);
         let usable = |disk: &DiskNumber| {
             self.disks.contains_key(disk) || is_read && self.read_only.contains_key(disk)
@@ -274,7 +274,7 @@ impl DiskSet {
             let nowhere =
                 || (self.disks.keys().next().copied().unwrap_or(0), Err(Failure::Missing));
             let (disk, outcome) = best.unwrap_or_else(nowhere);
-            self.pending_jobs.remove(&tag);
+            self.pending_jobs.remove(tag);
             self.finished.push((tag, disk, outcome));
         }
     }

@@ -1,9 +1,9 @@
 //! Remembering why each job was given to the store.
 
-use std::collections::BTreeMap;
-
 use chunkcast_store::Job;
-use chunkcast_wire::{Chunk, ChunkId, DiskNumber, Holding, Requester, Run, Source, StreamId};
+use chunkcast_wire::{
+    Chunk, ChunkId, DiskNumber, Holding, Requester, Run, SerialMap, Source, StreamId,
+};
 
 /// A reader's request for a chunk's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +62,7 @@ pub enum Purpose {
 #[derive(Default)]
 pub struct Jobs {
     /// With the bytes that each has to write.
-    open: BTreeMap<u64, (Purpose, usize)>,
+    open: SerialMap<(Purpose, usize)>,
     unwritten_bytes: usize,
     new: Vec<(u64, Option<DiskNumber>, Job)>,
     last_tag: u64,
@@ -86,7 +86,7 @@ impl Jobs {
     }
 
     pub fn finish(&mut self, tag: u64) -> Option<Purpose> {
-        let (purpose, bytes) = self.open.remove(&tag)?;
+        let (purpose, bytes) = self.open.remove(tag)?;
         self.unwritten_bytes -= bytes;
         Some(purpose)
     }

@@ -1,6 +1,6 @@
 //! Putting together the receipts that come before a voter's outcomes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
 use chunkcast_wire::{Branch, Receipt, StreamId};
@@ -28,9 +28,9 @@ impl Receipts {
     }
 
     /// Those for the next outcomes on this stream, by the number of the claim.
-    pub fn take(&mut self, stream: StreamId) -> BTreeMap<u64, Receipt> {
+    pub fn take(&mut self, stream: StreamId) -> HashMap<u64, Receipt> {
         let from = self.0.iter_mut().find(|it| it.stream == stream);
-        let Some(FromVoter { voucher, branches, .. }) = from else { return BTreeMap::new() };
+        let Some(FromVoter { voucher, branches, .. }) = from else { return HashMap::new() };
         std::mem::take(branches).iter().flat_map(|it| it.receipts(voucher)).collect()
     }
 }

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_wire::{Source, Time};
+use chunkcast_wire::{SerialMap, Source, Time};
 
 use super::keep::Ticket;
 
@@ -21,7 +21,7 @@ const SMOOTHING: f64 = 0.25;
 #[derive(Default)]
 pub struct Backlog {
     /// Tickets rise with time, so the first is the oldest.
-    waiting: BTreeMap<Ticket, (Time, Source, usize)>,
+    waiting: SerialMap<(Time, Source, usize)>,
     bytes: usize,
     /// Has an entry for each writer with bytes waiting.
     bytes_by_writer: BTreeMap<Source, usize>,
@@ -43,13 +43,13 @@ impl Backlog {
             self.step_seconds = self.step_after_idling(now);
             self.step_began_at = now;
         }
-        self.waiting.insert(ticket, (now, writer, bytes));
+        self.waiting.insert(ticket.0, (now, writer, bytes));
         *self.bytes_by_writer.entry(writer).or_default() += bytes;
         self.bytes += bytes;
     }
 
     pub fn done(&mut self, now: Time, ticket: Ticket) {
-        if let Some((_, writer, bytes)) = self.waiting.remove(&ticket) {
+        if let Some((_, writer, bytes)) = self.waiting.remove(ticket.0) {
             let of_writer = self.bytes_by_writer.entry(writer).or_default();
             *of_writer -= bytes;
             if *of_writer == 0 {
@@ -72,7 +72,7 @@ impl Backlog {
     }
 
     pub fn longest_wait(&self, now: Time) -> Duration {
-        self.waiting.first_key_value().map_or(Duration::ZERO, |(_, (since, ..))| now - *since)
+        self.waiting.first().map_or(Duration::ZERO, |(_, (since, ..))| now - *since)
     }
 
     /// How long a usual chunk would take if it were handed to the disk now.

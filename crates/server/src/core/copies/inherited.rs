@@ -21,7 +21,7 @@ impl Copies {
         self.is_reporting = true;
         self.may_discard = false;
         let mut about_to_be_marked = Vec::new();
-        for (chunk, copy) in &mut self.table {
+        for (chunk, copy) in self.table.copies_where(|_| true) {
             copy.inherited.get_or_insert(Inherited::Unmarked);
             copy.claim_again(chunk.clone(), &mut self.claims);
             if let Phase::Noting { record, .. } | Phase::Unnoted { record, .. } = &copy.phase {
@@ -37,7 +37,7 @@ impl Copies {
 
     /// For one that the walk has found. Unless an earlier log has withheld it, it is claimed already.
     pub fn report_unmarked(&mut self, chunk: Chunk, jobs: &mut Jobs) {
-        if !self.table.contains_key(&chunk) {
+        if self.table.get(&chunk).is_none() {
             self.want(chunk, Want::Reclaim, jobs);
         }
     }
@@ -48,22 +48,21 @@ impl Copies {
 
     /// Whether the log has yet to settle a copy from before the recovery.
     pub fn has_unsettled_inherited(&self) -> bool {
-        let mut inherited = self.table.iter().filter(|(_, copy)| copy.inherited.is_some());
-        inherited.any(|(chunk, _)| self.holds_up_report(chunk))
+        self.table.any(|chunk, copy| copy.inherited.is_some() && self.holds_up_report(chunk))
     }
 
     /// All writes wait for the report, so it does not wait for a full disk to record what the log
     /// has decided.
     pub fn holds_up_report(&self, chunk: &Chunk) -> bool {
         let waits_for_room = |copy: &super::Copy| copy.was_refused && copy.deferred.is_empty();
-        self.in_progress(chunk) && !waits_for_room(&self.table[chunk])
+        self.in_progress(chunk) && !self.table.get(chunk).is_some_and(waits_for_room)
     }
 
     /// For a copy that is about to be checked.
     pub(super) fn inheritance(&self, chunk: &Chunk, want: &Want) -> Option<Inherited> {
         match want {
             Want::Report { placement, .. } => Some(Inherited::Marked(*placement)),
-            _ if self.table.contains_key(chunk) => self.table[chunk].inherited,
+            _ if let Some(copy) = self.table.get(chunk) => copy.inherited,
             Want::Reclaim if self.is_reporting => Some(Inherited::Unmarked),
             _ => None,
         }

@@ -1,9 +1,7 @@
 //! Counting what the data path does, for operators. None of the counts affects what it does.
 
-use std::collections::BTreeMap;
-
 use chunkcast_transfer::Ticket;
-use chunkcast_wire::{Body, Control, Ingest, Stage, Time, Transmit};
+use chunkcast_wire::{Body, Control, Ingest, SerialMap, Stage, Time, Transmit};
 
 use crate::core::copies::MAX_COPIES_IN_PROGRESS;
 
@@ -11,8 +9,8 @@ use crate::core::copies::MAX_COPIES_IN_PROGRESS;
 pub struct Metrics {
     pub ingest: Ingest,
     pub served_bytes: u64,
-    /// When each undecided chunk was complete, and whether it has been stored since.
-    open: BTreeMap<Ticket, (Time, bool)>,
+    /// When each undecided chunk was complete, and whether it has been stored since. By ticket.
+    open: SerialMap<(Time, bool)>,
 }
 
 impl Metrics {
@@ -29,14 +27,14 @@ impl Metrics {
 
     pub fn on_keep(&mut self, now: Time, ticket: Ticket, size: u32) {
         self.ingest.kept_bytes += u64::from(size);
-        self.open.insert(ticket, (now, false));
+        self.open.insert(ticket.0, (now, false));
         if self.open.len() > MAX_COPIES_IN_PROGRESS {
             self.open.pop_first();
         }
     }
 
     pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
-        let Some((since, stored)) = self.open.get_mut(&ticket) else { return };
+        let Some((since, stored)) = self.open.get_mut(ticket.0) else { return };
         let wait = now - *since;
         match stage {
             Stage::Stored | Stage::Counted if *stored => {}
@@ -45,10 +43,10 @@ impl Metrics {
                 self.ingest.until_stored.record(wait);
             }
             Stage::Decided(_) => {
-                self.open.remove(&ticket);
+                self.open.remove(ticket.0);
                 self.ingest.until_decided.record(wait);
             }
-            Stage::Failed(_) => _ = self.open.remove(&ticket),
+            Stage::Failed(_) => _ = self.open.remove(ticket.0),
         }
     }
 }
