@@ -57,10 +57,14 @@ impl<T: Send + 'static> Pool<T> {
 
     /// Queues items with their weights.
     pub fn push(self: &Arc<Self>, items: impl IntoIterator<Item = (usize, T)>) {
+        let mut items = items.into_iter().peekable();
+        if items.peek().is_none() {
+            return;
+        }
         let full = |queue: &mut Queue<T>| queue.items.len() >= MAX_QUEUED;
         let mut queue = self.has_room.wait_while(lock(&self.queue), full).expect(POISONED);
         let was_light = !queue.items.is_empty() && self.is_light(queue.weight);
-        let weight_before = queue.weight;
+        let queued_before = queue.items.len();
         for (weight, item) in items {
             queue.weight += weight;
             queue.items.push_back((weight, item));
@@ -69,15 +73,10 @@ impl<T: Send + 'static> Pool<T> {
         if self.is_light(queue.weight) && (queue.light_out || was_light && queue.idle > 0) {
             return;
         }
-        // A thread is on its way for the batch that these join, or none is idle.
-        let joins_batch = !self.is_light(weight_before)
-            && self.is_light(queue.weight - weight_before)
-            && weight_before.div_ceil(self.batch_weight)
-                == queue.weight.div_ceil(self.batch_weight);
-        if joins_batch {
-            return;
-        }
-        if queue.weight > queue.idle * self.batch_weight && queue.threads.len() < self.max_threads {
+        let batches = queue.weight.div_ceil(self.batch_weight);
+        let wakes = batches.min(queue.items.len() - queued_before);
+        let may_start = wakes.min(self.max_threads - queue.threads.len());
+        for _ in 0..batches.saturating_sub(queue.idle).min(may_start) {
             let pool = self.clone();
             let thread = thread::Builder::new().name(self.name.into()).spawn(move || pool.serve());
             match thread {
@@ -88,11 +87,9 @@ impl<T: Send + 'static> Pool<T> {
                 Err(error) => assert!(!queue.threads.is_empty(), "cannot start a thread: {error}"),
             }
         }
-        let wake = queue.idle > 0 && !queue.items.is_empty();
+        let wakes = wakes.min(queue.idle);
         drop(queue);
-        if wake {
-            self.has_work.notify_one();
-        }
+        (0..wakes).for_each(|_| self.has_work.notify_one());
     }
 
     /// Works on a light batch on the calling thread if the pool has nothing else to do, which saves

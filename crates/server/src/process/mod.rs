@@ -466,15 +466,12 @@ fn serve(
         let is_waiting = Arc::new(AtomicBool::new(false));
         let tell = |event| drop(events.send(event));
         let (handle, mut refused) = (driver.handle(), BTreeSet::new());
-        let result = driver.run(core, |effect| match effect {
+        let mut on_effect = |effect, jobs: &mut [Vec<_>]| match effect {
             ServerEffect::Job { tag, disk, job: Job::Measure } if refused.contains(&disk) => {
                 let why = "the log remembers a mount that is missing".into();
                 handle.send(JobDone { tag, result: Err(Failure::Failed(why)) });
             }
-            ServerEffect::Job { tag, disk, job } => {
-                let workers = workers[usize::from(disk)].as_ref();
-                workers.expect("the core knows which disks opened").submit(tag, job);
-            }
+            ServerEffect::Job { tag, disk, job } => jobs[usize::from(disk)].push((tag, job)),
             ServerEffect::TakeSeat { .. } if is_waiting.swap(true, Relaxed) => {}
             ServerEffect::TakeSeat { seat, map } => {
                 tell(Event::TakeSeat(seat, map, is_waiting.clone()))
@@ -497,6 +494,14 @@ fn serve(
                         drop(phases.send(Phase::Ending(Err(error))));
                     }
                 }
+            }
+        };
+        let mut jobs = vec![Vec::new(); workers.len()];
+        let result = driver.run_in_batches(core, |effects| {
+            effects.for_each(|effect| on_effect(effect, &mut jobs));
+            for (jobs, workers) in jobs.iter_mut().zip(&workers).filter(|it| !it.0.is_empty()) {
+                let workers = workers.as_ref().expect("the core knows which disks opened");
+                workers.submit_all(jobs.drain(..));
             }
         });
         drop(phases.send(Phase::Ending(result.map(drop).map_err(ServerError::Net))));
