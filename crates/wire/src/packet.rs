@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::frame::Kind;
 use crate::{
     Addr, Chunk, ChunkId, DestinationId, Digest, GroupId, Nack, Offer, PieceSet, Poll, Record,
-    ServerId, Stamp, Status, TransferId, Vitals,
+    Rope, ServerId, Stamp, Status, TransferId, Vitals,
 };
 
 /// One piece of a chunk, as it arrives.
@@ -87,7 +87,7 @@ pub struct Burst {
     pub stamp: Stamp,
     /// The size of every piece but the chunk's last.
     pub piece_bytes: u16,
-    pub payload: Bytes,
+    pub payload: Rope,
 }
 
 impl Burst {
@@ -96,7 +96,7 @@ impl Burst {
         let Burst { transfer, first_index, repair, stamp, .. } = *self;
         let piece_bytes = usize::from(self.piece_bytes);
         let offset_of = |packet: u32| self.payload.len().min(packet as usize * piece_bytes);
-        let bytes = &self.payload[offset_of(packets.start)..offset_of(packets.end)];
+        let bytes = &self.payload.joined()[offset_of(packets.start)..offset_of(packets.end)];
         let indexes = first_index + packets.start..first_index + packets.end;
         let content = Content::Carried(bytes);
         Pieces { transfer, indexes, piece_bytes, repair, stamp, held, content }
@@ -109,7 +109,7 @@ impl Burst {
 
     pub fn pieces(&self) -> impl Iterator<Item = Data<'_>> {
         let (transfer, repair, stamp) = (self.transfer, self.repair, self.stamp);
-        (self.first_index..).zip(self.payload.chunks(self.piece_bytes.into())).map(
+        (self.first_index..).zip(self.payload.joined().chunks(self.piece_bytes.into())).map(
             move |(index, payload)| Data {
                 transfer,
                 index,

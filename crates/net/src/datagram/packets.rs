@@ -2,6 +2,7 @@
 
 use std::io::IoSlice;
 use std::net::UdpSocket;
+use std::ops::Range;
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
 use chunkcast_wire::{Addr, Body, Burst, Stamp, Transmit, codec};
@@ -54,7 +55,8 @@ impl Packets {
                 self.send_gathered(burst, outflow, socket, counters);
             }
             Body::Burst(burst) => {
-                for (header, payload) in self.pieces(burst) {
+                for (header, piece) in self.headers(burst).zip(burst.pieces()) {
+                    let payload = piece.payload;
                     outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
                     let write = |out: &mut _| self.subkey.append(&header, payload, out);
                     outflow.push(self.hop, 0, header.index != burst.first_index, write);
@@ -73,14 +75,13 @@ impl Packets {
         // One datagram's MAC and the next one's header are neighbours on the wire. Keeping them
         // so here saves the kernel a third of its separate copies.
         let mut frames = Vec::with_capacity(piece_count(burst) * (HEADER_BYTES + SEAL_BYTES));
-        let mut not_prefetched = burst.payload.get(PREFETCH_DISTANCE..).unwrap_or_default();
-        for (header, payload) in self.pieces(burst) {
+        let steps = |range| burst.payload.parts(range).flat_map(|it| it.chunks(PREFETCH_STEP));
+        let mut not_prefetched = steps(PREFETCH_DISTANCE..burst.payload.len());
+        for (header, piece) in self.headers(burst).zip(piece_ranges(burst)) {
             let encoded = header.encode();
             let mut mac = self.subkey.mac(&header, &encoded);
-            for step in payload.chunks(PREFETCH_STEP) {
-                let (ahead, rest) = not_prefetched.split_at(step.len().min(not_prefetched.len()));
-                sys::prefetch(ahead);
-                not_prefetched = rest;
+            for step in steps(piece) {
+                sys::prefetch(not_prefetched.next().unwrap_or_default());
                 mac.update(step);
             }
             frames.extend_from_slice(&encoded);
@@ -89,23 +90,27 @@ impl Packets {
         let (first_header, joints) = frames.split_at(HEADER_BYTES);
         let mut parts = Vec::with_capacity(1 + 2 * piece_count(burst));
         parts.push(IoSlice::new(first_header));
-        for (piece, joint) in burst.pieces().zip(joints.chunks(SEAL_BYTES + HEADER_BYTES)) {
-            parts.extend([IoSlice::new(piece.payload), IoSlice::new(joint)]);
+        for (piece, joint) in piece_ranges(burst).zip(joints.chunks(SEAL_BYTES + HEADER_BYTES)) {
+            parts.extend(burst.payload.parts(piece).chain([joint]).map(IoSlice::new));
         }
         let segment = HEADER_BYTES + usize::from(burst.piece_bytes) + SEAL_BYTES;
         outflow.send_gathered(self.hop, segment, &parts, socket, counters);
     }
 
-    /// Each piece with its header. The header says how long after its stamp the piece is leaving, so
+    /// Each piece's header. It says how long after its stamp the piece is leaving, so
     /// that receivers do not take a wait in this host for a queue in the network.
-    fn pieces<'a>(&self, burst: &'a Burst) -> impl Iterator<Item = (Header, &'a [u8])> {
+    fn headers(&self, burst: &Burst) -> impl Iterator<Item = Header> {
         let late_us = Stamp::of(clock::now()).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
         let first = Header { transfer: burst.transfer, sent: burst.stamp, late_us, ..self.header };
-        let counts = first.count..;
-        burst.pieces().zip(counts).map(move |(piece, count)| {
-            (Header { index: piece.index, count, ..first }, piece.payload)
-        })
+        let numbers = (burst.first_index..).zip(first.count..).take(piece_count(burst));
+        numbers.map(move |(index, count)| Header { index, count, ..first })
     }
+}
+
+/// Where each piece lies in the payload.
+fn piece_ranges(burst: &Burst) -> impl Iterator<Item = Range<usize>> {
+    let (all, each) = (burst.payload.len(), usize::from(burst.piece_bytes));
+    (0..all).step_by(each).map(move |start| start..all.min(start + each))
 }
 
 fn piece_count(burst: &Burst) -> usize {

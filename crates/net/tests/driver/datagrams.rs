@@ -4,7 +4,7 @@ use std::net::{TcpListener, UdpSocket};
 use chunkcast_net::{Fabric, NetError};
 use chunkcast_wire::frame::Header;
 use chunkcast_wire::relay::{Notice, Place, Preamble};
-use chunkcast_wire::{Addr, Role, Source};
+use chunkcast_wire::{Addr, Burst, Role, Source};
 
 use crate::puppet::*;
 
@@ -21,6 +21,19 @@ fn control_and_data_arrive_in_order_and_can_be_answered() {
     server.hear_burst(&burst());
     server.order(move |net| net.control(from.addr, from.key, ask("back")));
     assert_eq!(writer.hear(), Heard::Control(Source { addr: to, ..from }, ask("back")));
+}
+
+#[test]
+fn pieces_that_span_the_chunks_of_a_batch_arrive_whole() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let (server, writer) = (cluster.server(0), cluster.client(Role::Writer));
+    for rounds in [1, 5, 9] {
+        let sizes = [0, 1, 63, 1332, 700, 9001].repeat(rounds);
+        let burst = Burst { payload: sizes.into_iter().map(pattern).collect(), ..burst() };
+        let (to, sent) = (server.addr, burst.clone());
+        writer.order(move |net| net.burst(to, sent));
+        server.hear_burst(&burst);
+    }
 }
 
 #[test]

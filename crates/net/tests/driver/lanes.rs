@@ -16,7 +16,7 @@ fn numbered_burst(transfer: u32, number: u32) -> Burst {
         repair: false,
         stamp: Stamp(transfer),
         piece_bytes: PIECE_BYTES as u16,
-        payload: pattern(BURST_PIECES as usize * PIECE_BYTES),
+        payload: pattern(BURST_PIECES as usize * PIECE_BYTES).into(),
     }
 }
 
@@ -62,7 +62,7 @@ fn a_transfer_stays_in_order_when_other_threads_send_it() {
     eventually(|| writer.handle.counters().datagrams_sent == datagrams);
 
     let mut next_index: BTreeMap<u32, u32> = BTreeMap::new();
-    let expected = numbered_burst(0, 0).payload;
+    let expected = numbered_burst(0, 0).payload.joined().to_vec();
     loop {
         // Any one of these may find the socket full.
         writer.handle.send(Box::new(move |net| net.control(to, Default::default(), ask("end"))));

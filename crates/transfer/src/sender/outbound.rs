@@ -264,7 +264,7 @@ impl Outbound {
         let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
         let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
         let offset = |piece| payload.total_bytes().min(piece as usize * usize::from(piece_bytes));
-        let payload = payload.slice(offset(run.start)..offset(run.end));
+        let payload = payload.bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.notices.counters.repair_bytes += payload.len() as u64;
             self.resent = self.resent.saturating_add(run.end - run.start);

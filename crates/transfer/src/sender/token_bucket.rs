@@ -186,7 +186,7 @@ mod tests {
             repair: false,
             stamp: Stamp(0),
             piece_bytes: 8000,
-            payload: Bytes::from_static(&[0; 16_000]),
+            payload: Bytes::from_static(&[0; 16_000]).into(),
         };
         let mut left_by_turn = Vec::new();
         for us in (0..400_000).step_by(TURN_US as usize) {
