@@ -1,3 +1,5 @@
+mod side_by_side;
+
 use std::borrow::Borrow;
 use std::fmt;
 use std::str::FromStr;
