@@ -94,6 +94,10 @@ pub struct Bench {
     /// them and name the last three servers, so no fault may fence or wipe those
     #[arg(long, default_value_t = 0)]
     records: u64,
+    /// Add this many readers that each keep 256 lookups of those records in flight, while the
+    /// records are kept out of the page cache
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=200))]
+    cold_readers: u16,
 }
 
 impl Bench {
@@ -116,6 +120,9 @@ impl Bench {
         if matches!(fabric, Fabric::Sim) && records > 0 {
             bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))
         }
+        if self.cold_readers > 0 && records == 0 {
+            bail!(BadInput("cold readers need records to look up; add --records".into()))
+        }
         // A bad path should show now, and not after the run.
         let (html, svg) = (create(self.html)?, create(self.svg)?);
         let parent = dir.unwrap_or_else(std::env::temp_dir);
@@ -126,6 +133,7 @@ impl Bench {
             keep,
             history: history.clone(),
             records,
+            cold_readers: self.cold_readers,
             stop_at_loss,
         };
         let outcome = match fabric {
@@ -149,6 +157,9 @@ impl Bench {
         if self.records > 0 {
             // Older binaries do not know the option.
             add("--records", self.records.to_string().into());
+        }
+        if self.cold_readers > 0 {
+            add("--cold-readers", self.cold_readers.to_string().into());
         }
         arguments.extend(self.no_faults.then(|| "--no-faults".into()));
         arguments
@@ -192,6 +203,7 @@ impl Demo {
             keep: false,
             history: None,
             records: 0,
+            cold_readers: 0,
             stop_at_loss: false,
         };
         let outcome = run(&Workload::parse(include_str!("demo.toml"), &[])?, &settings)?;

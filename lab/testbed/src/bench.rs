@@ -1,6 +1,7 @@
 //! A whole run on this machine: cluster, load, faults, healing, read-back, audit and report.
 
 mod clients;
+mod cold_readers;
 mod conductor;
 mod device;
 mod meter;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use self::clients::Clients;
 pub(crate) use self::clients::run_client;
+use self::cold_readers::{ColdReaders, FillerFiles};
 use self::conductor::Conductor;
 use self::meter::Meter;
 use crate::scratch::Scratch;
@@ -39,6 +41,8 @@ pub struct Settings {
     pub history: Option<PathBuf>,
     /// How many records the log holds before the load.
     pub records: u64,
+    /// How many more clients look up those records flat out, while they are kept out of the cache.
+    pub cold_readers: u16,
     /// Ends the load at the first lost frame. What was written until then is checked as usual.
     pub stop_at_loss: bool,
 }
@@ -120,16 +124,21 @@ pub fn run(
         let folder = cluster.data(voter.0).join(chunkcast_server::VOTER_FOLDER);
         filler::fill(&folder, &cluster.file, settings.records)
     })?;
+    let fillers = (settings.cold_readers > 0).then(|| FillerFiles::open(&cluster)).transpose()?;
     cluster.up()?;
     let admin = cluster.connect()?;
     let clients = Clients::start(&cluster, workload, settings)?;
 
     journal.phase("Running the load");
+    let start =
+        |files| ColdReaders::start(&cluster, files, settings.cold_readers, settings.records);
+    let cold_readers = fillers.map(start).transpose()?;
     let clock = clients.go(&cluster)?;
     let mut meter = Meter::start(&cluster, workload, &admin, clock)?;
     let mut conductor = Conductor::new(workload, &admin, clock);
     conductor.conduct(&mut cluster, &clients, &mut meter, &mut journal)?;
     meter.stop(&cluster, workload)?;
+    let lookups = journal.survive(cold_readers.map(ColdReaders::stop).transpose())?.flatten();
 
     journal.phase("Undoing faults, and waiting for healing to end");
     let faults = conductor.heal(&cluster)?;
@@ -142,6 +151,7 @@ pub fn run(
         journal.survive(settle(&cluster, &admin, &history))?;
     }
     let mut measured = meter.finish(&admin, &efforts, settings, &mut history);
+    measured.notes.extend(lookups);
     let mut workload = workload.clone();
     if clients::stopped_at_loss(&cluster) {
         let writes = history.ops.iter().filter(|op| matches!(op.call, Call::Put(_)));

@@ -318,9 +318,13 @@ impl Cluster {
 
     /// An admin's client, at a place that no fault can name.
     pub fn connect(&self) -> Result<Client> {
+        self.connect_with(Options::default())
+    }
+
+    pub fn connect_with(&self, options: Options) -> Result<Client> {
         namespace::aside(|| {
             self.enter(Place::Anonymous)?;
-            Ok(Client::connect(&self.file, Options::default())?)
+            Ok(Client::connect(&self.file, options)?)
         })
     }
 }
