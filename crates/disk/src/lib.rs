@@ -161,6 +161,8 @@ pub trait Table: View {
     /// That costs in proportion to files, not keys, and slows no later read. The space comes back
     /// in the background.
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
+    /// The table as it is now, whatever is committed later. Taking it reads nothing.
+    fn snapshot(&self) -> io::Result<Arc<dyn View>>;
     /// The space that the table's files take.
     fn used_bytes(&self) -> u64;
     /// Rises with every key that a commit sets or removes. A restart may reset it.

@@ -106,6 +106,40 @@ impl Command {
         matches!(self, Command::Retire(_) | Command::Inherit(_))
     }
 
+    /// Shows `visit` each ID whose record, or whose runs, the rule may read for this command.
+    pub fn for_each_id(&self, mut visit: impl FnMut(&ChunkId)) {
+        match self {
+            Command::Claims(batch) => batch.claims.iter().for_each(|claim| visit(&claim.chunk.id)),
+            Command::Proven(chunk) => visit(&chunk.id),
+            Command::Recover(RecoveryStep::AdoptWithheld(ids)) => ids.iter().for_each(visit),
+            Command::RetireUnsigned(run) => visit(&run.first_id()),
+            Command::Retire(it) | Command::Inherit(it) => {
+                ids_of(&it.target).for_each(|id| visit(&id))
+            }
+            Command::Register(_)
+            | Command::RegisterAt(..)
+            | Command::Fence { .. }
+            | Command::Expire { .. }
+            | Command::Drain { .. }
+            | Command::Purge
+            | Command::Found(_)
+            | Command::FoundAnew(_)
+            | Command::FoundWithAll(_)
+            | Command::Foreign(_)
+            | Command::Unexplained { .. }
+            | Command::Silent { .. }
+            | Command::Recover(_)
+            | Command::Reported { .. }
+            | Command::Report { .. }
+            | Command::VoterCertificate(_)
+            | Command::Begin { .. }
+            | Command::Shown { .. }
+            | Command::Succeeded(_)
+            | Command::Suspect(..)
+            | Command::Reserved => {}
+        }
+    }
+
     /// Appends the command to a batch. Batches have no frame, so two join by concatenation.
     pub fn append_to(&self, batch: &mut Vec<u8>) {
         codec::encode_into(self, batch);
@@ -123,6 +157,15 @@ impl Command {
             ))
         })
     }
+}
+
+/// The IDs whose records and runs decide what retiring `target` does.
+pub(crate) fn ids_of(target: &Retirable) -> impl Iterator<Item = ChunkId> {
+    let first = match target {
+        Retirable::Run(run) => run.first_id(),
+        Retirable::Chunk(id) => id.clone(),
+    };
+    std::iter::once(first).chain(target.pin())
 }
 
 /// A decision that somebody waits for.

@@ -2,7 +2,7 @@
 
 use chunkcast_wire::{
     Chunk, ChunkId, ClusterMap, CommitTime, Digest, Holder, Placement, REPLICAS, Record,
-    WITHHELD_DIGEST,
+    RecoveryStage, ServerId, WITHHELD_DIGEST,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,11 @@ pub(crate) enum Evidence {
     Disputed = 2,
     /// Only copies with no mark have these bytes, and they may be those of a refused write.
     Unmarked = 3,
+}
+
+/// Whether a server that is not declared lost may yet report a marked copy to a shut successor.
+pub(crate) fn awaits_witnesses(stage: RecoveryStage) -> bool {
+    stage < RecoveryStage::AdoptingUnmarked
 }
 
 pub(crate) const IN_FEED_BIT: u8 = 1 << 5;
@@ -86,6 +91,19 @@ impl Entry {
 
     pub fn is_withheld(&self) -> bool {
         self.evidence() == Evidence::Unmarked
+    }
+
+    pub(crate) fn is_unsettled(&self, stage: RecoveryStage) -> bool {
+        match self.evidence() {
+            Evidence::Enough => false,
+            Evidence::Lone => awaits_witnesses(stage),
+            Evidence::Disputed | Evidence::Unmarked => true,
+        }
+    }
+
+    pub(crate) fn lone_witness(&self, stage: RecoveryStage) -> Option<ServerId> {
+        let is_awaited = self.evidence() == Evidence::Lone && awaits_witnesses(stage);
+        is_awaited.then_some(self.placement.holders[0].server)
     }
 
     pub(crate) fn has_damage(&self) -> bool {

@@ -13,6 +13,7 @@ mod origin;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{ChunkId, codec};
@@ -27,6 +28,8 @@ const TAIL_KEY: &[u8] = b"\0tail";
 const MAX_SEGMENT_ID_BYTES: usize = 256 << 10;
 const MAX_SEGMENT_ROWS: usize = 1024;
 const MAX_UNSAVED_PER_READ: usize = 16_384;
+/// A commit copies so many IDs at most, if a reader shares them.
+const IDS_PER_SHARED_STRETCH: usize = 256;
 
 /// The commits under a prefix, from some number up to just below `end`.
 pub(crate) struct Excerpt {
@@ -84,22 +87,44 @@ impl<'a> RowWriter<'a> {
 }
 
 /// Consecutive commits that are in no segment yet.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     first: u64,
     ids: Vec<ChunkId>,
 }
 
-impl Stretch {
+/// The commits since a checkpoint. They are cheap to share with a reader on another thread.
+#[derive(Clone, Default)]
+pub(crate) struct Unsaved(Vec<Arc<Stretch>>);
+
+impl Unsaved {
     pub fn push(&mut self, number: u64, id: ChunkId) {
-        self.first = number - self.ids.len() as u64;
-        self.ids.push(id);
+        match self.0.last_mut().filter(|last| last.ids.len() < IDS_PER_SHARED_STRETCH) {
+            Some(last) => {
+                let last = Arc::make_mut(last);
+                last.first = number - last.ids.len() as u64;
+                last.ids.push(id);
+            }
+            None => self.0.push(Arc::new(Stretch { first: number, ids: vec![id] })),
+        }
     }
 
     pub fn first(&self) -> Option<u64> {
-        (!self.ids.is_empty()).then_some(self.first)
+        self.0.first().map(|stretch| stretch.first)
     }
 
+    /// `None` unless the commit `from` is among these.
+    pub fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
+        self.0[..self.0.partition_point(|stretch| stretch.first <= from)].last()?.read(prefix, from)
+    }
+
+    pub fn joined(&self) -> Stretch {
+        let ids = self.0.iter().flat_map(|stretch| &stretch.ids).cloned().collect();
+        Stretch { first: self.first().unwrap_or(0), ids }
+    }
+}
+
+impl Stretch {
     /// `None` unless this stretch has the commit `from`.
     pub fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
         let rest = self.ids.get(usize::try_from(from.checked_sub(self.first)?).ok()?..)?;

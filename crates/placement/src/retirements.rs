@@ -20,7 +20,7 @@ use crate::totals::runs_of;
 /// The rule asks about the same few runs for every claim. When the cache is full it starts afresh.
 const MAX_CACHED_NAMES: usize = 16_384;
 /// So many enclosing runs of an ID are looked up one by one. An ID may have 255.
-const SHALLOW_NAMES: usize = 8;
+pub(crate) const SHALLOW_NAMES: usize = 8;
 /// A read of the table takes about as long as finding this many names in the cache.
 const CACHED_NAMES_PER_READ: usize = 8;
 
@@ -36,7 +36,7 @@ pub fn signature_hash(retirement: &Retirement) -> SignatureHash {
 /// Reads retirements from a table, and holds those that no checkpoint has written yet.
 #[derive(Default)]
 pub(crate) struct RetirementRows {
-    unsaved: Rows,
+    unsaved: Arc<Rows>,
     saving: Arc<Rows>,
     cache: RefCell<HashMap<Box<str>, Option<SignatureHash>>>,
     /// In names found in the cache.
@@ -56,25 +56,51 @@ impl RetirementRows {
     /// With no number, the name is retired but servers are not told.
     pub(crate) fn add(&mut self, number: Option<u64>, retirement: &Retirement) {
         let Retirement { target, certificate, signature } = retirement;
-        self.unsaved.insert(name_key(target.name()), signature_hash(retirement).to_vec());
+        let unsaved = Arc::make_mut(&mut self.unsaved);
+        unsaved.insert(name_key(target.name()), signature_hash(retirement).to_vec());
         self.cache.get_mut().remove(target.name());
         if let Some(number) = number {
             let signer = Digest::of(certificate);
-            self.unsaved.insert(signer_key(signer), codec::encode(certificate));
-            self.unsaved.insert(number_key(number), codec::encode(&(target, signer, signature)));
+            unsaved.insert(signer_key(signer), codec::encode(certificate));
+            unsaved.insert(number_key(number), codec::encode(&(target, signer, signature)));
         }
+    }
+
+    /// The same rows, for another thread.
+    pub fn share(&self) -> RetirementRows {
+        let (unsaved, saving) = (self.unsaved.clone(), self.saving.clone());
+        RetirementRows { unsaved, saving, ..RetirementRows::default() }
+    }
+
+    /// The signature of exactly this name, if it is so new that the table may lack it.
+    pub fn recent_signature(&self, name: &str) -> Option<SignatureHash> {
+        if self.unsaved.is_empty() && self.saving.is_empty() {
+            return None;
+        }
+        self.recent_row(&name_key(name))?.first_chunk().copied()
+    }
+
+    /// Whether this retirement, and so each later one, is in memory.
+    pub fn is_recent(&self, number: u64) -> bool {
+        self.recent_row(&number_key(number)).is_some()
+    }
+
+    /// Counts a name that was looked for in memory.
+    pub fn count_name(&self) {
+        self.work.update(|work| work + 1);
     }
 
     /// The newest signature under which exactly this name was retired, if it was.
     pub fn signature_of(&self, table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
         if let Some(&known) = self.cache.borrow().get(name) {
-            self.work.update(|work| work + 1);
+            self.count_name();
             return Ok(known);
         }
         self.count_read();
-        let row = self.row(table, &name_key(name))?;
-        let hash =
-            row.map(|row| SignatureHash::try_from(row).map_err(|_| damaged())).transpose()?;
+        let hash = match self.recent_signature(name) {
+            None => saved_signature(table, name)?,
+            recent => recent,
+        };
         let mut cache = self.cache.borrow_mut();
         if cache.len() >= MAX_CACHED_NAMES {
             cache.clear();
@@ -118,7 +144,7 @@ impl RetirementRows {
             found.insert(key.to_vec());
             if found.len() > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        for rows in [&self.unsaved, &*self.saving] {
+        for rows in [&self.unsaved, &self.saving] {
             found.extend(rows.range(keys.clone()).take(limit + 1).map(|(key, _)| key.clone()));
         }
         let name_of = |mut key: Vec<u8>| String::from_utf8(key.split_off(name_key("").len()));
@@ -148,16 +174,13 @@ impl RetirementRows {
     /// Whether any retired name starts with `prefix`.
     fn has_any_within(&self, table: &dyn View, prefix: &str) -> io::Result<bool> {
         self.count_read();
+        Ok(self.has_recent_within(prefix) || has_saved_within(table, prefix)?)
+    }
+
+    /// The same, of those that the table may lack.
+    pub fn has_recent_within(&self, prefix: &str) -> bool {
         let keys = prefix_range(&name_key(prefix));
-        let has_any = |rows: &Rows| rows.range(keys.clone()).next().is_some();
-        let mut found = has_any(&self.unsaved) || has_any(&self.saving);
-        if !found {
-            table.scan_range(&keys.start, Some(&keys.end), &mut |_, _| {
-                found = true;
-                ControlFlow::Break(())
-            })?;
-        }
-        Ok(found)
+        [&self.unsaved, &self.saving].iter().any(|rows| rows.range(keys.clone()).next().is_some())
     }
 
     /// The caller knows that the log has a retirement of this number.
@@ -172,21 +195,35 @@ impl RetirementRows {
 
     /// The previous checkpoint must have been written.
     pub(crate) fn begin_checkpoint(&mut self) -> RetirementChanges {
-        self.saving = Arc::new(std::mem::take(&mut self.unsaved));
+        self.saving = std::mem::take(&mut self.unsaved);
         RetirementChanges(self.saving.clone())
     }
 
+    fn recent_row(&self, key: &[u8]) -> Option<&Vec<u8>> {
+        self.unsaved.get(key).or_else(|| self.saving.get(key))
+    }
+
     fn row(&self, table: &dyn View, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        match self.unsaved.get(key).or_else(|| self.saving.get(key)) {
+        match self.recent_row(key) {
             Some(row) => Ok(Some(row.clone())),
             None => table.get(key),
         }
     }
 }
 
-/// Whether the table has a retirement of exactly this name.
-pub(crate) fn is_saved(table: &dyn View, name: &str) -> io::Result<bool> {
-    Ok(table.get(&name_key(name))?.is_some())
+/// That of the table's retirement of exactly this name, if it has one.
+pub(crate) fn saved_signature(table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
+    let row = table.get(&name_key(name))?;
+    row.map(|row| SignatureHash::try_from(row).map_err(|_| damaged())).transpose()
+}
+
+pub(crate) fn has_saved_within(table: &dyn View, prefix: &str) -> io::Result<bool> {
+    let (keys, mut found) = (prefix_range(&name_key(prefix)), false);
+    table.scan_range(&keys.start, Some(&keys.end), &mut |_, _| {
+        found = true;
+        ControlFlow::Break(())
+    })?;
+    Ok(found)
 }
 
 fn name_key(name: &str) -> Vec<u8> {

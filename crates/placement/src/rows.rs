@@ -50,6 +50,10 @@ pub(crate) fn scan_records(
     outcome
 }
 
+pub(crate) fn saved_entry(table: &dyn View, id: &ChunkId) -> io::Result<Option<Entry>> {
+    table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
+}
+
 pub(crate) fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = Vec::with_capacity(64);
     let damaged = if entry.is_in_feed { entry.damaged | IN_FEED_BIT } else { entry.damaged };

@@ -32,7 +32,8 @@ use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{MAX_PENDING_CHUNKS, Pending, PendingClaim};
 use crate::{
-    Command, Condition, Confirmed, CopyHealth, Entry, MapHistory, Notice, Records, Totals,
+    Command, Condition, Confirmed, CopyHealth, Entry, Knowledge, MapHistory, Notice, Records,
+    Totals,
 };
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
@@ -130,6 +131,18 @@ impl StateMachine {
 
     pub fn counters(&self) -> Counters {
         self.counters
+    }
+
+    pub fn knowledge(&self) -> Knowledge {
+        Knowledge {
+            recovery_stage: self.recovery_stage(),
+            knows_every_chunk: self.knows_every_chunk(),
+            knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
+            commit_numbers: self.commit_numbers(),
+            retirements: self.retirements(),
+            allows_healing: self.allows_healing(),
+            first_generation: self.first_generation(),
+        }
     }
 
     pub fn pending_chunks(&self) -> usize {

@@ -6,29 +6,38 @@
 //!
 //! A run's records are one range of keys. Retiring it clears that range in the next checkpoint,
 //! which costs the table an edit of its list of files, however many records there are.
+//!
+//! A store reads its table whenever it must. An owner that may not wait for a disk has the rows
+//! [fetched](Fetch) first, or hands a [`RecordView`] to another thread.
 
+mod fetching;
 mod following;
 mod layer;
+mod row_cache;
+mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use chunkcast_disk::{Changes, Table, prefix_range};
+use chunkcast_disk::{Changes, Table, View, prefix_range};
 use chunkcast_wire::{
     Chunk, ChunkId, CommitTime, Record, Retirable, RetiredPage, Retirement, Run, RunPage,
     RunSummary, codec,
 };
 
+use self::fetching::Caches;
+pub use self::fetching::{Fetch, Fetched};
 use self::layer::Layer;
+pub use self::view::{RecordView, Scope};
 use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
-use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, decode_entry, record_row, scan_records};
+use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{format3, format4};
 use crate::totals::{self, Totals};
-use crate::vacancies::Vacancies;
+use crate::vacancies::{Gap, Vacancies};
 use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
@@ -40,17 +49,25 @@ const FORMAT_8: u8 = 8;
 /// Inherited records go to the table this many at a time.
 const RECORDS_PER_COMMIT: usize = 1 << 19;
 
+/// Layers stay in memory after they are saved, until the next checkpoint finds so many, or so many rows.
+const MAX_SAVED_LAYERS: usize = 8;
+const MAX_SAVED_ROWS: usize = 1 << 15;
+
 pub struct RecordStore {
     table: Arc<dyn Table>,
+    /// All reads go through this: the table, or in a view a snapshot of it.
+    rows: Arc<dyn View>,
     /// Changed since the last checkpoint began.
     fresh: Layer,
     /// On its way into the table, which may or may not show it yet.
     saving: Option<Arc<Layer>>,
-    /// The layer that was saved last. Freeing a large one takes long, so the next checkpoint takes
-    /// it along to its own thread.
-    saved: Option<Arc<Layer>>,
-    /// True of the table without `saving`, which is asked first.
+    /// The layers that were saved last, newest first. They answer for late claims and live readers.
+    saved: VecDeque<Arc<Layer>>,
+    max_saved_layers: usize,
+    /// True of the table without the layers, which are asked first.
     vacancies: Vacancies,
+    /// Likewise.
+    caches: Caches,
     retirements: RetirementRows,
     origin: Origin,
     /// How many rows of totals the rule has had to fetch.
@@ -68,17 +85,21 @@ pub struct Checkpoint {
     layer: Arc<Layer>,
     retirements: RetirementChanges,
     origin: Origin,
-    _previous_layer: Option<Arc<Layer>>,
+    /// Freeing a large layer takes long, so it is left to the checkpoint's thread.
+    _old_layers: Vec<Arc<Layer>>,
 }
 
 impl RecordStore {
     pub fn new(table: Arc<dyn Table>) -> RecordStore {
         RecordStore {
+            rows: table.clone(),
             table,
             fresh: Layer::default(),
             saving: None,
-            saved: None,
+            saved: VecDeque::new(),
+            max_saved_layers: MAX_SAVED_LAYERS,
             vacancies: Vacancies::default(),
+            caches: Caches::default(),
             retirements: RetirementRows::default(),
             origin: Origin::default(),
             totals_read: 0,
@@ -139,7 +160,7 @@ impl RecordStore {
     ) -> io::Result<RunPage> {
         let (outer, after) = (within.map_or("", Run::prefix), after.map_or("", Run::prefix));
         let mut children =
-            BTreeSet::from_iter(totals::saved_children(&*self.table, outer, after, limit)?);
+            BTreeSet::from_iter(totals::saved_children(&*self.rows, outer, after, limit)?);
         let recent = self.layers().flat_map(|layer| layer.totals.keys());
         let recent = recent.filter_map(|run| totals::child_of(outer, run)).filter(|&it| it > after);
         children.extend(recent.map(String::from));
@@ -178,13 +199,9 @@ impl RecordStore {
         self.layers().find_map(|layer| layer.get(id, print))
     }
 
-    /// For readers. The rule uses [`Records::get`], which is quicker for IDs that are new.
+    /// For readers. The rule uses [`Records::get`], which also learns where new IDs lie.
     pub fn find(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
-        self.recent(id).map_or_else(|| self.saved(id), |entry| Ok(Some(entry)))
-    }
-
-    fn saved(&self, id: &ChunkId) -> io::Result<Option<Entry>> {
-        self.table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
+        self.entry_in_memory(id).map_or_else(|| saved_entry(&*self.rows, id), Ok)
     }
 
     /// Adds records that no log decided to the founding checkpoint.
@@ -223,25 +240,48 @@ impl RecordStore {
             layer: self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone(),
             retirements: self.retirements.begin_checkpoint(),
             origin: self.origin.clone(),
-            _previous_layer: self.saved.take(),
+            _old_layers: self.take_old_layers(),
         })
     }
 
     pub fn end_checkpoint(&mut self) {
         if let Some(layer) = self.saving.take() {
-            self.vacancies.on_saved(&layer.records);
-            self.saved = Some(layer);
+            self.caches.on_saved(&layer, &self.retirements);
+            self.saved.push_front(layer);
         }
+    }
+
+    /// For tests, in which a small table must be read as often as a large one is.
+    pub fn keep_one_saved_layer(&mut self) {
+        self.max_saved_layers = 1;
+    }
+
+    fn take_old_layers(&mut self) -> Vec<Arc<Layer>> {
+        let mut old = Vec::new();
+        while (self.saved.len() >= self.max_saved_layers
+            || self.saved.iter().map(|layer| layer.len()).sum::<usize>() >= MAX_SAVED_ROWS)
+            && let Some(layer) = self.saved.pop_back()
+        {
+            self.vacancies.on_saved(&layer.records);
+            self.caches.evictions += 1;
+            old.push(layer);
+        }
+        old
     }
 
     /// The retired runs that start with `prefix`, and hold `from` or sort after it.
     pub fn retired_runs(&self, prefix: &str, from: &str, limit: usize) -> io::Result<RetiredPage> {
-        self.retirements.runs(&*self.table, prefix, from, limit)
+        self.retirements.runs(&*self.rows, prefix, from, limit)
     }
 
     /// The number must be below [`StateMachine::retirements`].
     pub fn retirement(&self, number: u64) -> io::Result<Retirement> {
-        self.retirements.numbered(&*self.table, number)
+        self.retirements.numbered(&*self.rows, number)
+    }
+
+    /// Whether the retirements from this number on are in memory.
+    pub fn has_retirements_in_memory(&self, first: u64) -> bool {
+        self.retirements.is_recent(first)
     }
 
     /// Newest first.
@@ -252,7 +292,8 @@ impl RecordStore {
     /// The totals of a run that is not retired.
     fn run_totals(&self, run: &str) -> io::Result<Totals> {
         let recent = self.layers().find_map(|layer| layer.totals.get(run).copied());
-        recent.map_or_else(|| totals::read_saved(&*self.table, run), Ok)
+        let known = recent.or_else(|| self.caches.totals_of(run));
+        known.map_or_else(|| totals::read_saved(&*self.rows, run), Ok)
     }
 
     /// Changes the totals of every run that `id` lies in.
@@ -277,25 +318,37 @@ impl RecordStore {
         after: Option<&ChunkId>,
         limit: usize,
     ) -> io::Result<(Vec<(ChunkId, Entry)>, bool)> {
-        let next = after.map_or(FIRST_RECORD_KEY.into(), |after| format!("{after}\0"));
-        let mut from = next.max(prefix.into());
-        let until = (!prefix.is_empty()).then(|| prefix_range(prefix.as_bytes()).end);
-        // What was removed stays in the table until a checkpoint has cleared it. The listing goes
-        // around it, and so never reads a retired record.
-        let mut removed = Vec::from_iter(self.layers().flat_map(Layer::removed_ranges));
-        removed.retain(|ids| until.as_ref().is_none_or(|until| ids.start.as_bytes() < &until[..]));
-        removed.sort_by(|a, b| a.start.cmp(&b.start));
         let mut listed = Vec::new();
-        for ids in removed {
-            if from < ids.start {
-                self.list_range(&from, Some(ids.start.as_bytes()), limit + 1, &mut listed)?;
-            }
-            from = from.max(ids.end);
+        for (from, until) in self.ranges_to_list(prefix, after) {
+            self.list_range(&from, until.as_deref(), limit + 1, &mut listed)?;
         }
-        self.list_range(&from, until.as_deref(), limit + 1, &mut listed)?;
         let more = listed.len() > limit;
         listed.truncate(limit);
         Ok((listed, more))
+    }
+
+    /// What was removed stays in the table until a checkpoint has cleared it. A listing goes around
+    /// it, and so never reads a retired record.
+    fn ranges_to_list(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+    ) -> Vec<(String, Option<Vec<u8>>)> {
+        let next = after.map_or(FIRST_RECORD_KEY.into(), |after| format!("{after}\0"));
+        let mut from = next.max(prefix.into());
+        let until = (!prefix.is_empty()).then(|| prefix_range(prefix.as_bytes()).end);
+        let mut removed = Vec::from_iter(self.layers().flat_map(Layer::removed_ranges));
+        removed.retain(|ids| until.as_ref().is_none_or(|until| ids.start.as_bytes() < &until[..]));
+        removed.sort_by(|a, b| a.start.cmp(&b.start));
+        let mut ranges = Vec::new();
+        for ids in removed {
+            if from < ids.start {
+                ranges.push((from.clone(), Some(ids.start.into_bytes())));
+            }
+            from = from.max(ids.end);
+        }
+        ranges.push((from, until));
+        ranges
     }
 
     /// Appends records from `from` on that sort before `until`, until there are `limit`.
@@ -313,14 +366,12 @@ impl RecordStore {
         }
         let mut found = BTreeMap::new();
         for layer in self.layers() {
-            let later = layer.records.range::<str, _>((Bound::Included(from), Bound::Unbounded));
-            let within = |id: &ChunkId| until.is_none_or(|until| id.as_str().as_bytes() < until);
-            for (id, entry) in later.take(wanted).take_while(|(id, _)| within(id)) {
+            for (id, entry) in layer.range(from, until).take(wanted) {
                 found.entry(id.clone()).or_insert(*entry);
             }
         }
         let mut taken = 0;
-        scan_records(&*self.table, from.as_bytes(), until, |id, entry| {
+        scan_records(&*self.rows, from.as_bytes(), until, |id, entry| {
             found.entry(ChunkId::new(id).map_err(damaged)?).or_insert(entry);
             taken += 1;
             Ok(if taken < wanted { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
@@ -336,21 +387,21 @@ impl Records for RecordStore {
     }
 
     fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
-        self.retirements.signature_of(&*self.table, name)
+        let known = self.signature_in_memory(name);
+        known.map_or_else(|| self.retirements.signature_of(&*self.rows, name), Ok)
     }
 
     fn is_retired(&self, id: &str) -> io::Result<bool> {
-        self.retirements.covers(&*self.table, id)
+        self.retired_in_memory(id).map_or_else(|| self.retirements.covers(&*self.rows, id), Ok)
     }
 
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
-        let recent = self.recent(id);
-        if recent.is_some() || self.vacancies.covers(id) {
-            return Ok(recent);
+        if let Some(known) = self.entry_in_memory(id) {
+            return Ok(known);
         }
-        let saved = self.saved(id)?;
-        if saved.is_none() {
-            self.vacancies.on_miss(id, &*self.table)?;
+        let saved = saved_entry(&*self.rows, id)?;
+        if saved.is_none() && self.vacancies.is_worth_a_seek() {
+            self.add_gap(Gap::after(id, &*self.rows)?);
         }
         Ok(saved)
     }
@@ -359,6 +410,7 @@ impl Records for RecordStore {
         let is_in_feed = self.origin.first_marked.is_some();
         let entry = Entry { committed_at: self.commit_time, is_in_feed, ..entry };
         self.change_totals(id.as_str(), |totals| *totals += Totals::of_entry(&entry))?;
+        self.caches.entries.remove(&id);
         self.fresh.put(id, entry);
         Ok(())
     }
@@ -395,7 +447,7 @@ impl Records for RecordStore {
         }
         // A run whose inner runs were all retired still has rows in the feed.
         if removed.chunks > 0 || matches!(target, Retirable::Run(_)) {
-            self.fresh.removed.insert(target.name().into());
+            Arc::make_mut(&mut self.fresh.removed).insert(target.name().into());
         }
         Ok(removed)
     }
@@ -452,5 +504,7 @@ fn state_machine_row(state_machine: &StateMachine) -> (Vec<u8>, Option<Vec<u8>>)
     (STATE_MACHINE_KEY.to_vec(), Some(value))
 }
 
+#[cfg(test)]
+mod late_reads;
 #[cfg(test)]
 mod tests;

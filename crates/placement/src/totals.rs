@@ -55,7 +55,12 @@ impl SubAssign for Totals {
 
 /// The prefixes of the runs that an ID or a run's prefix lies in, outermost first.
 pub(crate) fn runs_of(id: &str) -> impl Iterator<Item = &str> {
-    Retirable::names_covering(id).filter(|name| name.len() > 1 && name.ends_with('/'))
+    Retirable::names_covering(id).filter(|name| is_run(name))
+}
+
+/// Whether a [name](Retirable::name) is a run's, and not a single chunk's.
+pub(crate) fn is_run(name: &str) -> bool {
+    name.len() > 1 && name.ends_with('/')
 }
 
 /// The keys of a run's inner runs start with its own.

@@ -15,9 +15,26 @@ use chunkcast_wire::ChunkId;
 /// Several for each run that is being written. When there are more, all are forgotten.
 const MAX_GAPS: usize = 1024;
 /// Finding a gap's end costs several lookups, so only one miss in this many does.
-const MISSES_PER_SEEK: u32 = 64;
+const MISSES_PER_SEEK: u32 = 16;
 /// Sorts after all UTF-8.
 const END_OF_TABLE: &[u8] = &[0xff];
+
+pub(crate) struct Gap {
+    start: ChunkId,
+    end: Vec<u8>,
+}
+
+impl Gap {
+    /// From an ID that the table lacks to the next that it has.
+    pub fn after(id: &ChunkId, table: &dyn View) -> io::Result<Gap> {
+        let mut end = END_OF_TABLE.to_vec();
+        table.scan(id.as_str().as_bytes(), &mut |key, _| {
+            end = key.to_vec();
+            ControlFlow::Break(())
+        })?;
+        Ok(Gap { start: id.clone(), end })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Vacancies {
@@ -32,22 +49,22 @@ impl Vacancies {
         self.gaps.range::<[u8], _>(later).next().is_some_and(|(_, start)| start < id)
     }
 
-    /// The table was asked for `id`, and lacks it.
-    pub fn on_miss(&mut self, id: &ChunkId, table: &dyn View) -> io::Result<()> {
+    /// Counts an ID that no gap covers. Returns whether to look for the gap after it.
+    pub fn is_worth_a_seek(&mut self) -> bool {
         self.misses = (self.misses + 1) % MISSES_PER_SEEK;
-        if self.misses != 0 {
-            return Ok(());
-        }
-        let mut end = END_OF_TABLE.to_vec();
-        table.scan(id.as_str().as_bytes(), &mut |key, _| {
-            end = key.to_vec();
-            ControlFlow::Break(())
-        })?;
-        if self.gaps.len() == MAX_GAPS {
+        self.misses == 0
+    }
+
+    /// Returns whether the others were forgotten to make room.
+    pub fn add(&mut self, Gap { start, end }: Gap) -> bool {
+        let is_full = self.gaps.len() == MAX_GAPS;
+        if is_full {
             self.gaps.clear();
         }
-        self.gaps.insert(end, id.clone());
-        Ok(())
+        if self.gaps.get(&end).is_none_or(|known| start < *known) {
+            self.gaps.insert(end, start);
+        }
+        is_full
     }
 
     /// These IDs are now in the table. Each gap keeps its part after the last of them.

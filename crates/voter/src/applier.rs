@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_consensus::{Committed, Position, Seats};
+use chunkcast_consensus::{Position, Replica, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
+use chunkcast_wire::codec::DecodeError;
 use chunkcast_wire::{CommitTime, Incarnation, Seat, Time, codec};
 
 use crate::Out;
 use crate::Submit;
+use crate::lookahead::Lookahead;
 
 /// The first byte of each log entry. It covers the rule too: voters that would apply an entry
 /// differently must stop rather than disagree.
@@ -33,6 +35,7 @@ pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
 pub(crate) struct Applier {
     pub state_machine: StateMachine,
     pub records: RecordStore,
+    lookahead: Lookahead,
     /// The log index that the table reflects; 0 before the first checkpoint.
     pub saved: u64,
     /// Somebody waits for the table to reach this index.
@@ -77,6 +80,24 @@ pub(crate) fn reconfiguration_entry(joining: Option<Incarnation>) -> Bytes {
     batch_entry(&codec::encode(&joining))
 }
 
+/// An entry's first byte, its time and the rest, unless it has an unknown format.
+fn open_entry(entry: &[u8]) -> Option<(u8, Option<CommitTime>, &[u8])> {
+    match entry.split_first() {
+        None => Some((ENTRY_VERSION, None, &[])),
+        Some((&kind @ (ENTRY_VERSION | VERIFIED_ENTRY), body)) => Some((kind, None, body)),
+        Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated)) => {
+            let (millis, body) = dated.split_first_chunk()?;
+            Some((kind, CommitTime::from_millis(u64::from_le_bytes(*millis)), body))
+        }
+        Some(_) => None,
+    }
+}
+
+/// What these are means nothing for an entry that changes the seats. An error is the last item.
+pub(crate) fn commands_of(entry: &[u8]) -> Vec<Result<Command, DecodeError>> {
+    open_entry(entry).map_or(Vec::new(), |(.., body)| Command::read_batch(body).collect())
+}
+
 /// Goes into each checkpoint, beside the state machine.
 pub(crate) fn position_row(position: &Position) -> Changes {
     vec![(POSITION_KEY.to_vec(), Some(position.encode()))]
@@ -98,6 +119,7 @@ impl Applier {
         let state_machine = records.saved_state_machine()?.ok_or_else(incomplete)?;
         records.load_feed(&state_machine)?;
         state_machine.restore_unnumbered(&mut records);
+        records.promise_to_fetch_ahead();
         let position = records.table().get(POSITION_KEY)?;
         let position =
             position.map(|bytes| Position::decode(&bytes).ok_or_else(incomplete)).transpose()?;
@@ -106,6 +128,7 @@ impl Applier {
         let applier = Applier {
             state_machine,
             records,
+            lookahead: Lookahead::default(),
             saved,
             wanted: 0,
             next_checkpoint,
@@ -116,32 +139,37 @@ impl Applier {
         Ok((applier, position))
     }
 
-    pub fn apply(&mut self, entry: Committed, notices: &mut Vec<Notice>) -> io::Result<()> {
-        self.records.set_commit_time(None);
-        let body = match entry.command.split_first() {
-            None => &[],
-            Some((&(ENTRY_VERSION | VERIFIED_ENTRY), body)) => body,
-            Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated))
-                if let Some((millis, body)) = dated.split_first_chunk() =>
-            {
-                if kind == DATED_ENTRY {
-                    self.records.mark_new_records(&self.state_machine);
-                }
-                self.records.set_commit_time(CommitTime::from_millis(u64::from_le_bytes(*millis)));
-                body
-            }
-            Some((version, _)) => {
-                let text = format!("the log has an entry of format {version}; upgrade this server");
-                return Err(io::Error::other(text));
-            }
+    /// Has the rows fetched that the next entries will need, committed or not.
+    pub fn look_ahead(&mut self, replica: &Replica) {
+        self.lookahead.extend(replica, &mut self.records);
+    }
+
+    /// Applies the next entry, if it is committed and its rows are in memory. Returns its length.
+    pub fn apply_next(
+        &mut self,
+        replica: &mut Replica,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<Option<usize>> {
+        let Some((entry, commands)) = self.lookahead.take(replica, &mut self.records) else {
+            return Ok(None);
         };
+        let (kind, time, body) = open_entry(&entry.command).ok_or_else(|| {
+            let version = entry.command[0];
+            io::Error::other(format!(
+                "the log has an entry of format {version}; upgrade this server"
+            ))
+        })?;
+        if kind == DATED_ENTRY {
+            self.records.mark_new_records(&self.state_machine);
+        }
+        self.records.set_commit_time(time);
         self.state_machine.begin_entry(entry.index, entry.term);
         if let Some(seats) = entry.seats {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
-            return Ok(());
+            return Ok(Some(entry.command.len()));
         }
-        let verified = entry.command.first() == Some(&VERIFIED_ENTRY);
-        for command in Command::read_batch(body) {
+        let verified = kind == VERIFIED_ENTRY;
+        for command in commands {
             match command {
                 Ok(command) if command.needs_verifying() && !verified => {
                     tracing::error!(entry.index, "skipped a retirement that nobody had verified");
@@ -151,7 +179,8 @@ impl Applier {
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),
             }
         }
-        Ok(())
+        self.records.trim_caches();
+        Ok(Some(entry.command.len()))
     }
 
     fn mirror(&mut self, seats: &Seats, newcomer: Option<Incarnation>) {

@@ -5,8 +5,8 @@
 //! claims, keeps the seats filled and advises servers what to rebuild. `docs/internals/placement.md` lists
 //! its messages and timers.
 //!
-//! The core writes nothing to disk itself: it hands out [`Work`] for [`VoterDisk::run`]. It does read
-//! single records, which the table mostly answers from memory, and keeps counts in its [`BootNote`].
+//! Once it is open, the core neither reads nor writes a disk: it hands out [`Work`] for
+//! [`VoterDisk::run`]. It only keeps counts in its [`BootNote`].
 
 mod applier;
 mod channel;
@@ -19,6 +19,7 @@ mod gauge;
 mod headroom;
 mod intake;
 mod leader;
+mod lookahead;
 mod node;
 mod peers;
 mod queries;
@@ -41,7 +42,7 @@ use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterC
 pub use folder::{Genesis, found, has_damaged_table, inherit, join, succeed};
 pub use node::VoterCore;
 pub use scrubber::{is_damage, is_unreadable};
-pub use work::{LOG_WORKER, VoterDisk, WORKERS, Work, Worked};
+pub use work::{VoterDisk, WORKERS, Work, Worked, YIELDING_WORKERS, holds_up_commits};
 
 #[derive(Clone, Debug)]
 pub struct VoterConfig {

@@ -1,15 +1,10 @@
 //! Handing retirements to the servers, which ask for them by number.
 
 use std::collections::BTreeMap;
-use std::io;
 
-use chunkcast_wire::{MAX_PAGE_RETIREMENTS, NetOut, Reply, StreamId};
+use chunkcast_wire::{Request, StreamId};
 
-use crate::applier::Applier;
-use crate::queries::Asker;
-
-/// Bounds the time that one turn gives to servers that are catching up.
-const MAX_RETIREMENTS_PER_TURN: usize = 1024;
+use crate::queries::{Asker, Queries};
 
 /// Requests that are answered as soon as there is a retirement that their sender lacks. No majority
 /// is asked: the list only grows, so a voter that lags is late and never wrong.
@@ -31,24 +26,19 @@ impl RetirementWatchers {
         self.waiting.remove(&stream);
     }
 
-    /// Returns whether work is left for another turn at once.
-    pub fn answer(&mut self, applier: &Applier, net: &mut NetOut) -> io::Result<bool> {
-        let (count, mut sent) = (applier.state_machine.retirements(), 0);
+    /// Passes on the requests that a log with `count` retirements can answer.
+    pub fn wake(&mut self, count: u64, queries: &mut Queries) {
         if count <= self.idle_through {
-            return Ok(false);
-        }
-        for (_, (asker, first)) in self.waiting.extract_if(.., |_, (_, from)| *from < count) {
-            let numbers = (first..count).take(MAX_PAGE_RETIREMENTS);
-            let page: Vec<_> = numbers
-                .map(|number| applier.records.retirement(number))
-                .collect::<Result<_, _>>()?;
-            sent += page.len();
-            asker.reply(Reply::Retirements { first, page }, net);
-            if sent >= MAX_RETIREMENTS_PER_TURN {
-                return Ok(true);
-            }
+            return;
         }
         self.idle_through = count;
-        Ok(false)
+        self.waiting.retain(|_, &mut (asker, from)| {
+            let is_due = from < count && queries.has_room(asker);
+            match is_due {
+                true => queries.skip_majority(asker, Request::Retirements { from }),
+                false => self.idle_through = self.idle_through.min(from),
+            }
+            !is_due
+        });
     }
 }

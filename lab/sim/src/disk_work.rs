@@ -9,8 +9,9 @@ use chunkcast_server::JobDone;
 use chunkcast_store::Job;
 use chunkcast_voter::{VoterInput, WORKERS, Work};
 use chunkcast_wire::{Core, DiskNumber};
-use chunkcast_workload::Host;
-use rand::Rng;
+use chunkcast_workload::{Host, mix};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::costs::{Bill, Cost};
 use crate::machine::Machine;
@@ -28,6 +29,11 @@ const SYNCS: [u32; 4] = [2, 1, 0, 0];
 
 const MAX_BATCH_BYTES: u64 = 4 << 20;
 const ACCESS_TIME: Duration = Duration::from_micros(30);
+/// A lookup in a voter's table takes up to this long, as if little of it were cached.
+const MAX_SEEK_TIME: Duration = Duration::from_micros(100);
+/// One batch of lookups in so many waits for up to this long more, so that others overtake it, and
+/// commits and checkpoints happen meanwhile.
+const SLOW_LOOKUPS: (u32, Duration) = (256, Duration::from_millis(20));
 
 #[derive(Default)]
 pub struct Queues {
@@ -111,8 +117,22 @@ impl World {
         let queue = &mut self.machine(number).queues.work[worker];
         queue.push_back(work);
         if queue.len() == 1 {
-            self.occupy(number, pid, worker, 1, 0, 1);
+            self.start_work(number, pid, worker);
         }
+    }
+
+    fn start_work(&mut self, number: u16, pid: Pid, worker: usize) {
+        let Some(work) = self.machine(number).queues.work[worker].front() else { return };
+        let Some(seeks) = work.seeks() else { return self.occupy(number, pid, worker, 1, 0, 1) };
+        // These dice are apart, so that one lookup more does not change every later draw of the run.
+        let place = [self.workload.seed, self.now.0, number.into(), worker as u64];
+        let mut dice = SmallRng::seed_from_u64(mix(&place));
+        let (one_in, wait) = SLOW_LOOKUPS;
+        let longest = MAX_SEEK_TIME * seeks as u32 + wait * dice.random_ratio(1, one_in).into();
+        let takes = longest.mul_f64(dice.random::<f64>() / self.machine(number).disk_speed);
+        let mut bill = Bill::default();
+        bill.add(Cost::DiskBatch, 1);
+        self.start_worker(pid, &bill, Some((ACCESS_TIME + takes, Due::Disk(worker))));
     }
 
     fn start_jobs(&mut self, number: u16, pid: Pid, worker: usize) {
@@ -194,9 +214,7 @@ impl World {
         let (Some((_, disk)), Some(work)) = (&machine.voter, queue.pop_front()) else { return };
         let worked = disk.run(work);
         machine.met_full_disk |= machine.full;
-        if !queue.is_empty() {
-            self.occupy(number, pid, worker, 1, 0, 1);
-        }
+        self.start_work(number, pid, worker);
         let Some(process) = self.process_mut(pid) else { return };
         if let Program::Voter(voter) = &mut process.program {
             voter.core.on_input(

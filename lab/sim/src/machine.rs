@@ -221,8 +221,11 @@ impl World {
         if self.hazards.short_log {
             (log.retain_bytes, log.absent_retain_bytes, log.segment_bytes) = (512, 0, 8 << 10);
         }
-        let (core, disk) = VoterCore::open_with(folder, config, log, clock.read(self.now))
+        let (mut core, disk) = VoterCore::open_with(folder, config, log, clock.read(self.now))
             .map_err(|why| why.to_string())?;
+        if self.hazards.short_log {
+            core.forget_records_early();
+        }
         self.machine(number).known_seat = Some(core.seat());
         let socket = self.socket(number, location(&self.workload, number).voter_addr());
         let pid = self.spawn(Host::Server(number), Program::Voter(running(core)), clock, socket);

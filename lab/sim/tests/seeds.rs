@@ -690,7 +690,15 @@ fn servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught() 
 #[test]
 #[should_panic(expected = "writes-settle")]
 fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
-    assert_each_seed_passes(&[4_004_514]);
+    // Whether two servers fill up in time turns on any change of timing, so other seeds are tried too.
+    const DRAWN: u64 = 4_004_514;
+    for seed in [DRAWN].into_iter().chain(1..=64) {
+        let workload = Workload { seed, ..draw(DRAWN) };
+        let (report, _) = run_with(&workload, transport_of(DRAWN), draw_hazards(DRAWN)).unwrap();
+        if let Some(violation) = report.first_violations.first() {
+            panic!("seed {seed}: {violation}");
+        }
+    }
 }
 
 // Known issue: see journal/bugs/laboratory/bug-checker-demands-impossible-writes.md.

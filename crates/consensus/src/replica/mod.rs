@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chunkcast_disk::Disk;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{SeatId, ServerId, Time};
@@ -251,6 +252,11 @@ impl Replica {
         Some(Committed { index, term: entry.term, command: entry.command, seats })
     }
 
+    /// The command that the log has at this index now. Unless it is committed, it may yet be replaced.
+    pub fn command_at(&self, index: u64) -> Option<&Bytes> {
+        self.log().get(index).map(|entry| &entry.command)
+    }
+
     pub fn next_output(&mut self) -> Option<Output> {
         while !self.stopped
             && let Some(tokens) = self.reads.next_ready(&self.taken)
@@ -258,6 +264,11 @@ impl Replica {
             self.outputs.extend(tokens.into_iter().map(Output::ReadReady));
         }
         self.outputs.pop_front()
+    }
+
+    /// That of the last entry taken.
+    pub fn taken_index(&self) -> u64 {
+        self.taken.index
     }
 
     /// Where the entries taken so far end.

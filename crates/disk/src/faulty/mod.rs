@@ -218,6 +218,10 @@ impl Table for FaultyTable {
         self.write(|| self.inner.clear_and_commit(cleared, changes))
     }
 
+    fn snapshot(&self) -> io::Result<Arc<dyn View>> {
+        self.inner.snapshot()
+    }
+
     fn used_bytes(&self) -> u64 {
         self.inner.used_bytes()
     }

@@ -126,17 +126,20 @@ pub(super) struct SimTable {
     pub name: String,
 }
 
+struct SimSnapshot(Arc<Rows>);
+
 impl SimTable {
-    fn rows(&self) -> io::Result<Arc<Rows>> {
+    fn rows(&self) -> io::Result<SimSnapshot> {
         let state = self.disk.state();
         state.check(self.process)?;
-        state.contents.tables.get(&self.name).cloned().ok_or(io::ErrorKind::NotFound.into())
+        let rows = state.contents.tables.get(&self.name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(SimSnapshot(rows.clone()))
     }
 }
 
 impl View for SimTable {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.rows()?.get(key).cloned())
+        self.rows()?.get(key)
     }
 
     fn scan_range(
@@ -145,8 +148,22 @@ impl View for SimTable {
         until: Option<&[u8]>,
         visit: &mut Visitor<'_>,
     ) -> io::Result<()> {
-        let all = self.rows()?;
-        let rows = all.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        self.rows()?.scan_range(from, until, visit)
+    }
+}
+
+impl View for SimSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        let rows = self.0.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
         let mut rows = rows.take_while(|(key, _)| until.is_none_or(|until| &key[..] < until));
         let _ = rows.try_for_each(|(key, value)| visit(key, value));
         Ok(())
@@ -177,6 +194,10 @@ impl Table for SimTable {
             }
         }
         result
+    }
+
+    fn snapshot(&self) -> io::Result<Arc<dyn View>> {
+        Ok(Arc::new(self.rows()?))
     }
 
     /// A simulated table takes none of its disk's capacity.

@@ -203,6 +203,10 @@ impl Table for LsmTable {
         Ok(())
     }
 
+    fn snapshot(&self) -> io::Result<Arc<dyn View>> {
+        Ok(Arc::new(self.shared.tree.snapshot()))
+    }
+
     fn used_bytes(&self) -> u64 {
         self.shared.tree.used_bytes()
     }

@@ -76,6 +76,10 @@ impl Table for ReadOnlyTable {
         Err(io::ErrorKind::ReadOnlyFilesystem.into())
     }
 
+    fn snapshot(&self) -> io::Result<Arc<dyn View>> {
+        Ok(Arc::new(self.snapshot.clone()))
+    }
+
     fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

@@ -135,9 +135,8 @@ impl StateMachine {
         !self.is_in_doubt() && self.custody.recovery.as_ref().is_none_or(Recovery::allows_healing)
     }
 
-    /// Whether a server that is not declared lost may yet report a marked copy to this shut successor.
     pub(super) fn awaits_witnesses(&self) -> bool {
-        self.recovery_stage() < RecoveryStage::AdoptingUnmarked
+        crate::entry::awaits_witnesses(self.recovery_stage())
     }
 
     pub(super) fn recovery_status(&self) -> Option<RecoveryStatus> {
@@ -237,7 +236,7 @@ impl StateMachine {
     /// The placement of an inherited record, as this log gives it out. The old log may have given
     /// out later generations than the one that was inherited, and all of those are below this one.
     pub fn current_placement(&self, placement: Placement) -> Placement {
-        Placement { generation: placement.generation.max(self.first_generation()), ..placement }
+        crate::knowledge::raised_to(placement, self.first_generation())
     }
 
     pub(super) fn first_generation(&self) -> u32 {

@@ -19,17 +19,12 @@ use crate::{Entry, Notice, Records};
 impl StateMachine {
     /// Whether the record's bytes may yet turn out to be made up, so that no client may see it.
     pub fn is_unsettled(&self, entry: &Entry) -> bool {
-        match entry.evidence() {
-            Evidence::Enough => false,
-            Evidence::Lone => self.awaits_witnesses(),
-            Evidence::Disputed | Evidence::Unmarked => true,
-        }
+        entry.is_unsettled(self.recovery_stage())
     }
 
     /// The server whose receipt would settle this record, if it is unsettled and one could.
     pub fn lone_witness(&self, entry: &Entry) -> Option<ServerId> {
-        let is_awaited = entry.evidence() == Evidence::Lone && self.awaits_witnesses();
-        is_awaited.then_some(entry.placement.holders[0].server)
+        entry.lone_witness(self.recovery_stage())
     }
 
     /// The key of any former voter can make a receipt, so the servers in touch have their say first.

@@ -1,6 +1,7 @@
 //! Answering followers from the [feed](crate::feed).
 
 use std::io;
+use std::ops::Range;
 
 use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, MAX_PAGE_RECORDS};
 
@@ -30,29 +31,24 @@ impl RecordStore {
         self.origin.ancestors.push(state_machine.commit_numbers());
     }
 
-    /// The next commits under `prefix`, or `None` if the cursor lies beyond the newest. Adds to
-    /// `cost` about as many lookups of a record as would take as long.
+    /// The next commits under `prefix`, or `None` if the cursor lies beyond the newest of the log's
+    /// `own`. Adds to `cost` about as many lookups of a record as would take as long.
     pub fn follow(
         &self,
-        state_machine: &StateMachine,
+        own: Range<u64>,
         prefix: &str,
         (from, after): (Cursor, Option<&ChunkId>),
         cost: &mut usize,
     ) -> io::Result<Option<FollowPage>> {
-        let own = state_machine.commit_numbers();
-        let from = match from {
-            Cursor::Oldest => 0,
-            Cursor::Newest => own.end,
-            Cursor::At(cursor) => cursor,
-        };
+        let scans = self.scans_to_follow(&own, (from, after));
+        let (from, next) = self.resolve(&own, from);
         let is_unordered = Commit::is_unordered_cursor(from);
         if from > own.end && !is_unordered {
             return Ok(None);
         }
-        let next = if from < own.start { self.origin.last_shared(from) } else { from };
         let (commits, may_repeat) = (Vec::new(), next < from);
         let mut page = FollowPage { from, commits, next, after: None, more: true, may_repeat };
-        if is_unordered || after.is_some() || next < self.origin.ring.start {
+        if scans {
             self.scan_unordered(prefix, after, own.end, &mut page, cost)?;
             // Nothing says which of these came before the cursor.
             page.may_repeat |= next > 0 && !is_unordered && !page.commits.is_empty();
@@ -61,6 +57,26 @@ impl RecordStore {
         }
         page.more = page.after.is_some() || page.next < own.end;
         Ok(Some(page))
+    }
+
+    /// The cursor's number, and that of the commit with which its follower goes on.
+    fn resolve(&self, own: &Range<u64>, cursor: Cursor) -> (u64, u64) {
+        let from = match cursor {
+            Cursor::Oldest => 0,
+            Cursor::Newest => own.end,
+            Cursor::At(cursor) => cursor,
+        };
+        (from, if from < own.start { self.origin.last_shared(from) } else { from })
+    }
+
+    /// Whether the follower is still among the chunks from before the feed.
+    pub(super) fn scans_to_follow(
+        &self,
+        own: &Range<u64>,
+        (from, after): (Cursor, Option<&ChunkId>),
+    ) -> bool {
+        let (from, next) = self.resolve(own, from);
+        Commit::is_unordered_cursor(from) || after.is_some() || next < self.origin.ring.start
     }
 
     fn scan_unordered(
@@ -112,13 +128,13 @@ impl RecordStore {
         if let Some(recent) = self.layers().find_map(|layer| layer.feed.read(prefix, from)) {
             return Ok(recent);
         }
-        if let Some(old) = self.origin.read_ring(&*self.table, prefix, from)? {
+        if let Some(old) = self.origin.read_ring(&*self.rows, prefix, from)? {
             return Ok(old);
         }
         let first_unsaved = self.layers().filter_map(|layer| layer.feed.first()).min();
         let nothing =
             Excerpt { commits: Vec::new(), end: first_unsaved.unwrap_or(newest), cost: 0 };
-        Ok(feed::read_saved(&*self.table, prefix, from)?.unwrap_or(nothing))
+        Ok(feed::read_saved(&*self.rows, prefix, from)?.unwrap_or(nothing))
     }
 }
 

@@ -1,15 +1,17 @@
 //! What changed between two checkpoints.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
 
+use ahash::{HashMap, HashSet};
 use chunkcast_disk::{View, prefix_range};
 use chunkcast_wire::{ChunkId, Retirable};
 
 use super::{TableEdit, record_row};
 use crate::Entry;
-use crate::feed::{self, Stretch};
+use crate::feed::{self, Unsaved};
 use crate::fingerprint::fingerprint;
 use crate::retirements;
 use crate::totals::{self, Totals};
@@ -23,8 +25,8 @@ pub(super) struct Layer {
     pub totals: HashMap<Box<str>, Totals>,
     /// The [names](Retirable::name) of what was removed. That hides records in this layer too, so
     /// removing a run does not touch them.
-    pub removed: BTreeSet<String>,
-    pub feed: Stretch,
+    pub removed: Arc<BTreeSet<String>>,
+    pub feed: Unsaved,
 }
 
 impl Layer {
@@ -35,6 +37,16 @@ impl Layer {
     pub fn put(&mut self, id: ChunkId, entry: Entry) {
         self.fingerprints.insert(fingerprint(&id));
         self.records.insert(id, entry);
+    }
+
+    /// The records from `from` on that sort before `until`.
+    pub fn range(
+        &self,
+        from: &str,
+        until: Option<&[u8]>,
+    ) -> impl Iterator<Item = (&ChunkId, &Entry)> {
+        let later = self.records.range::<str, _>((Bound::Included(from), Bound::Unbounded));
+        later.take_while(move |(id, _)| until.is_none_or(|until| id.as_str().as_bytes() < until))
     }
 
     /// The rows that a checkpoint will write, which bounds the layer's memory too.
@@ -54,7 +66,7 @@ impl Layer {
     /// What takes `table` from the last checkpoint to the end of this layer.
     pub fn edit(&self, table: &dyn View) -> io::Result<TableEdit> {
         let mut edit = TableEdit::default();
-        for name in &self.removed {
+        for name in &*self.removed {
             if run_name(name).is_some() {
                 let starts = [name.as_bytes(), &totals::key(name), &feed::keys(name)];
                 edit.cleared.extend(starts.map(prefix_range));
@@ -66,9 +78,10 @@ impl Layer {
             self.removed.is_empty()
                 || !Retirable::names_covering(id).any(|name| self.removed.contains(name))
         };
-        let retired =
-            |run: &str| Ok(self.removed.contains(run) || retirements::is_saved(table, run)?);
-        edit.changes.extend(self.feed.changes(table, retired)?);
+        let retired = |run: &str| {
+            Ok(self.removed.contains(run) || retirements::saved_signature(table, run)?.is_some())
+        };
+        edit.changes.extend(self.feed.joined().changes(table, retired)?);
         // Sorted, so that the same log always gives the same snapshot pages.
         let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| is_kept(run)));
         edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));

@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::rows::decode_entry;
 
 fn id(name: &str) -> ChunkId {
     ChunkId::new(name).unwrap()

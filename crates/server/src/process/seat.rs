@@ -10,8 +10,8 @@ use chunkcast_disk::{Disk, OpenFolder, is_shortage};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
-    BootNote, LOG_WORKER, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS,
-    Work, has_damaged_table, is_damage, is_unreadable,
+    BootNote, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS, Work,
+    YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage, is_unreadable,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
@@ -270,9 +270,12 @@ impl SeatHost {
             let (worker, queue) = mpsc::channel::<Work>();
             let (disk, handle) = (voter_disk.clone(), handle.clone());
             workers.push(worker);
-            threads.push(spawn("voter-disk", move || {
-                if number == LOG_WORKER {
+            let yields = YIELDING_WORKERS.contains(&number);
+            threads.push(spawn(if yields { "voter-reader" } else { "voter-disk" }, move || {
+                if holds_up_commits(number) {
                     chunkcast_sys::raise_thread_priority();
+                } else if yields {
+                    chunkcast_sys::lower_thread_priority(10);
                 }
                 for work in queue {
                     handle.send(VoterInput::Worked(disk.run(work)));

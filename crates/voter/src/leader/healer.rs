@@ -22,11 +22,11 @@ use crate::Out;
 use crate::applier::Applier;
 
 const ROUND_EVERY: Duration = Duration::from_millis(10);
-/// Each costs a record lookup on the thread that commits.
+/// The records of twice as many are fetched ahead.
 const MAX_CHUNKS_PER_ROUND: usize = 256;
 /// A round ends after this many chunks for which no server was free.
 const MAX_MISSES_PER_ROUND: usize = 16;
-/// Each costs a voter a few checks of signatures, also on the thread that commits.
+/// Each costs a voter a few checks of signatures, on the thread that commits.
 const MAX_RECEIPTS_PER_ROUND: usize = 8;
 const MIN_GAP_BETWEEN_REFILLS: Duration = Duration::from_secs(5);
 
@@ -128,7 +128,7 @@ impl Healer {
     pub fn advise(
         &mut self,
         now: Time,
-        applier: &Applier,
+        applier: &mut Applier,
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
         let mut advice = Advice::default();
@@ -136,6 +136,11 @@ impl Healer {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;
+        for id in self.backlog.upcoming().take(2 * MAX_CHUNKS_PER_ROUND) {
+            if applier.records.has_room_to_fetch() {
+                applier.records.fetch(id);
+            }
+        }
         let (state_machine, map) = (&applier.state_machine, applier.state_machine.map());
         let usable = map.members.iter().filter(|(server, member)| {
             member.takes_writes() && state_machine.session(**server).1 && can_rebuild(**server)
@@ -143,13 +148,16 @@ impl Healer {
         let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
         let (mut misses, mut receipts) = (0, 0);
         for _ in 0..MAX_CHUNKS_PER_ROUND {
+            if !self.backlog.upcoming().next().is_some_and(|id| applier.records.can_locate(id)) {
+                break;
+            }
             let Some((id, history)) = self.backlog.pop(now) else { break };
             // The end of its repair task puts it back in the queue.
             if self.repair_tasks.has(&id) {
                 continue;
             }
             let retired = applier.records.is_retired(id.as_str())?;
-            let entry = applier.records.find(&id)?.filter(|_| !retired);
+            let entry = if retired { None } else { applier.records.find(&id)? };
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {
                 self.backlog.set(id, Condition::Settled);

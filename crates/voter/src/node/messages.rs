@@ -3,19 +3,56 @@
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Message, NetOut, RecoveryRequest, Refusal, Reply, Request, Requester, Role, ServerId,
-    StreamEvent, StreamId, Time,
+    Chunk, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest, Refusal, Reply,
+    Request, Requester, Role, ServerId, StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
 use crate::channel::Channel;
-use crate::queries::Asker;
+use crate::queries::{self, Asker};
 use crate::voter_message::{LogIdentity, VoterMessage};
 
 /// How many replaced copies a server is reminded of in answer to one ping.
 const REMINDERS_PER_PING: usize = 64;
+/// Each server has a page of its archive out at a time, and a few proofs.
+const MAX_POSTPONED: usize = 4096;
+
+/// What only a recovery sends, and is judged by the records before anything else is done with it.
+pub(super) enum Postponed {
+    Request(Asker, Role, Request),
+    Proof(ServerId, Chunk, Box<Receipt>),
+}
 
 impl VoterCore {
+    /// The store has more rows in memory, or has been replaced.
+    pub(super) fn on_fetched(&mut self, now: Time, net: &mut NetOut) {
+        self.queries.on_fetched();
+        for message in std::mem::take(&mut self.postponed) {
+            self.handle_once_fetched(now, message, net);
+        }
+    }
+
+    fn postpone(&mut self, now: Time, message: Postponed, net: &mut NetOut) {
+        if self.postponed.len() < MAX_POSTPONED && self.applier.records.has_room_to_fetch() {
+            self.handle_once_fetched(now, message, net);
+        } else if let Postponed::Request(asker, ..) = message {
+            asker.reply(Reply::Refused(Refusal::Busy), net);
+        }
+    }
+
+    fn handle_once_fetched(&mut self, now: Time, message: Postponed, net: &mut NetOut) {
+        let records = &mut self.applier.records;
+        match message {
+            Postponed::Request(asker, role, request) if queries::fetch_for(&request, records) => {
+                self.on_request(asker, role, request, net)
+            }
+            Postponed::Proof(server, chunk, receipt) if records.fetch(&chunk.id) => {
+                self.on_proof(now, server, chunk, &receipt)
+            }
+            message => self.postponed.push(message),
+        }
+    }
+
     /// On a stream that this voter opened. Only answers to its probes and counts come back on those.
     pub(super) fn on_peer_event(
         &mut self,
@@ -143,7 +180,19 @@ impl VoterCore {
                 }
             }
             (Message::Request { number, request }, _) => {
-                self.on_request(Asker { from, number }, role, request, net);
+                let asker = Asker { from, number };
+                match (&request, role) {
+                    (Request::Recovery(RecoveryRequest::Inherit(page)), Role::Server(_))
+                        if page.len() > MAX_PAGE_RETIREMENTS =>
+                    {
+                        asker.reply(Reply::Refused(Refusal::Unavailable), net)
+                    }
+                    (
+                        Request::Recovery(RecoveryRequest::Inherit(_)),
+                        Role::Server(_) | Role::Admin,
+                    ) => self.postpone(now, Postponed::Request(asker, role, request), net),
+                    _ => self.on_request(asker, role, request, net),
+                }
             }
             (Message::Register(request), Role::Server(server))
                 if request.location.server == server =>
@@ -179,7 +228,7 @@ impl VoterCore {
                 self.on_reported((server, session), complete, strangers, &sites, net)
             }
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
-                self.on_proof(now, server, chunk, &receipt)
+                self.postpone(now, Postponed::Proof(server, chunk, Box::new(receipt)), net)
             }
             (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
             (Message::Voter(bytes), Role::Server(server)) => match VoterMessage::decode(&bytes) {

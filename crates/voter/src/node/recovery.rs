@@ -6,9 +6,9 @@ use std::time::Duration;
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
-    Chunk, ChunkId, Location, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryReply,
-    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, ServerSites,
-    Session, StreamId, Time,
+    Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
+    RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, ServerSites, Session, StreamId,
+    Time,
 };
 
 use super::VoterCore;
@@ -57,7 +57,6 @@ impl VoterCore {
                 return asker.reply(Reply::Recovery(reply), net);
             }
             RecoveryRequest::Inherit(mut page) => {
-                // If the table cannot be read, applying the retirement reports that.
                 let records = &self.applier.records;
                 page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
                 let unverified = page.iter().filter(|it| !self.config.verifier.verify(it));
@@ -84,7 +83,7 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         let (state_machine, records) = (&self.applier.state_machine, &self.applier.records);
-        if state_machine.session(server).0 == 0 || page.len() > MAX_PAGE_RETIREMENTS {
+        if state_machine.session(server).0 == 0 {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
         page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
@@ -157,7 +156,8 @@ impl VoterCore {
             proposed.forget_at = now + FORGET_PROOFS_EVERY;
         }
         if !proposed.ids.contains(&chunk.id)
-            && awaited_witness(&self.applier, &chunk.id).is_ok_and(|it| it == Some(server))
+            && awaited_witness(&state_machine.knowledge(), &self.applier.records, &chunk.id)
+                .is_ok_and(|it| it == Some(server))
             && let Ok(Some(entry)) = self.applier.records.find(&chunk.id)
             && (entry.digest, entry.size) == (chunk.digest, chunk.size)
             && self.voter_certificates.trust().is_committed(state_machine.map(), &chunk, receipt)

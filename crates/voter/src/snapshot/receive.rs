@@ -185,14 +185,24 @@ pub(crate) struct Inbound {
     transfer: Option<Transfer>,
     step_out: bool,
     installing: bool,
+    /// Waits until nobody reads the table that it replaces.
+    install: Option<Step>,
 }
 
 impl Inbound {
     pub fn new(spare: Slot) -> Inbound {
-        Inbound { spare, table: None, transfer: None, step_out: false, installing: false }
+        Inbound {
+            spare,
+            table: None,
+            transfer: None,
+            step_out: false,
+            installing: false,
+            install: None,
+        }
     }
 
-    /// While this holds, the machine must stand still: it is about to be replaced.
+    /// While this holds, the machine must stand still and its table get no new readers: both are
+    /// about to be replaced.
     pub fn is_installing(&self) -> bool {
         self.installing
     }
@@ -228,8 +238,11 @@ impl Inbound {
         }
     }
 
-    pub fn poll(&mut self, now: Time, out: &mut Out) {
-        if self.step_out {
+    pub fn poll(&mut self, now: Time, table_has_readers: bool, out: &mut Out) {
+        if let Some(install) = self.install.take_if(|_| !table_has_readers) {
+            self.submit(install, out);
+        }
+        if self.step_out || self.installing {
             return;
         }
         self.transfer.take_if(|transfer| now >= transfer.deadline);
@@ -245,12 +258,7 @@ impl Inbound {
         }
     }
 
-    pub fn on_stepped(
-        &mut self,
-        stepped: Stepped,
-        applier: &mut Applier,
-        out: &mut Out,
-    ) -> Progress {
+    pub fn on_stepped(&mut self, stepped: Stepped, applier: &mut Applier) -> Progress {
         self.step_out = false;
         let mut progress = Progress::default();
         let (stored, ended) =
@@ -264,7 +272,7 @@ impl Inbound {
             }
             Stepped::Whole(new, position) if position.index > applier.state_machine.index() => {
                 self.installing = true;
-                self.submit(Step::Install(self.spare, new, position), out);
+                self.install = Some(Step::Install(self.spare, new, position));
                 return progress;
             }
             // The log got here first.

@@ -11,6 +11,7 @@ mod late_mounts;
 mod own_disks;
 mod proofs;
 mod resumed;
+mod slow_lookups;
 mod snapshots;
 mod upkeep;
 

@@ -120,7 +120,12 @@ fn run(seed: u64) {
             let from = rng.random_range(0..=committed.len()) * rng.random_range(0..2);
             let (mut fed, mut next, mut more) = (Vec::new(), from as u64, true);
             while more {
-                let page = records.follow(state_machine, prefix, (Cursor::At(next), None), &mut 0);
+                let page = records.follow(
+                    state_machine.commit_numbers(),
+                    prefix,
+                    (Cursor::At(next), None),
+                    &mut 0,
+                );
                 let page = page.unwrap().unwrap();
                 fed.extend(page.commits.into_iter().map(|commit| (commit.cursor, commit.id)));
                 (next, more) = (page.next, page.more);

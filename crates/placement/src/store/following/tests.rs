@@ -86,7 +86,8 @@ impl Voter {
 fn follow(voters: &[Voter], prefix: &str, mut from: Cursor) -> (Vec<Commit>, bool) {
     let (mut commits, mut after, mut may_repeat) = (Vec::new(), None, false);
     for Voter { state_machine, records } in voters.iter().cycle().take(20) {
-        let page = records.follow(state_machine, prefix, (from, after.as_ref()), &mut 0);
+        let page =
+            records.follow(state_machine.commit_numbers(), prefix, (from, after.as_ref()), &mut 0);
         let page = page.unwrap().unwrap();
         commits.extend(page.commits);
         may_repeat |= page.may_repeat;

@@ -88,6 +88,11 @@ impl Backlog {
         self.queue.keys().next().map(|(_, due, _)| *due)
     }
 
+    /// The queue, in order.
+    pub fn upcoming(&self) -> impl Iterator<Item = &ChunkId> {
+        self.queue.values()
+    }
+
     /// Takes a chunk from the queue. It stays counted until it is settled.
     pub fn pop(&mut self, now: Time) -> Option<(ChunkId, History)> {
         let id = self.queue.first_entry().filter(|first| first.key().1 <= now)?.remove();

@@ -1,0 +1,44 @@
+//! What a log can vouch for, as of one entry.
+
+use std::ops::Range;
+
+use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
+
+use crate::Entry;
+
+/// All that readers of records need of the [`StateMachine`](crate::StateMachine). It goes to
+/// another thread with a [`RecordView`](crate::RecordView) of the same moment.
+#[derive(Clone)]
+pub struct Knowledge {
+    pub recovery_stage: RecoveryStage,
+    pub knows_every_chunk: bool,
+    /// If not, the feed would end early, and its cursors may have been given to other chunks.
+    pub knows_every_commit: bool,
+    pub commit_numbers: Range<u64>,
+    pub retirements: u64,
+    pub(crate) allows_healing: bool,
+    pub(crate) first_generation: u32,
+}
+
+impl Knowledge {
+    /// The record as this log gives it out, unless no client may see it yet.
+    pub fn settled_record(&self, id: ChunkId, entry: &Entry) -> Option<Record> {
+        (!entry.is_unsettled(self.recovery_stage)).then(|| self.current(entry.record(id)))
+    }
+
+    /// With its [current placement](crate::StateMachine::current_placement).
+    pub fn current(&self, record: Record) -> Record {
+        Record { placement: raised_to(record.placement, self.first_generation), ..record }
+    }
+
+    /// The server whose receipt would let a successor log locate this chunk.
+    pub fn awaited_witness(&self, entry: &Entry) -> Option<ServerId> {
+        let may_ask =
+            self.recovery_stage == RecoveryStage::AdoptingCommitted && self.allows_healing;
+        entry.lone_witness(self.recovery_stage).filter(|_| may_ask)
+    }
+}
+
+pub(crate) fn raised_to(placement: Placement, generation: u32) -> Placement {
+    Placement { generation: placement.generation.max(generation), ..placement }
+}

@@ -1,0 +1,288 @@
+//! Reading rows ahead of need, on other threads.
+//!
+//! The owner says which IDs it is about to use. Most need nothing: a run's next frame lies in a
+//! [vacancy](crate::vacancies), and the run's own rows are cached. The rest go into a [`Fetch`].
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use chunkcast_disk::{View, Visitor};
+use chunkcast_wire::{ChunkId, Retirable};
+
+use super::RecordStore;
+use super::layer::Layer;
+use super::row_cache::RowCache;
+use crate::fingerprint::fingerprint;
+use crate::retirements::{RetirementRows, SHALLOW_NAMES, has_saved_within, saved_signature};
+use crate::rows::saved_entry;
+use crate::vacancies::Gap;
+use crate::{Command, Entry, SignatureHash, Totals, command, totals};
+
+/// With more rows than this in the caches, they start afresh.
+const MAX_CACHED_ROWS: usize = 1 << 15;
+
+#[derive(Default)]
+pub(super) struct Caches {
+    pub entries: RowCache<ChunkId, Option<Entry>>,
+    signatures: RowCache<Box<str>, Option<SignatureHash>>,
+    totals: RowCache<Box<str>, Totals>,
+    /// Whether a deep run has no chunk and no retirement in it. An ID may lie in 255 runs, and those
+    /// within an empty one need no rows.
+    empty_runs: RowCache<Box<str>, bool>,
+    /// Awaited, and in no [`Fetch`] yet, by ID. The rows of all its runs lie side by side.
+    wanted: VecDeque<Vec<Row>>,
+    pub evictions: u64,
+    checkpoints: u64,
+}
+
+/// A key, with room for its value.
+enum Row {
+    Entry { id: ChunkId, entry: Option<Entry>, wants_gap: bool },
+    Signature(Box<str>, Option<SignatureHash>),
+    Totals(Box<str>, Totals),
+    IsEmpty(Box<str>, bool),
+}
+
+impl Caches {
+    pub fn on_saved(&mut self, layer: &Layer, retirements: &RetirementRows) {
+        self.checkpoints += 1;
+        self.evictions += 1;
+        // Records are seldom needed twice.
+        self.entries.forget_all();
+        self.entries.on_saved(|id| layer.get(id, fingerprint(id)).map(Some));
+        self.signatures.on_saved(|name| retirements.recent_signature(name).map(Some));
+        self.totals.on_saved(|run| layer.totals.get(run).copied());
+        self.empty_runs.on_saved(|run| {
+            (layer.totals.contains_key(run) || retirements.has_recent_within(run)).then_some(false)
+        });
+    }
+
+    pub fn totals_of(&self, run: &str) -> Option<Totals> {
+        self.totals.get(run).or_else(|| self.is_in_empty_run(run).then(Totals::default))
+    }
+
+    fn signature_of(&self, name: &str) -> Option<Option<SignatureHash>> {
+        self.signatures.get(name).or_else(|| self.is_in_empty_run(name).then_some(None))
+    }
+
+    fn is_in_empty_run(&self, name: &str) -> bool {
+        let mut names = Retirable::names_covering(name).enumerate();
+        names.any(|(depth, run)| is_deep(depth) && self.empty_runs.get(run) == Some(true))
+    }
+}
+
+/// Whether to ask if the run at this depth is empty.
+fn is_deep(depth: usize) -> bool {
+    depth >= SHALLOW_NAMES && depth.is_power_of_two()
+}
+
+/// The table of a store whose owner fetches ahead. A row that it has missed costs time, and is still right.
+struct Unexpected(Arc<dyn View>);
+
+impl View for Unexpected {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        debug_assert!(false, "the row {} was not fetched", key.escape_ascii());
+        self.0.get(key)
+    }
+
+    fn scan_range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        visit: &mut Visitor<'_>,
+    ) -> io::Result<()> {
+        debug_assert!(false, "a scan from {} needs a view", from.escape_ascii());
+        self.0.scan_range(from, until, visit)
+    }
+}
+
+/// Rows to be read on any thread. The result must go back to the store that made this.
+pub struct Fetch {
+    table: Arc<dyn View>,
+    result: Fetched,
+}
+
+pub struct Fetched {
+    rows: Vec<Vec<Row>>,
+    gaps: Vec<Gap>,
+    /// How many had ended when the table was read.
+    checkpoints: u64,
+}
+
+impl Fetch {
+    pub fn ids(&self) -> usize {
+        self.result.rows.len()
+    }
+
+    pub fn run(self) -> io::Result<Fetched> {
+        let (table, mut result) = (&*self.table, self.result);
+        for row in result.rows.iter_mut().flatten() {
+            match row {
+                Row::Entry { id, entry, wants_gap } => {
+                    *entry = saved_entry(table, id)?;
+                    if entry.is_none() && *wants_gap {
+                        result.gaps.push(Gap::after(id, table)?);
+                    }
+                }
+                Row::Signature(name, signature) => *signature = saved_signature(table, name)?,
+                Row::Totals(run, totals) => *totals = totals::read_saved(table, run)?,
+                Row::IsEmpty(run, is_empty) => {
+                    *is_empty = totals::read_saved(table, run)?.chunks == 0
+                        && !has_saved_within(table, run)?
+                }
+            }
+        }
+        Ok(result)
+    }
+}
+
+impl RecordStore {
+    /// From now on the owner uses only what is in memory. Builds with debug assertions hold it to that.
+    pub fn promise_to_fetch_ahead(&mut self) {
+        self.rows = Arc::new(Unexpected(self.rows.clone()));
+    }
+
+    /// Whether all that the rule may read for this ID is in memory. That holds until
+    /// [`Self::evictions`] changes. What is missing goes into the next [`Fetch`].
+    pub fn fetch(&mut self, id: &ChunkId) -> bool {
+        let (mut has_all, mut wanted) = (true, Vec::new());
+        let Caches { signatures, totals, empty_runs, .. } = &mut self.caches;
+        for (depth, name) in Retirable::names_covering(id.as_str()).enumerate() {
+            self.retirements.count_name();
+            match is_deep(depth).then(|| empty_runs.get(name)) {
+                None | Some(Some(false)) => {}
+                Some(Some(true)) => break,
+                Some(None) => {
+                    has_all = false;
+                    if empty_runs.begin_read(name.into()) {
+                        wanted.push(Row::IsEmpty(name.into(), false));
+                    }
+                    break;
+                }
+            }
+            if signatures.get(name).is_none() {
+                has_all = false;
+                if signatures.begin_read(name.into()) {
+                    wanted.push(Row::Signature(name.into(), None));
+                }
+            }
+            if totals::is_run(name) && totals.get(name).is_none() {
+                has_all = false;
+                if totals.begin_read(name.into()) {
+                    wanted.push(Row::Totals(name.into(), Totals::default()));
+                }
+            }
+        }
+        if self.entry_in_memory(id).is_none() {
+            has_all = false;
+            if self.caches.entries.begin_read(id.clone()) {
+                let wants_gap = self.vacancies.is_worth_a_seek();
+                wanted.push(Row::Entry { id: id.clone(), entry: None, wants_gap });
+            }
+        }
+        if !wanted.is_empty() {
+            self.caches.wanted.push_back(wanted);
+        }
+        has_all
+    }
+
+    /// The same, for applying a command.
+    pub fn fetch_for(&mut self, command: &Command) -> bool {
+        let mut has_all = true;
+        command.for_each_id(|id| has_all &= self.fetch(id));
+        has_all
+    }
+
+    /// The same, for judging retirements.
+    pub fn fetch_targets<'a>(&mut self, targets: impl IntoIterator<Item = &'a Retirable>) -> bool {
+        let ids = targets.into_iter().flat_map(command::ids_of);
+        ids.filter(|id| !self.fetch(id)).count() == 0
+    }
+
+    /// Counts the times that rows have left memory.
+    pub fn evictions(&self) -> u64 {
+        self.caches.evictions
+    }
+
+    /// Whoever can wait must not fetch more while this is false.
+    pub fn has_room_to_fetch(&self) -> bool {
+        let Caches { entries, signatures, totals, empty_runs, .. } = &self.caches;
+        entries.len() + signatures.len() + totals.len() + empty_runs.len() < 2 * MAX_CACHED_ROWS
+    }
+
+    /// Keeps the caches within their bound. Call it when what was fetched has been used.
+    pub fn trim_caches(&mut self) {
+        let Caches { entries, signatures, totals, empty_runs, evictions, .. } = &mut self.caches;
+        if entries.known() + signatures.known() + totals.known() + empty_runs.known()
+            > MAX_CACHED_ROWS
+        {
+            entries.forget_all();
+            signatures.forget_all();
+            totals.forget_all();
+            empty_runs.forget_all();
+            *evictions += 1;
+        }
+    }
+
+    /// How many IDs wait for a [`Fetch`].
+    pub fn ids_wanted(&self) -> usize {
+        self.caches.wanted.len()
+    }
+
+    pub fn begin_fetch(&mut self, most_ids: usize) -> io::Result<Fetch> {
+        let Caches { wanted, checkpoints, .. } = &mut self.caches;
+        let rows = wanted.drain(..most_ids.min(wanted.len())).collect();
+        let result = Fetched { rows, gaps: Vec::new(), checkpoints: *checkpoints };
+        Ok(Fetch { table: self.table.snapshot()?, result })
+    }
+
+    /// Fetches may end in any order, and any time later.
+    pub fn end_fetch(&mut self, Fetched { rows, gaps, checkpoints }: Fetched) {
+        for row in rows.into_iter().flatten() {
+            match row {
+                Row::Entry { id, entry, .. } => self.caches.entries.end_read(id, entry),
+                Row::Signature(name, signature) => self.caches.signatures.end_read(name, signature),
+                Row::Totals(run, totals) => self.caches.totals.end_read(run, totals),
+                Row::IsEmpty(run, is_empty) => self.caches.empty_runs.end_read(run, is_empty),
+            }
+        }
+        if checkpoints == self.caches.checkpoints {
+            gaps.into_iter().for_each(|gap| self.add_gap(gap));
+        }
+    }
+
+    pub(super) fn add_gap(&mut self, gap: Gap) {
+        self.caches.evictions += u64::from(self.vacancies.add(gap));
+    }
+
+    /// Whether memory alone can tell if the ID is retired, and if not, what its record is.
+    pub fn can_locate(&self, id: &ChunkId) -> bool {
+        let retired = self.retired_in_memory(id.as_str());
+        retired.is_some_and(|retired| retired || self.entry_in_memory(id).is_some())
+    }
+
+    pub(super) fn entry_in_memory(&self, id: &ChunkId) -> Option<Option<Entry>> {
+        let print = fingerprint(id);
+        let mut layers = self.layers().chain(self.saved.iter().map(|layer| &**layer));
+        match layers.find_map(|layer| layer.get(id, print)) {
+            None if !self.vacancies.covers(id) => self.caches.entries.get(id),
+            known => Some(known),
+        }
+    }
+
+    pub(super) fn signature_in_memory(&self, name: &str) -> Option<Option<SignatureHash>> {
+        self.retirements.count_name();
+        let recent = self.retirements.recent_signature(name);
+        recent.map(Some).or_else(|| self.caches.signature_of(name))
+    }
+
+    pub(super) fn retired_in_memory(&self, id: &str) -> Option<bool> {
+        for name in Retirable::names_covering(id) {
+            if self.signature_in_memory(name)?.is_some() {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+}

@@ -1,0 +1,242 @@
+//! Answers from the records. The same code gives them from memory, on the voter's thread, and from a
+//! view of the table, on a worker.
+//!
+//! A view is made after its requests were confirmed, and its answers are those of that moment. That lies
+//! between the question and the reply, so reads are linearizable however long a worker takes.
+
+use std::io;
+
+use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
+use chunkcast_wire::{
+    ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS, RecoveryStage,
+    Refusal, Reply, Request, Run, ServerId,
+};
+
+use super::Asker;
+use crate::applier::Applier;
+
+const MAX_PAGE_RUNS: usize = 128;
+const MAX_PAGE_RETIRED_NAMES: usize = 1024;
+/// Having a receipt fetched and checked counts as this many reads.
+const COST_OF_A_RECEIPT: usize = 256;
+/// Until it is known. Most followers have caught up, and find a few commits in memory.
+const COST_OF_FOLLOWING: usize = 8;
+
+pub(crate) struct Answer {
+    pub(super) asker: Asker,
+    /// The request's, among those that wait.
+    pub(super) weight: usize,
+    pub(super) reply: Reply,
+    /// About how many lookups of a record would have taken as long, and how many were foreseen.
+    pub(super) cost: usize,
+    pub(super) expected_cost: usize,
+    /// The holder of a lone copy that was asked for.
+    pub(super) wanted_receipt: Option<(ServerId, ChunkId)>,
+}
+
+/// Requests for one worker.
+pub(crate) struct QueryBatch {
+    knowledge: Knowledge,
+    view: RecordView,
+    requests: Vec<(Asker, Request)>,
+}
+
+impl QueryBatch {
+    pub(super) fn new(
+        applier: &Applier,
+        requests: Vec<(Asker, Request)>,
+    ) -> io::Result<QueryBatch> {
+        let (knowledge, mut view) = (applier.state_machine.knowledge(), applier.records.view()?);
+        let mut widen = |scope| applier.records.widen(&mut view, scope);
+        for (_, request) in &requests {
+            widen(Scope::Find(ids_of(request)));
+            // For `is_retired_prefix`.
+            if let Request::List { prefix, .. } | Request::Follow { prefix, .. } = request {
+                widen(Scope::List { prefix, after: None, limit: 0 });
+            }
+            match request {
+                Request::List { prefix, after, limit } => {
+                    widen(Scope::List { prefix, after: after.as_ref(), limit: page_limit(*limit) })
+                }
+                Request::Follow { prefix, from, after } => {
+                    let own = knowledge.commit_numbers.clone();
+                    widen(Scope::Follow { own, prefix, from: *from, after: after.as_ref() })
+                }
+                Request::Runs { within, .. } => {
+                    widen(Scope::Runs { prefix: within.as_ref().map_or("", Run::prefix) })
+                }
+                _ => {}
+            }
+        }
+        Ok(QueryBatch { knowledge, view, requests })
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn run(self) -> io::Result<Vec<Answer>> {
+        let QueryBatch { knowledge, view, requests } = self;
+        requests.into_iter().map(|(asker, it)| answer(&knowledge, &view, asker, it)).collect()
+    }
+}
+
+fn ids_of(request: &Request) -> &[ChunkId] {
+    match request {
+        Request::Locate(id) => std::slice::from_ref(id),
+        Request::Lookup(ids) => &ids[..ids.len().min(MAX_LOOKUP_IDS)],
+        _ => &[],
+    }
+}
+
+fn page_limit(wanted: u32) -> usize {
+    wanted.min(MAX_PAGE_RECORDS) as usize
+}
+
+/// Whether [`answer`] needs no disk. That holds for writers' lookups, and for those of new chunks.
+pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
+    match request {
+        Request::Locate(_) | Request::Lookup(_) => {
+            ids_of(request).iter().all(|id| records.can_locate(id))
+        }
+        Request::Retirements { from } => records.has_retirements_in_memory(*from),
+        _ => false,
+    }
+}
+
+/// In lookups of a record.
+pub(super) fn expected_cost(request: &Request) -> usize {
+    match request {
+        Request::List { limit, .. } => 1 + page_limit(*limit),
+        // Each run takes a seek and a lookup.
+        Request::Runs { .. } => 2 * MAX_PAGE_RUNS,
+        Request::RetiredRuns { .. } => MAX_PAGE_RETIRED_NAMES,
+        Request::Retirements { .. } => MAX_PAGE_RETIREMENTS,
+        Request::Follow { .. } => COST_OF_FOLLOWING,
+        _ => ids_of(request).len().max(1),
+    }
+}
+
+pub(super) fn answer(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    asker: Asker,
+    request: Request,
+) -> io::Result<Answer> {
+    let (weight, expected_cost) = (super::weight(&request), expected_cost(&request));
+    let (reads_before, mut cost) = (records.reads_of_runs(), 1);
+    let reply = look_up(knowledge, records, &request, &mut cost)?;
+    let mut wanted_receipt = None;
+    if let (Request::Locate(id), Reply::Refused(_)) = (request, &reply)
+        && let Some(witness) = awaited_witness(knowledge, records, &id)?
+    {
+        cost += COST_OF_A_RECEIPT;
+        wanted_receipt = Some((witness, id));
+    }
+    cost += records.reads_of_runs() - reads_before;
+    Ok(Answer { asker, weight, reply, cost, expected_cost, wanted_receipt })
+}
+
+/// The server whose receipt would let a successor log locate this chunk.
+pub(crate) fn awaited_witness(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    id: &ChunkId,
+) -> io::Result<Option<ServerId>> {
+    if records.is_retired(id.as_str())? {
+        return Ok(None);
+    }
+    Ok(records.find(id)?.and_then(|entry| knowledge.awaited_witness(&entry)))
+}
+
+/// Adds to `cost` about as much as looking up that many records would take.
+fn look_up(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    request: &Request,
+    cost: &mut usize,
+) -> io::Result<Reply> {
+    let unavailable = Reply::Refused(Refusal::Unavailable);
+    Ok(match request {
+        &Request::Retirements { from: first } => {
+            let numbers = (first..knowledge.retirements).take(MAX_PAGE_RETIREMENTS);
+            let page: Vec<_> =
+                numbers.map(|number| records.retirement(number)).collect::<Result<_, _>>()?;
+            *cost += page.len();
+            Reply::Retirements { first, page }
+        }
+        // The table may still have records of a run that the lost log had retired.
+        _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
+        Request::Locate(id) if records.is_retired(id.as_str())? => Reply::Retired,
+        Request::Locate(id) => match records.find(id)? {
+            Some(entry) => match knowledge.settled_record(id.clone(), &entry) {
+                None => unavailable,
+                record => Reply::Located(record),
+            },
+            None => not_found(knowledge),
+        },
+        Request::Lookup(_) => {
+            let mut found = Vec::new();
+            for id in ids_of(request) {
+                *cost += 1;
+                if !records.is_retired(id.as_str())?
+                    && let Some(entry) = records.find(id)?
+                {
+                    found.extend(knowledge.settled_record(id.clone(), &entry));
+                }
+            }
+            Reply::Unconfirmed(found)
+        }
+        Request::List { prefix, .. } | Request::Follow { prefix, .. }
+            if is_retired_prefix(records, prefix)? =>
+        {
+            Reply::Retired
+        }
+        Request::Runs { within: Some(run), .. } if records.is_retired(run.prefix())? => {
+            Reply::Retired
+        }
+        // A listing that leaves a chunk out says that there is no such chunk.
+        Request::List { .. } | Request::Runs { .. } | Request::RetiredRuns { .. }
+            if !knowledge.knows_every_chunk =>
+        {
+            unavailable
+        }
+        Request::List { prefix, after, limit } => {
+            let (records, more) = records.list(prefix, after.as_ref(), page_limit(*limit))?;
+            *cost += records.len();
+            let records = records.into_iter().map(|record| knowledge.current(record)).collect();
+            Reply::Listed { records, more }
+        }
+        Request::Runs { within, after } => {
+            Reply::Runs(records.runs(within.as_ref(), after.as_ref(), MAX_PAGE_RUNS)?)
+        }
+        Request::RetiredRuns { prefix, from } => {
+            Reply::RetiredRuns(records.retired_runs(prefix, from, MAX_PAGE_RETIRED_NAMES)?)
+        }
+        Request::Follow { prefix, from, after } if knowledge.knows_every_commit => {
+            // A majority has confirmed that this voter has every commit from before the request, so it
+            // is not merely behind. Waiting for the log to reach the cursor would skip chunks.
+            let own = knowledge.commit_numbers.clone();
+            let in_future = Reply::CursorInFuture { newest: own.end };
+            let page = records.follow(own, prefix, (*from, after.as_ref()), cost)?;
+            page.map_or(in_future, Reply::Followed)
+        }
+        _ => unavailable,
+    })
+}
+
+pub(super) fn not_found(knowledge: &Knowledge) -> Reply {
+    match knowledge.knows_every_chunk {
+        true => Reply::Located(None),
+        false => Reply::Refused(Refusal::Unavailable),
+    }
+}
+
+/// Whether the prefix lies inside a retired run. A retired name without its closing slash counts
+/// too, unless other chunks start with it.
+fn is_retired_prefix(records: &RecordStore, prefix: &str) -> io::Result<bool> {
+    // No retired name is longer than an ID.
+    let start = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
+    let is_retired = records.is_retired(start)? || records.is_retired(&format!("{start}/"))?;
+    Ok(is_retired && !records.list(prefix, None, 0)?.1)
+}
