@@ -163,6 +163,11 @@ pub trait Table: View {
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
     /// The table as it is now, whatever is committed later. Taking it reads nothing.
     fn snapshot(&self) -> io::Result<Arc<dyn View>>;
+    /// Keys in rising order that cut the table into parts, each worth one thread's scan. Finding them
+    /// reads nothing.
+    fn split_keys(&self) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
     /// The space that the table's files take.
     fn used_bytes(&self) -> u64;
     /// Rises with every key that a commit sets or removes. A restart may reset it.

@@ -44,7 +44,7 @@ pub(crate) fn awaits_witnesses(stage: RecoveryStage) -> bool {
 
 pub(crate) const IN_FEED_BIT: u8 = 1 << 5;
 const EVIDENCE_SHIFT: u32 = 6;
-const DAMAGE_BITS: u8 = (1 << EVIDENCE_SHIFT) - 1;
+pub(crate) const DAMAGE_BITS: u8 = (1 << EVIDENCE_SHIFT) - 1;
 
 /// How far one holder's copy can be counted on, from worst to best. The worst is replaced first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

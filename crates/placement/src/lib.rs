@@ -22,6 +22,7 @@ mod rows;
 mod state_machine;
 mod store;
 mod totals;
+mod unsettled;
 mod vacancies;
 
 pub use command::{Command, Notice};
@@ -35,3 +36,4 @@ pub use rows::{TableEdit, scan_table};
 pub use state_machine::{Counters, StateMachine, VOTERS_TO_OPEN, is_pinned};
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;
+pub use unsettled::Sieve;

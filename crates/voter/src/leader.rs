@@ -18,9 +18,10 @@ use self::healer::{Advice, Healer};
 use self::liveness::Liveness;
 use self::progress::{LagCause, LagCauses};
 use self::reconfiguration::{Move, Reconfiguration, Servers};
+use crate::VoterConfig;
 use crate::applier::{Applier, batch_entry, reconfiguration_entry};
+use crate::survey::Backlog;
 use crate::voter_certificates::VoterCertificates;
-use crate::{Out, VoterConfig};
 
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
@@ -30,6 +31,8 @@ pub(crate) struct Leader {
     pub term: u64,
     pub liveness: Liveness,
     pub healer: Healer,
+    /// Until then its survey may lack what earlier leaders committed.
+    pub has_begun_healing: bool,
     reconfiguration: Reconfiguration,
     lag_causes: LagCauses,
     repair_after: Duration,
@@ -45,7 +48,8 @@ impl Leader {
         Leader {
             term: replica.term(),
             liveness: Liveness::new(now),
-            healer: Healer::new(replica.term()),
+            healer: Healer::default(),
+            has_begun_healing: false,
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
@@ -135,9 +139,7 @@ impl Leader {
     /// Call for each notice of each entry that is applied.
     pub fn on_notice(&mut self, now: Time, notice: &Notice) {
         match notice {
-            Notice::Changed { id, condition } => {
-                self.healer.on_changed(now, id.clone(), *condition)
-            }
+            Notice::Changed { id, .. } => self.healer.on_changed(now, id),
             Notice::Retired(target) => self.healer.on_retired(target),
             Notice::Admitted { server, .. } => self.liveness.on_admitted(now, *server),
             _ => {}
@@ -188,15 +190,15 @@ impl Leader {
         &mut self,
         now: Time,
         applier: &mut Applier,
+        backlog: &mut Backlog,
         is_full: &dyn Fn(ServerId) -> bool,
-        out: &mut Out,
     ) -> io::Result<Option<Advice>> {
         if !self.is_current(&applier.state_machine) || !applier.state_machine.allows_healing() {
             return Ok(None);
         }
-        self.healer.table_scan(now, applier, out);
+        self.has_begun_healing = true;
         let can_rebuild = |server| self.liveness.route(now, server).is_some() && !is_full(server);
-        self.healer.advise(now, applier, can_rebuild).map(Some)
+        self.healer.advise(now, applier, backlog, can_rebuild).map(Some)
     }
 
     fn fences_and_silences(

@@ -28,6 +28,7 @@ mod retirements;
 mod scrubber;
 mod snapshot;
 mod spaces;
+mod survey;
 mod voter_certificates;
 mod voter_message;
 mod work;

@@ -26,7 +26,8 @@ pub struct BenchLog {
     /// Use IDs in no order, instead of 64 writers' sequences
     #[arg(long)]
     random_ids: bool,
-    /// Give each voter this many records first, at about 50 bytes each
+    /// Give each voter this many records first, at about 50 bytes each, and afterwards time the
+    /// search for one server's chunks
     #[arg(long, default_value_t = 0)]
     records: u64,
     /// Keep the voters in a new folder inside this one, whose disk is thus measured [default: the
@@ -52,10 +53,12 @@ fn summary(report: &LogReport) -> String {
     let LogReport { decisions_per_s, decisions_per_batch, refused_busy, elections, .. } = report;
     let LogReport { voter_cores_max, voter_rss_mib_max, violations, .. } = report;
     let waits = report.decision_ms.map_or("none".into(), |waits| waits.to_string());
+    let survey = report.survey_s.map(|seconds| format!("\n  survey       {seconds:.1} s"));
+    let survey = survey.unwrap_or_default();
     format!(
         "{decisions_per_s:.0} decisions a second, {decisions_per_batch:.0} in a batch\n  \
          waits        {waits}\n  \
          trouble      {violations} violations, {refused_busy} busy, {elections} elections\n  \
-         each voter   at most {voter_cores_max:.1} cores and {voter_rss_mib_max:.0} MiB"
+         each voter   at most {voter_cores_max:.1} cores and {voter_rss_mib_max:.0} MiB{survey}"
     )
 }

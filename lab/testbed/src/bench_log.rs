@@ -31,6 +31,7 @@ use crate::scratch::Scratch;
 use crate::{Slot, block_on, filler, interrupt, parallel, status, takes_writes};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
+const SURVEY_PATIENCE: Duration = Duration::from_secs(1200);
 /// So many decided chunks are looked up afterwards, evenly spread over the run.
 const LOOKUPS: u64 = 200;
 
@@ -57,6 +58,8 @@ pub struct LogReport {
     pub elections: u64,
     pub voter_cores_max: f64,
     pub voter_rss_mib_max: f64,
+    /// With `records`: how long the voters then took to find one server's chunks among them all.
+    pub survey_s: Option<f64>,
     /// Decisions in each second.
     pub timeline: Vec<u64>,
 }
@@ -97,7 +100,9 @@ pub fn run(settings: &Settings, tell: &dyn Fn(&str)) -> Result<LogReport> {
     }
     let cpu = used.iter().zip(used_before).map(|(after, before)| after.cpu - before.cpu).max();
     let rss_bytes = used.iter().map(|usage| usage.peak_rss_bytes).max();
+    let survey = (settings.records > 0).then(|| time_a_survey(&admin, claimants.0[0].0, tell));
     Ok(LogReport {
+        survey_s: survey.transpose()?.map(|took| took.as_secs_f64()),
         violations,
         decisions: tally.decided,
         decisions_per_s: tally.by_second.iter().sum::<u64>() as f64 / tally.by_second.len() as f64,
@@ -109,6 +114,19 @@ pub fn run(settings: &Settings, tell: &dyn Fn(&str)) -> Result<LogReport> {
         voter_rss_mib_max: rss_bytes.unwrap_or(0) as f64 / f64::from(1 << 20),
         timeline: tally.by_second.clone(),
     })
+}
+
+/// Draining a server sets off the same search as its death, and at a known moment.
+fn time_a_survey(admin: &Client, server: ServerId, tell: &dyn Fn(&str)) -> Result<Duration> {
+    tell("Finding one server's chunks");
+    let began = Instant::now();
+    block_on(admin.drain(server, true))?;
+    let is_draining = |status: &ClusterStatus| status.servers.iter().any(|it| it.member.draining);
+    while !status(admin).is_some_and(|it| is_draining(&it) && it.healing.surveyed) {
+        ensure!(began.elapsed() < SURVEY_PATIENCE, "waited in vain for the survey to end");
+        interrupt::sleep(Duration::from_millis(20))?;
+    }
+    Ok(began.elapsed())
 }
 
 fn slot(dir: &Path, number: u16) -> Slot {

@@ -222,6 +222,10 @@ impl Table for FaultyTable {
         self.inner.snapshot()
     }
 
+    fn split_keys(&self) -> Vec<Vec<u8>> {
+        self.inner.split_keys()
+    }
+
     fn used_bytes(&self) -> u64 {
         self.inner.used_bytes()
     }

@@ -200,6 +200,12 @@ impl Table for SimTable {
         Ok(Arc::new(self.rows()?))
     }
 
+    /// Even a small table has several parts.
+    fn split_keys(&self) -> Vec<Vec<u8>> {
+        let Ok(SimSnapshot(rows)) = self.rows() else { return Vec::new() };
+        rows.keys().step_by(50 + rows.len() / 16).cloned().collect()
+    }
+
     /// A simulated table takes none of its disk's capacity.
     fn used_bytes(&self) -> u64 {
         0

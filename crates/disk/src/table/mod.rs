@@ -22,6 +22,7 @@ mod tree;
 mod upgrade;
 mod version;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -205,6 +206,12 @@ impl Table for LsmTable {
 
     fn snapshot(&self) -> io::Result<Arc<dyn View>> {
         Ok(Arc::new(self.shared.tree.snapshot()))
+    }
+
+    fn split_keys(&self) -> Vec<Vec<u8>> {
+        let version = self.shared.tree.version();
+        let starts = BTreeSet::from_iter(version.slices().map(|slice| &slice.keys.start));
+        starts.into_iter().cloned().collect()
     }
 
     fn used_bytes(&self) -> u64 {

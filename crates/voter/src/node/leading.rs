@@ -18,7 +18,10 @@ impl VoterCore {
                 leads = term.is_some(),
                 "leadership changed"
             );
-            self.leader_state = term.map(|_| Leader::new(now, &self.replica, &self.config));
+            let new = term.map(|_| Leader::new(now, &self.replica, &self.config));
+            if let Some(old) = std::mem::replace(&mut self.leader_state, new) {
+                old.healer.give_back(now, &mut self.survey.backlog);
+            }
             self.outbound.abandon_all();
         }
         let in_touch = self.replica.leader_in_touch();
@@ -48,7 +51,8 @@ impl VoterCore {
             let certificates = &mut self.voter_certificates;
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);
         }
-        leader.healer.tick(now);
+        leader.healer.tick(now, &mut self.survey.backlog);
+        self.survey.rotate();
         let (seats, majority) = (&state_machine.map().seats, self.replica.seats().majority());
         self.headroom.judge(now, self.config.me, seats, majority, &self.replica.peers());
         self.send_beacons(now, net);
@@ -59,7 +63,8 @@ impl VoterCore {
     pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
         let Some(leader) = &mut self.leader_state else { return Ok(Time::NEVER) };
         let is_full = |server| self.spaces.get(server).is_some_and(|space| space.is_full());
-        let Some(advice) = leader.advise(now, &mut self.applier, &is_full, out)? else {
+        let backlog = &mut self.survey.backlog;
+        let Some(advice) = leader.advise(now, &mut self.applier, backlog, &is_full)? else {
             return Ok(Time::NEVER);
         };
         let other_voter =
@@ -81,6 +86,6 @@ impl VoterCore {
                 }
             }
         }
-        Ok(leader.healer.next_round())
+        Ok(leader.healer.next_round(backlog))
     }
 }

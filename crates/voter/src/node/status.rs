@@ -78,8 +78,7 @@ impl VoterCore {
             pending_claims: state_machine.pending_claims() as u64,
             batches: counters.batches,
             leaders: counters.leaders,
-            healing: leader_state
-                .map_or(unknown, |leader_state| leader_state.healer.report(&self.applier)),
+            healing: self.healing().filter(|_| in_touch).unwrap_or(unknown),
             custody: state_machine.custody_status(),
         })
     }

@@ -13,6 +13,7 @@ mod proofs;
 mod resumed;
 mod slow_lookups;
 mod snapshots;
+mod surveys;
 mod upkeep;
 
 use std::time::Duration;

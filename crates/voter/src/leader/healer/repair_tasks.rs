@@ -9,7 +9,7 @@ use chunkcast_wire::timeouts::{
 };
 use chunkcast_wire::{ChunkId, ClusterMap, Location, Retirable, ServerId, Time};
 
-use super::backlog::History;
+use crate::survey::History;
 
 const MAX_REPAIR_TASKS: usize = 32_768;
 /// As many small chunks as a server takes in one turn between writes.
@@ -58,6 +58,10 @@ pub(super) struct RepairTasks {
 impl RepairTasks {
     pub fn has(&self, id: &ChunkId) -> bool {
         self.open.contains_key(id)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = &ChunkId> {
+        self.open.keys()
     }
 
     pub fn choose(

@@ -8,21 +8,31 @@ use chunkcast_wire::{ChunkId, Retirable, ServerId, Time};
 
 /// For each condition. More are only counted, and found again by a later table scan.
 const MAX_TRACKED: u64 = if cfg!(test) { 64 } else { 1 << 18 };
+/// For each condition. So many take the voter's thread a few milliseconds.
+pub(super) const MAX_ADDED_AT_ONCE: usize = if cfg!(test) { 4 } else { 4096 };
 /// After this many failures a chunk goes behind all others, so that it cannot starve them.
 const MAX_PROMPT_TRIES: u8 = 3;
 const STUBBORN_REST: Duration = Duration::from_secs(1);
 
 /// Indexes for no, one and two sound copies, and for whole but to be moved.
-const CLASSES: usize = 4;
+pub(super) const CLASSES: usize = 4;
 /// One copy left comes first. A chunk with none can only wait for a holder to return.
 const RANK_OF_CLASS: [u8; CLASSES] = [LAST_RANK, 0, 1, 2];
 const LAST_RANK: u8 = 3;
+
+pub(super) fn class_of(condition: Condition) -> Option<usize> {
+    match condition {
+        Condition::Short(sound) => Some(usize::from(sound)),
+        Condition::ToMove => Some(CLASSES - 1),
+        Condition::Settled => None,
+    }
+}
 
 /// Rank, when it is due, and order of arrival.
 type Turn = (u8, Time, u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct History {
+pub(crate) struct History {
     pub failures: u8,
     pub last_tried: Option<ServerId>,
 }
@@ -35,19 +45,23 @@ struct Item {
 }
 
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     items: BTreeMap<ChunkId, Item>,
     queue: BTreeMap<Turn, ChunkId>,
     tracked: [u64; CLASSES],
-    /// How many did not fit, and the first of them.
-    overflow: [Option<(u64, ChunkId)>; CLASSES],
+    /// How many did not fit.
+    overflow: [u64; CLASSES],
     arrivals: u64,
 }
 
 impl Backlog {
     pub fn counts(&self) -> [u64; CLASSES] {
-        let spilled = |class: usize| self.overflow[class].as_ref().map_or(0, |(count, _)| *count);
-        std::array::from_fn(|class| self.tracked[class] + spilled(class))
+        std::array::from_fn(|class| self.tracked[class] + self.overflow[class])
+    }
+
+    /// For a table scan's findings. Half is kept for those on their way, and for what the log reports.
+    pub(super) fn has_room(&self, class: usize) -> bool {
+        self.tracked[class] < MAX_TRACKED / 2
     }
 
     pub fn has(&self, id: &ChunkId) -> bool {
@@ -59,13 +73,9 @@ impl Backlog {
             self.tracked[old.class] -= 1;
             old.turn.and_then(|turn| self.queue.remove(&turn));
         }
-        let class = match condition {
-            Condition::Short(sound) => usize::from(sound),
-            Condition::ToMove => CLASSES - 1,
-            Condition::Settled => return,
-        };
+        let Some(class) = class_of(condition) else { return };
         if self.tracked[class] >= MAX_TRACKED {
-            self.overflow[class].get_or_insert((0, id)).0 += 1;
+            self.overflow[class] += 1;
             return;
         }
         self.tracked[class] += 1;
@@ -73,7 +83,7 @@ impl Backlog {
         self.requeue(Time::ZERO, &id);
     }
 
-    /// Drops the chunks that are retired. Those that were only counted go at the next refill.
+    /// Drops the chunks that are retired. Those that were only counted go when they are looked for.
     pub fn forget(&mut self, target: &Retirable) {
         let first = match target {
             Retirable::Run(run) => run.first_id(),
@@ -130,13 +140,20 @@ impl Backlog {
         }
     }
 
-    /// Where to table scan from, once a class that overflowed has run out of chunks to try.
-    pub fn wants_refill(&self) -> Option<ChunkId> {
-        let next = self.queue.keys().next();
-        let hopeful = |rank| next.is_some_and(|&(next, due, _)| next <= rank && due == Time::ZERO);
-        let starved = (0..CLASSES).filter(|&class| !hopeful(RANK_OF_CLASS[class]));
-        let spilled = starved.filter_map(|class| Some((class, self.overflow[class].as_ref()?)));
-        spilled.min_by_key(|(class, _)| RANK_OF_CLASS[*class]).map(|(_, (_, first))| first.clone())
+    /// Drops some chunks that keep failing, until the next pass.
+    pub(super) fn set_aside_stubborn(&mut self, class: usize) {
+        let resting = self.queue.iter().rev().take_while(|((_, due, _), _)| *due > Time::ZERO);
+        let ids = resting.take(MAX_ADDED_AT_ONCE).map(|(_, id)| id.clone());
+        for id in Vec::from_iter(ids.filter(|id| self.items[id].class == class)) {
+            self.set(id, Condition::Settled);
+            self.overflow[class] += 1;
+        }
+    }
+
+    /// Whether the class has overflowed, and has since run out of chunks to try.
+    pub(super) fn needs_another_pass(&self, class: usize) -> bool {
+        let is_hopeful = |&(rank, due, _): &Turn| rank <= RANK_OF_CLASS[class] && due == Time::ZERO;
+        self.overflow[class] > 0 && !self.queue.keys().next().is_some_and(is_hopeful)
     }
 }
 
@@ -173,8 +190,8 @@ mod tests {
         (0..MAX_TRACKED + 10).for_each(|number| backlog.set(id(number), Condition::Short(1)));
         backlog.set(id("less urgent"), Condition::Short(2));
         assert_eq!(backlog.counts(), [0, MAX_TRACKED + 10, 1, 0]);
-        assert_eq!(backlog.wants_refill(), None);
+        assert!(!backlog.needs_another_pass(1));
         (0..MAX_TRACKED).for_each(|number| backlog.set(id(number), Condition::Settled));
-        assert_eq!(backlog.wants_refill(), Some(id(MAX_TRACKED)));
+        assert!(backlog.needs_another_pass(1) && !backlog.needs_another_pass(2));
     }
 }

@@ -1,0 +1,56 @@
+//! Finding the chunks that need work.
+
+use std::collections::BTreeSet;
+
+use super::SECOND;
+use super::cluster::Cluster;
+
+/// Server 8 has died with `count` chunks, far more than a voter tracks here. Nobody rebuilds them yet.
+fn after_a_death(count: usize, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(10, seed);
+    cluster.write(0..count, &[6, 7, 8]);
+    cluster.write(count..2 * count, &[5, 6, 7]);
+    cluster.connections.values_mut().for_each(|server| server.follows_advice = false);
+    cluster.kill(8);
+    cluster.until_status("the survey", |it| it.healing.surveyed && it.healing.short[2] > 0);
+    assert_eq!(cluster.status().healing.short, [0, 0, count as u64]);
+    cluster
+}
+
+#[test]
+fn each_new_leader_knows_what_is_short_without_reading_its_table() {
+    let mut cluster = after_a_death(1000, 1);
+    cluster.run(SECOND);
+    cluster.hung_tables.extend(0..5);
+    for _ in 0..2 {
+        let old = cluster.leader();
+        cluster.hand_over(old);
+        cluster.until("another leader", |c| c.leader() != old);
+        cluster.run(SECOND / 10);
+        let healing = cluster.status().healing;
+        assert_eq!((healing.surveyed, healing.short), (true, [0, 0, 1000]));
+    }
+    cluster.hung_tables.clear();
+    cluster.connections.values_mut().for_each(|server| server.follows_advice = true);
+    cluster.until_status("healing", |it| it.healing.surveyed && it.healing.short == [0; 3]);
+    assert_eq!(cluster.status().healing.rebuilt, 1000);
+}
+
+#[test]
+fn healing_more_chunks_than_fit_in_memory_takes_one_pass() {
+    let mut cluster = after_a_death(3000, 2);
+    cluster.connections.values_mut().for_each(|server| server.follows_advice = true);
+    cluster.until_status("healing", |status| {
+        let healing = &status.healing;
+        assert!(healing.surveyed && healing.short[2] + healing.rebuilt == 3000, "{healing:?}");
+        healing.rebuilt == 3000
+    });
+}
+
+#[test]
+fn chunks_that_keep_failing_make_way_for_those_that_were_only_counted() {
+    let mut cluster = after_a_death(100, 3);
+    cluster.until("advice for each", |c| {
+        BTreeSet::from_iter(c.connections.values().flat_map(|it| &it.advised)).len() == 100
+    });
+}
