@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::channel::Channel;
 use crate::counts::{Boot, Count};
 use crate::leader::progress::LagCause;
+use crate::snapshot::{Copied, Page};
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum VoterMessage {
@@ -50,13 +51,16 @@ pub(crate) enum VoterMessage {
     /// From the leader, to be passed on to an attached server.
     Advice(ServerId, Vec<Record>),
 
-    /// Part of a snapshot: rows of the sender's table, or changes to it.
-    Page {
+    /// From the leader, before the first page of a snapshot.
+    AskCopied {
         transfer: u64,
-        number: u64,
-        rows: Bytes,
-        last: bool,
     },
+    /// What is left of an earlier transfer, if anything.
+    Copied {
+        transfer: u64,
+        copied: Option<Copied>,
+    },
+    Page(Page),
     /// Pages below `next` are taken in; after the last, the snapshot is installed.
     PageStored {
         transfer: u64,

@@ -271,6 +271,11 @@ impl Replica {
         self.taken.index
     }
 
+    /// Whether the log still has the entry at which another voter stood, after the same history.
+    pub fn has_entry(&self, position: &Position) -> bool {
+        self.log().mark(position.index) == Some(position.mark())
+    }
+
     /// Where the entries taken so far end.
     pub fn position(&self) -> Position {
         self.taken.clone()

@@ -26,6 +26,12 @@ impl RecordStore {
         self.origin.first_marked.get_or_insert(state_machine.counters().commits);
     }
 
+    /// Two voters' tables at one index have the same rows if they agree in this. It depends on when each
+    /// was upgraded.
+    pub fn lineage(&self) -> Range<u64> {
+        self.origin.ring.clone()
+    }
+
     /// Notes which of this log's commits its successor inherits.
     pub fn end_log(&mut self, state_machine: &StateMachine) {
         self.origin.ancestors.push(state_machine.commit_numbers());

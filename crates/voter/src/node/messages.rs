@@ -455,9 +455,11 @@ impl VoterCore {
             VoterMessage::ShowReceipts(server, ids) if seated => {
                 self.connections.tell(server, Message::ShowReceipts(ids), net);
             }
-            VoterMessage::Page { transfer, number, rows, last } if leads => {
-                self.inbound.on_page(now, from, transfer, number, (rows, last));
+            VoterMessage::AskCopied { transfer } if leads => self.inbound.on_asked(from, transfer),
+            VoterMessage::Copied { transfer, copied } => {
+                self.outbound.on_copied(now, (from, transfer), copied)
             }
+            VoterMessage::Page(page) if leads => self.inbound.on_page(now, from, page),
             _ => {}
         }
     }

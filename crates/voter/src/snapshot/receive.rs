@@ -10,7 +10,7 @@ use chunkcast_disk::{Changes, Disk, KeyRange, Table};
 use chunkcast_wire::{ServerId, Time};
 
 use super::page::Item;
-use super::{MAX_PAGES_IN_FLIGHT, stall_limit};
+use super::{Age, Copied, MAX_PAGES_IN_FLIGHT, Page, stall_limit};
 use crate::Out;
 use crate::Submit;
 use crate::applier::Applier;
@@ -22,6 +22,8 @@ use crate::voter_message::VoterMessage;
 const BYTES_PER_COMMIT: usize = 24 << 20;
 /// Well above the state machine with the most pending claims that it takes.
 const MAX_PAGE_BYTES: usize = 512 << 20;
+/// Sorts after every key, since no ID has this byte.
+const END_OF_TABLE: &[u8] = &[0xff];
 
 /// What the stored pages hold that is not in the spare table yet.
 #[derive(Default)]
@@ -161,8 +163,11 @@ impl Step {
 struct Transfer {
     from: ServerId,
     id: u64,
-    /// The rows of each page, and whether it is the last.
-    waiting: VecDeque<(Bytes, bool)>,
+    waiting: VecDeque<Page>,
+    /// Of the rows in the spare table and in `gathered`, once there are any.
+    age: Option<Age>,
+    /// Those of the transfers that this one goes on from.
+    earlier_pages: u64,
     /// Rows of stored pages that wait for more.
     gathered: Gathered,
     received: u64,
@@ -170,6 +175,25 @@ struct Transfer {
     /// Whether the step that is out belongs to this transfer, rather than to one that it replaced.
     stepping: bool,
     deadline: Time,
+}
+
+impl Transfer {
+    /// The copy outlasts its sender's patience, so that the next transfer can go on with it.
+    fn renew(&mut self, now: Time) {
+        self.deadline = now + 2 * stall_limit(self.earlier_pages + self.received);
+    }
+
+    /// No more of the old sender's pages are stored. Returns what those before have left.
+    fn pass_to(&mut self, now: Time, from: ServerId, id: u64) -> Option<Copied> {
+        self.waiting.clear();
+        self.gathered.parts.clear();
+        self.earlier_pages += self.stored;
+        (self.from, self.id, self.received, self.stored) = (from, id, 0, 0);
+        self.renew(now);
+        let Gathered { all_copied, copied_until, .. } = &self.gathered;
+        let until = if *all_copied { END_OF_TABLE } else { copied_until };
+        Some(Copied { until: until.into(), age: self.age.clone()? })
+    }
 }
 
 #[derive(Default)]
@@ -183,6 +207,8 @@ pub(crate) struct Inbound {
     /// The spare table, between steps.
     table: Option<Arc<dyn Table>>,
     transfer: Option<Transfer>,
+    /// A sender and its transfer, which wait to hear what has been copied.
+    asker: Option<(ServerId, u64)>,
     step_out: bool,
     installing: bool,
     /// Waits until nobody reads the table that it replaces.
@@ -195,6 +221,7 @@ impl Inbound {
             spare,
             table: None,
             transfer: None,
+            asker: None,
             step_out: false,
             installing: false,
             install: None,
@@ -207,26 +234,24 @@ impl Inbound {
         self.installing
     }
 
-    pub fn on_page(
-        &mut self,
-        now: Time,
-        from: ServerId,
-        id: u64,
-        number: u64,
-        page: (Bytes, bool),
-    ) {
-        let deadline = now + stall_limit(number);
-        if number == 0 {
-            let waiting = VecDeque::new();
+    pub fn on_asked(&mut self, from: ServerId, id: u64) {
+        self.asker = Some((from, id));
+    }
+
+    pub fn on_page(&mut self, now: Time, from: ServerId, page: Page) {
+        let (id, number) = (page.transfer, page.number);
+        if number == 0 && !page.resumes {
             self.transfer = Some(Transfer {
                 from,
                 id,
-                waiting,
+                waiting: VecDeque::new(),
+                age: None,
+                earlier_pages: 0,
                 gathered: Gathered::default(),
                 received: 0,
                 stored: 0,
                 stepping: false,
-                deadline,
+                deadline: now,
             });
         }
         if let Some(transfer) = &mut self.transfer
@@ -234,28 +259,40 @@ impl Inbound {
             && transfer.received - transfer.stored < MAX_PAGES_IN_FLIGHT
         {
             transfer.waiting.push_back(page);
-            (transfer.received, transfer.deadline) = (number + 1, deadline);
+            transfer.received += 1;
+            transfer.renew(now);
         }
     }
 
-    pub fn poll(&mut self, now: Time, table_has_readers: bool, out: &mut Out) {
+    /// Returns the answer to a sender's question, when it is known.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        table_has_readers: bool,
+        out: &mut Out,
+    ) -> Option<(ServerId, VoterMessage)> {
         if let Some(install) = self.install.take_if(|_| !table_has_readers) {
             self.submit(install, out);
         }
         if self.step_out || self.installing {
-            return;
+            return None;
+        }
+        if let Some((from, id)) = self.asker.take() {
+            let copied = self.transfer.as_mut().and_then(|it| it.pass_to(now, from, id));
+            return Some((from, VoterMessage::Copied { transfer: id, copied }));
         }
         self.transfer.take_if(|transfer| now >= transfer.deadline);
-        let resumes = self.transfer.as_ref().is_some_and(|transfer| transfer.stored > 0);
-        if let Some(table) = self.table.take_if(|_| !resumes) {
+        let has_begun = self.transfer.as_ref().is_some_and(|transfer| transfer.age.is_some());
+        if let Some(table) = self.table.take_if(|_| !has_begun) {
             self.submit(Step::Discard(self.spare, table), out);
         } else if let Some(transfer) = &mut self.transfer
-            && let Some((rows, last)) = transfer.waiting.pop_front()
+            && let Some(Page { rows, age, last, .. }) = transfer.waiting.pop_front()
         {
-            transfer.stepping = true;
+            (transfer.stepping, transfer.age) = (true, Some(age));
             let (table, gathered) = (self.table.take(), std::mem::take(&mut transfer.gathered));
             self.submit(Step::Store { slot: self.spare, table, gathered, rows, last }, out);
         }
+        None
     }
 
     pub fn on_stepped(&mut self, stepped: Stepped, applier: &mut Applier) -> Progress {

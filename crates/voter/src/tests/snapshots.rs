@@ -76,3 +76,51 @@ fn a_state_machine_that_is_larger_than_a_message_is_copied() {
     });
     assert!(rows(&cluster, 5)[0].1.len() > 16 << 20, "the claims have not expired yet");
 }
+
+#[test]
+fn a_new_voters_copy_goes_on_under_each_new_leader() {
+    for seed in 3..6 {
+        let mut cluster = Cluster::start(9, seed);
+        cluster.write(0..120_000, &[6, 7, 8]);
+        cluster.run(SECOND * 3);
+        cluster.slow_tables.extend(5..9);
+        cluster.kill(0);
+
+        // The copy takes over ten seconds, and no leader lasts for four. Meanwhile chunks are added,
+        // moved and retired on both sides of where it has come to.
+        let (mut number, mut terms) = (0, std::collections::BTreeSet::new());
+        let mut newcomer = None;
+        cluster.until("a new voter", |cluster| {
+            number += 1;
+            let side = ["early", "zenith"][number / 10 % 2];
+            if number % 10 == 0 {
+                let id = format!("{side}{}/{number}", number / 2500).parse().unwrap();
+                let new = Chunk { id, ..chunk(0) };
+                (6..9).for_each(|server| {
+                    cluster.connection(server).claim(new.clone(), ClaimKind::Holds)
+                });
+            }
+            if number % 100 == 0 {
+                cluster.connection(6).claim(chunk(number * 7919 % 120_000), ClaimKind::Damaged);
+            }
+            if number % 3700 == 2000 {
+                for side in ["early", "zenith"] {
+                    let run = Run::new(&format!("{side}{}", number / 5000)).unwrap();
+                    let retirement = SimulatedAdmin.retire(ClusterId(1), Retirable::Run(run));
+                    assert_eq!(cluster.ask(1, Request::Retire(retirement)), Reply::Done);
+                }
+            }
+            if number % 3700 == 0 {
+                let leader = cluster.leader();
+                cluster.restart_voter(leader, false);
+            }
+            let state_machine = cluster.voters[&1].core.state_machine();
+            newcomer = state_machine.map().seats.iter().find(|seat| seat.server.0 >= 5).copied();
+            terms.extend(newcomer.map(|_| state_machine.term()));
+            newcomer.is_some_and(|seat| seat.joining.is_none())
+        });
+        assert!(terms.len() >= 3, "{terms:?}");
+        cluster.run(SECOND * 8);
+        assert!(rows(&cluster, newcomer.unwrap().server.0) == rows(&cluster, 1), "seed {seed}");
+    }
+}
