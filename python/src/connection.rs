@@ -1,5 +1,6 @@
 //! The calls that have one answer.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -81,7 +82,17 @@ impl Connection {
         id: &str,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        Ok(PyBytes::new(py, &self.answer(py, self.files(timeout)?.get(chunk_id(id)?))?))
+        let mut reader = self.answer(py, self.files(timeout)?.open(chunk_id(id)?))?;
+        if let Some(bytes) = reader.take_if_whole() {
+            return Ok(PyBytes::new(py, &bytes));
+        }
+        // Each part goes straight to its place, so the file is in memory only once.
+        PyBytes::new_with(py, reader.size() as usize, |mut rest| {
+            while let Some(part) = self.answer(py, reader.next())? {
+                py.detach(|| rest.write_all(&part))?;
+            }
+            Ok(())
+        })
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error};
 use chunkcast_wire::Digest;
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::format::{Manifest, Naming};
@@ -25,15 +26,56 @@ pub struct Reader {
     /// The parts that are not yet asked for, each with the range of it that is wanted.
     waiting: VecDeque<(Part, Range<usize>)>,
     in_flight: VecDeque<AbortOnDropHandle<Result<Bytes, Error>>>,
-    /// When a whole file with parts is read: its digest, and the hash of the bytes so far.
-    whole: Option<(Digest, blake3::Hasher)>,
+    /// When a whole file with parts is read.
+    whole: Option<WholeHash>,
+}
+
+/// The hash of a whole file. Each part's task adds to it and hands it to the next, so that it is
+/// made while the caller is busy with the parts before.
+struct WholeHash {
+    expected: Digest,
+    /// Of the parts that have been asked for, unless there are none yet.
+    so_far: Option<oneshot::Receiver<blake3::Hasher>>,
+}
+
+/// One part's turn at a [`WholeHash`].
+struct Turn {
+    before: Option<oneshot::Receiver<blake3::Hasher>>,
+    after: oneshot::Sender<blake3::Hasher>,
+    /// If the part is the last.
+    expected: Option<Digest>,
+}
+
+impl WholeHash {
+    fn next_turn(&mut self, is_last: bool) -> Turn {
+        let (after, so_far) = oneshot::channel();
+        let expected = is_last.then_some(self.expected);
+        Turn { before: self.so_far.replace(so_far), after, expected }
+    }
+}
+
+impl Turn {
+    async fn hash(self, part: &[u8]) -> Result<(), Error> {
+        let mut hasher = match self.before {
+            // An earlier part has failed then, and the caller meets that error first.
+            Some(before) => before.await.map_err(|_| Error::Unavailable)?,
+            None => blake3::Hasher::new(),
+        };
+        hasher.update(part);
+        if self.expected.is_some_and(|digest| hasher.finalize() != digest.0) {
+            return Err(Error::Unavailable);
+        }
+        // The reader may have been dropped.
+        let _ = self.after.send(hasher);
+        Ok(())
+    }
 }
 
 impl Files {
     /// Reads a whole file into memory.
     pub async fn get(&self, id: ChunkId) -> Result<Bytes, Error> {
         let mut reader = self.open(id).await?;
-        if let Some(bytes) = reader.ready.take() {
+        if let Some(bytes) = reader.take_if_whole() {
             return Ok(bytes);
         }
         let mut all = Vec::new();
@@ -110,12 +152,17 @@ impl Reader {
     }
 
     fn expecting(self, digest: Digest) -> Reader {
-        Reader { whole: Some((digest, blake3::Hasher::new())), ..self }
+        Reader { whole: Some(WholeHash { expected: digest, so_far: None }), ..self }
     }
 
     /// How many bytes it gives in all.
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// All the bytes at once, if they are one chunk and so are here already.
+    pub fn take_if_whole(&mut self) -> Option<Bytes> {
+        self.ready.take()
     }
 
     /// The next bytes, or `None` at the end. The last bytes of a whole file are given only if all
@@ -128,22 +175,20 @@ impl Reader {
             && let Some((part, range)) = self.waiting.pop_front()
         {
             let (client, id) = (self.client.clone(), self.naming.id(&self.file, part.digest)?);
+            let turn = self.whole.as_mut().map(|it| it.next_turn(self.waiting.is_empty()));
             self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
                 let bytes = get_existing(&client, id).await?;
-                let fits = bytes.len() == part.size as usize;
-                if fits { Ok(bytes.slice(range)) } else { Err(Error::Unavailable) }
+                if bytes.len() != part.size as usize {
+                    return Err(Error::Unavailable);
+                }
+                if let Some(turn) = turn {
+                    turn.hash(&bytes).await?;
+                }
+                Ok(bytes.slice(range))
             })));
         }
         let Some(oldest) = self.in_flight.pop_front() else { return Ok(None) };
-        let bytes = oldest.await.map_err(|_| Error::Stopped)??;
-        if let Some((digest, hasher)) = &mut self.whole {
-            hasher.update(&bytes);
-            let is_last = self.in_flight.is_empty() && self.waiting.is_empty();
-            if is_last && hasher.finalize() != digest.0 {
-                return Err(Error::Unavailable);
-            }
-        }
-        Ok(Some(bytes))
+        oldest.await.map_err(|_| Error::Stopped)?.map(Some)
     }
 }
 

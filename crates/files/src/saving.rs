@@ -53,9 +53,17 @@ pub fn save<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::E
     let draft = tempfile::Builder::new().prefix(".chunkcast-").make_in(folder_of(&target), create);
     let mut draft = draft.map_err(SaveError::Output)?;
     while let Some(bytes) = source.next().map_err(SaveError::Source)? {
-        draft.as_file_mut().write_all(&bytes).map_err(SaveError::Output)?;
+        write_behind(draft.as_file_mut(), &bytes).map_err(SaveError::Output)?;
     }
     replace(&target, draft.path()).map_err(SaveError::Output)
+}
+
+/// Has the disk write while more bytes are fetched, and not only in the sync at the end.
+fn write_behind(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    let start = file.stream_position()?;
+    file.write_all(bytes)?;
+    chunkcast_sys::start_writeback(file, start);
+    Ok(())
 }
 
 fn save_in_place<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {

@@ -4,6 +4,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -77,6 +78,13 @@ pub fn rename_durably(file: &File, draft: &Path, target: &Path) -> io::Result<()
 
 fn folder(file: &Path) -> &Path {
     file.parent().unwrap_or(file)
+}
+
+/// Sends what has been written from `offset` on to the disk, and does not wait for it. That makes
+/// nothing durable, and any failure to write shows in the next sync.
+pub fn start_writeback(file: &File, offset: u64) {
+    // SAFETY: takes no pointers.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, 0, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 #[cfg(test)]

@@ -5,9 +5,10 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
+use std::time::Duration;
 
-use chunkcast_client::{ChunkId, Client, ClusterFile, Options};
-use chunkcast_files::{Files, PART_BYTES, Part, internal_id};
+use chunkcast_client::{ChunkId, Client, ClusterFile, Error, Options};
+use chunkcast_files::{Content, Files, IfPresent, PART_BYTES, Part, internal_id};
 use chunkcast_testbed::block_on;
 use chunkcast_wire::{Digest, Retirable};
 use rustix::process::Signal;
@@ -328,4 +329,28 @@ fn an_id_that_is_also_a_folder_does_not_stop_the_rest_of_a_run() {
     for name in ["a", "z/y"] {
         assert_eq!(fs::read(lab.dir().join("new/out").join(name)).unwrap(), b"frame");
     }
+}
+
+#[test]
+fn the_last_part_is_given_only_if_the_whole_file_matches_its_manifest() {
+    let lab = Lab::up("--servers 3");
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    let files = Files::new(Client::connect(&cluster, options).unwrap());
+    let content = frame(1, 2 * PART_BYTES as u32 + 1);
+    let read_with_digest = async |id: &str, digest| {
+        let id: ChunkId = id.parse().unwrap();
+        let mut writer = files.part_writer(id.clone()).unwrap();
+        writer.write(&content).await.unwrap();
+        let stored = Content { digest, ..writer.finish().await.unwrap() };
+        files.commit(id.clone(), &stored, IfPresent::Succeed).await.unwrap();
+        let mut reader = files.open(id).await.unwrap();
+        for part in content.chunks_exact(PART_BYTES) {
+            assert!(reader.next().await.unwrap().unwrap() == part);
+        }
+        reader.next().await
+    };
+    let last = block_on(read_with_digest("run/sound", Digest::of(&content))).unwrap();
+    assert_eq!(last.unwrap(), content[2 * PART_BYTES..]);
+    assert_eq!(block_on(read_with_digest("run/false", Digest::of(b""))), Err(Error::Unavailable));
 }
