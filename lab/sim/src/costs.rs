@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use chunkcast_wire::{Body, Message, Reply, Transmit};
 
+/// The event loop does the TLS of a chunk up to this size itself.
+const EVENT_LOOP_CHUNK_BYTES: usize = 256 << 10;
+
 #[derive(Clone, Copy, Debug)]
 pub enum Cost {
     /// Putting a thread to sleep and waking it again.
@@ -92,11 +95,21 @@ impl Bill {
         }
     }
 
-    /// For sending or receiving a message that takes `bytes` on its stream.
+    /// For encrypting or decrypting a chunk that is too large for the event loop.
+    pub fn of_stream_lane(message: &Message) -> Option<Bill> {
+        let Message::Reply { reply: Reply::Bytes(chunk), .. } = message else { return None };
+        let mut bill = Bill::default();
+        bill.add(Cost::ChunkByte, chunk.len());
+        (chunk.len() > EVENT_LOOP_CHUNK_BYTES).then_some(bill)
+    }
+
+    /// The event loop's part in sending or receiving a message that takes `bytes` on its stream.
     pub fn add_message(&mut self, message: &Message, bytes: usize) {
         let is_chunk = matches!(message, Message::Reply { reply: Reply::Bytes(_), .. });
         self.add(Cost::Message, 1);
-        self.add(if is_chunk { Cost::ChunkByte } else { Cost::MessageByte }, bytes);
+        if Bill::of_stream_lane(message).is_none() {
+            self.add(if is_chunk { Cost::ChunkByte } else { Cost::MessageByte }, bytes);
+        }
     }
 
     pub fn add_bill(&mut self, other: Bill) {

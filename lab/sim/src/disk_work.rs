@@ -28,6 +28,8 @@ const LOOKUPS: usize = 3;
 const SYNCS: [u32; 4] = [2, 1, 0, 0];
 
 const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// So many threads of a store hash and write large chunks.
+const WRITE_LANES: usize = 3;
 const ACCESS_TIME: Duration = Duration::from_micros(30);
 /// A lookup in a voter's table takes up to this long, as if little of it were cached.
 const MAX_SEEK_TIME: Duration = Duration::from_micros(100);
@@ -170,6 +172,15 @@ impl World {
         bill.add(Cost::DiskBatch, 1);
         bill.add(Cost::DiskJob, jobs);
         bill.add(Cost::DiskByte, bytes as usize);
+        // The real store would be at work on the chunks behind these already.
+        let behind = self.machine(number).queues.jobs[KEEPS].waiting.iter();
+        let behind: usize = behind.take(WRITE_LANES).map(|task| task.job.new_bytes()).sum();
+        let lanes = match worker == KEEPS && bytes >= MAX_BATCH_BYTES {
+            true => (1 + behind.div_ceil(MAX_BATCH_BYTES as usize)).min(WRITE_LANES),
+            false => 1,
+        };
+        let bill = bill.scaled(1.0 / lanes as f64);
+        (1..lanes).for_each(|_| self.start_worker(pid, &bill, None));
         self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
     }
 

@@ -22,8 +22,8 @@ const BYTES_PER_STREAM: usize = 16 << 10;
 pub struct Inbox {
     /// With the time at which each arrived.
     datagrams: VecDeque<(Time, Delivery<Sent>)>,
-    /// Whether the last turn spent its budget mostly on chunk data, and left more.
-    behind_with_data: bool,
+    /// How much of that is chunk data.
+    data_bytes: usize,
     /// What is taken of the unicast socket's buffer, and of the multicast socket's.
     socket_bytes: [usize; 2],
     stream_events: Vec<Incoming>,
@@ -42,6 +42,10 @@ fn socket_and_bytes(delivery: &Delivery<Sent>) -> (usize, usize) {
     let run = delivery.run();
     let bytes = (delivery.packets.len() * run.packet_bytes as usize).min(run.bytes as usize);
     (run.to.ip().is_multicast().into(), bytes + DATAGRAM_OVERHEAD_BYTES)
+}
+
+fn is_data(delivery: &Delivery<Sent>) -> bool {
+    matches!(delivery.payload().transmit.body, Body::Burst(_))
 }
 
 fn stream_and_bytes(event: &Incoming) -> (Option<StreamId>, usize) {
@@ -64,6 +68,7 @@ impl Inbox {
             return delivery.packets.len();
         }
         self.socket_bytes[socket] += bytes;
+        self.data_bytes += bytes * usize::from(is_data(&delivery));
         self.datagrams.push_back((now, delivery));
         0
     }
@@ -72,24 +77,21 @@ impl Inbox {
         self.datagrams.is_empty() && self.stream_events.is_empty()
     }
 
-    pub fn is_behind_with_data(&self) -> bool {
-        self.behind_with_data
+    /// How many whole budgets of chunk data are waiting.
+    pub fn turns_of_data(&self) -> usize {
+        self.data_bytes / DATAGRAM_BYTES_PER_TURN
     }
 
     /// Moves what so many turns' budgets allow into `batch`.
     pub fn read(&mut self, budgets: usize, batch: &mut Batch) {
-        let budget = DATAGRAM_BYTES_PER_TURN * budgets;
-        let (mut left, mut data_bytes) = (budget, 0);
+        let mut left = DATAGRAM_BYTES_PER_TURN * budgets;
         while let Some((arrived, delivery)) = self.datagrams.pop_front_if(|_| left > 0) {
             let (socket, bytes) = socket_and_bytes(&delivery);
             self.socket_bytes[socket] -= bytes;
             left = left.saturating_sub(bytes.max(LEAST_DATAGRAM_BYTES));
-            if matches!(delivery.payload().transmit.body, Body::Burst(_)) {
-                data_bytes += bytes;
-            }
+            self.data_bytes -= bytes * usize::from(is_data(&delivery));
             batch.datagrams.push((arrived, delivery));
         }
-        self.behind_with_data = !self.datagrams.is_empty() && 2 * data_bytes > budget;
         let mut left = STREAM_BYTES_PER_TURN * budgets;
         if self.stream_events.iter().map(|event| stream_and_bytes(event).1).sum::<usize>() <= left {
             return batch.stream_events.append(&mut self.stream_events);

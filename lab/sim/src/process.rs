@@ -16,6 +16,7 @@ use crate::costs::{Bill, Cost};
 use crate::inbox::Inbox;
 use crate::network::{Sent, message_bytes};
 use crate::send_lanes::SendLanes;
+use crate::stream_lanes::StreamLanes;
 
 /// As in the real event loop, a thread naps between turns once so much data has come with no lull.
 const DENSE_BYTES: usize = 256 << 10;
@@ -39,6 +40,8 @@ pub enum Due {
     Disk(usize),
     /// This sending lane has sent its first job.
     Sent(usize),
+    /// The lane of this stream has finished its first message.
+    Decrypted(StreamId),
     /// These two free a core of the machine, even if the process has ended meanwhile.
     TurnEnd {
         machine: usize,
@@ -130,6 +133,7 @@ pub struct Process {
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
     pub send_lanes: SendLanes,
+    pub stream_lanes: StreamLanes,
     /// The processor time that the present turn needs beyond its present slice.
     pub turn_left: Duration,
     pub last_turn_at: Time,
@@ -168,6 +172,7 @@ impl Process {
             bill: Bill::default(),
             outgoing: NetOut::default(),
             send_lanes: SendLanes::new(cores),
+            stream_lanes: StreamLanes::new(),
             turn_left: Duration::ZERO,
             last_turn_at: Time::ZERO,
             receive_time: Duration::ZERO,

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use chunkcast_wire::{StreamEvent, Time};
+use chunkcast_wire::{StreamEvent, StreamOp, Time};
 use chunkcast_workload::{self as lab, Host};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -29,9 +29,10 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 /// `CATCH_UP_BUDGETS` turns' worth before it runs any timer.
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_BUDGETS: usize = 32;
-/// Two threads that take turns at receiving are each busy for this part of the time that one would
-/// need. The longer of their two stages is 0.6 of the work, and the rest allows for the hand-overs.
-const TWO_THREAD_RECEIVE_TIME: f64 = 0.7;
+/// As in a real node, there is a receiving lane for every two cores, up to this many.
+const MAX_RECEIVING_LANES: usize = 8;
+/// The part of receiving that lanes cannot take from the event loop.
+const SERIAL_RECEIVE_SHARE: f64 = 0.2;
 
 pub struct Processors {
     settings: lab::Processors,
@@ -243,9 +244,10 @@ impl World {
         let mut batch = std::mem::take(&mut self.processors.batch);
         let host = process.host;
         let catching_up = now - process.last_turn_at > HICCUP;
-        let has_idle_core = self.processors.machines[process.machine].idle > 0;
-        let is_helped = process.inbox.is_behind_with_data() && has_idle_core;
-        let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + usize::from(is_helped) };
+        let lanes = (process.inbox.turns_of_data())
+            .min(self.processors.machines[process.machine].idle)
+            .min((self.processors.cores() / 2).clamp(1, MAX_RECEIVING_LANES));
+        let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + lanes };
         process.inbox.read(budgets, &mut batch);
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();
@@ -255,8 +257,9 @@ impl World {
         for (arrived, delivery) in batch.datagrams.drain(..) {
             process.on_datagrams(now, arrived, &delivery);
         }
-        let second_thread = is_helped.then(|| process.bill.scaled(TWO_THREAD_RECEIVE_TIME));
-        process.bill = second_thread.unwrap_or(process.bill);
+        let share = (1.0 - SERIAL_RECEIVE_SHARE) / (1 + lanes) as f64;
+        let mut lane_work = vec![process.bill.scaled(share); lanes];
+        process.bill = process.bill.scaled(SERIAL_RECEIVE_SHARE + share);
         process.on_receive_time(now, process.bill.time(self.processors.slowdown()));
         process.bill.add_bill(other_work);
         let mut streams_read = BTreeSet::new();
@@ -278,15 +281,18 @@ impl World {
         }
         process.bill.add(Cost::StreamRead, streams_read.len());
         self.processors.batch = batch;
-        if let Some(bill) = second_thread {
-            self.start_worker(pid, &bill, None);
-        }
         if host.server().is_none() {
             self.offer_load(host);
         }
         let process = self.processes[pid.0].as_mut().expect("a load ends no process");
         process.poll(now);
-        self.processors.charge(host, &std::mem::take(&mut process.bill))
+        lane_work.extend(process.outgoing.stream_ops.iter().filter_map(|(_, op)| match op {
+            StreamOp::Send(message) => Bill::of_stream_lane(message),
+            _ => None,
+        }));
+        let bill = std::mem::take(&mut process.bill);
+        lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
+        self.processors.charge(host, &bill)
     }
 
     /// Sends what the turn has produced, and then goes on, naps or sleeps. If only a slice of the

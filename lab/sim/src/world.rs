@@ -222,7 +222,13 @@ impl World {
         }
     }
 
-    fn deliver(&mut self, pid: Pid, incoming: Incoming) {
+    pub fn deliver(&mut self, pid: Pid, incoming: Incoming) {
+        if let Some(incoming) = self.offer_to_lane(pid, incoming) {
+            self.put_in_inbox(pid, incoming);
+        }
+    }
+
+    pub fn put_in_inbox(&mut self, pid: Pid, incoming: Incoming) {
         let Some(process) = &mut self.processes[pid.0] else { return };
         self.socket_drops +=
             process.inbox.push(self.now, incoming, self.processors.socket_bytes()) as u64;
@@ -254,6 +260,7 @@ impl World {
                 self.stir(pid);
             }
             (Due::Sent(lane), Some(_)) => self.finish_sending(pid, lane),
+            (Due::Decrypted(stream), _) => self.finish_decrypting(pid, stream),
             (Due::Wake | Due::Timer | Due::Disk(_) | Due::Sent(_), _) => {}
         }
     }
