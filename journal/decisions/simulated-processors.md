@@ -126,3 +126,10 @@ from a busy one and included the kernel's bridge. We left the costs as they were
 **A wrong result on the way.** The first runs did not slow down even on 8 shared cores, while reporting 17 cores' worth of work. A turn
 could start a worker before its own core was counted as taken, and the count of idle cores wrapped around. A test now checks that nodes
 use no more processor time than their machine has.
+
+## Lanes
+
+When the product gained receiving and stream lanes, the model followed. A turn that finds several MiB of data shares four fifths of that work
+among up to eight lanes; the fifth is a guess. A chunk over 256 KiB is decrypted by a worker, one at a time for each stream. A store
+with a queue hashes on three threads. With the costs unchanged, `campus-quarter.toml` went from 19.9 of 50 GB/s to 39.4 with the first two, and to
+41.9 with the third.
