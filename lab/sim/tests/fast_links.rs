@@ -40,3 +40,27 @@ fn a_bound_writer_reaches_its_bound_through_lanes_that_stall_and_never_passes_it
     assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
     assert!((0.9..=1.0).contains(&report.rate_over_bound.unwrap()), "{report}");
 }
+
+/// One writer on few servers, whose processors cannot take six copies at its rate.
+const FEW_SERVERS: &str = r#"
+duration_s = 0.45
+warmup_s = 0.3
+cluster = { servers = 12, racks = 6 }
+processors = { cores = 32, socket_kib = 16384, stalled_share = 0.01, stall_ms = 1 }
+disk = { write_mb_s = 12000, fsync_us = 100 }
+writers = { count = 1, in_flight = 32, sizes = [[4000000, 1]] }
+
+[fabric]
+writer_link_mbit = 400000
+server_link_mbit = 200000
+buffer_kib = 32768
+delay_us = 10
+rates_known = false"#;
+
+#[test]
+fn a_bound_writer_spares_busy_servers_until_it_nears_its_bound() {
+    let workload = Workload::parse(FEW_SERVERS, &["writers.rate_limit_mbit=100000".into()]);
+    let (report, _) = run(&workload.unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    assert!((0.85..=1.0).contains(&report.rate_over_bound.unwrap()), "{report}");
+}

@@ -42,6 +42,7 @@ pub struct TokenBucket {
     room: f64,
     /// At least the wire bytes that have drawn tokens and have not reached the kernel.
     unsent: f64,
+    are_lanes_busy: bool,
     filled_at: Time,
     /// When a link as fast as the bound would have sent all the data that it has been given.
     link_free_at: Time,
@@ -66,6 +67,7 @@ impl TokenBucket {
             tokens: depth,
             room: PROMISED_BURST_BYTES - MOST_DEBT_BYTES + ROOM_PART_OF_MARGIN * margin,
             unsent: 0.0,
+            are_lanes_busy: false,
             filled_at: Time::ZERO,
             link_free_at: Time::ZERO,
             load: (0.0, Time::ZERO),
@@ -81,6 +83,7 @@ impl TokenBucket {
             self.holds_at(now, 0.0);
             let in_outbox: usize = net.transmits.iter().map(Transmit::wire_bytes).sum();
             self.unsent = (net.backlog.wire_bytes + in_outbox) as f64;
+            self.are_lanes_busy = net.backlog.busy_lanes > 0;
         }
     }
 
@@ -132,9 +135,10 @@ impl TokenBucket {
     }
 
     /// Drops the tokens that gathered before `due`, when there was nothing to send. Spending them
-    /// at once would only build a queue.
+    /// at once would only build a queue. A writer whose lanes are busy keeps them: it has not been idle,
+    /// and its turns spend unevenly, since some find every lane full.
     pub fn forgo_idle_time(&mut self, now: Time, due: Time, wire_bytes: usize) {
-        if self.rate.is_finite() {
+        if self.rate.is_finite() && !self.are_lanes_busy {
             self.holds_at(now, 0.0);
             self.tokens =
                 self.tokens.min(2.0 * wire_bytes as f64 + (now - due).as_secs_f64() * self.rate);
