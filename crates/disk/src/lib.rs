@@ -10,7 +10,6 @@ mod reclaim;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
 mod table;
-mod tmpfs;
 
 use std::io;
 use std::ops::{ControlFlow, Range};
