@@ -6,9 +6,13 @@
 use chunkcast_wire::ChunkId;
 
 pub(crate) fn fingerprint(id: &ChunkId) -> u64 {
+    fingerprint_of(id.as_str().as_bytes())
+}
+
+pub(crate) fn fingerprint_of(bytes: &[u8]) -> u64 {
     let mix =
         |sum: u64, word: u64| (sum.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let (words, rest) = id.as_str().as_bytes().as_chunks();
+    let (words, rest) = bytes.as_chunks();
     let rest = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
     words.iter().map(|&word| u64::from_be_bytes(word)).chain([rest]).fold(0, mix)
 }

@@ -1,9 +1,10 @@
 //! Claims on IDs that are not committed yet.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
+use ahash::HashMap;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, Retirable, ServerId, Session};
 use serde::{Deserialize, Serialize, Serializer};

@@ -5,6 +5,7 @@
 //! remembering a few gaps answers most of these questions whatever the table's size. IDs in no
 //! order gain nothing, and pay for an occasional seek.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Bound, ControlFlow};
@@ -12,13 +13,17 @@ use std::ops::{Bound, ControlFlow};
 use chunkcast_disk::View;
 use chunkcast_wire::ChunkId;
 
+use crate::fingerprint::fingerprint_of;
+
 /// Several for each run that is being written. When there are more, all are forgotten.
 const MAX_GAPS: usize = 1024;
+const HINT_BITS: u32 = 12;
 /// Finding a gap's end costs several lookups, so only one miss in this many does.
 const MISSES_PER_SEEK: u32 = 16;
 /// Sorts after all UTF-8.
 const END_OF_TABLE: &[u8] = &[0xff];
 
+/// Neither its start nor its end belongs to it.
 pub(crate) struct Gap {
     start: ChunkId,
     end: Vec<u8>,
@@ -38,15 +43,28 @@ impl Gap {
 
 #[derive(Default)]
 pub(crate) struct Vacancies {
-    /// From each gap's end to its start. Neither belongs to it.
-    gaps: BTreeMap<Vec<u8>, ChunkId>,
+    /// In order of their ends.
+    gaps: Vec<Gap>,
+    /// By a hash of the run, where its last ID was found. That spares nearly every search.
+    hints: Vec<Cell<u16>>,
     misses: u32,
 }
 
 impl Vacancies {
     pub fn covers(&self, id: &ChunkId) -> bool {
-        let later = (Bound::Excluded(id.as_str().as_bytes()), Bound::Unbounded);
-        self.gaps.range::<[u8], _>(later).next().is_some_and(|(_, start)| start < id)
+        let key = id.as_str().as_bytes();
+        let run = &key[..key.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
+        let Some(hint) = self.hints.get((fingerprint_of(run) >> (64 - HINT_BITS)) as usize) else {
+            return false;
+        };
+        let is_in = |place| {
+            self.gaps.get(place).is_some_and(|it: &Gap| it.start < *id && key < &it.end[..])
+        };
+        is_in(hint.get().into()) || {
+            let place = self.gaps.partition_point(|gap| &gap.end[..] <= key);
+            hint.set(place as u16);
+            is_in(place)
+        }
     }
 
     /// Counts an ID that no gap covers. Returns whether to look for the gap after it.
@@ -61,15 +79,18 @@ impl Vacancies {
         if is_full {
             self.gaps.clear();
         }
-        if self.gaps.get(&end).is_none_or(|known| start < *known) {
-            self.gaps.insert(end, start);
+        self.hints.resize(1 << HINT_BITS, Cell::new(0));
+        match self.gaps.binary_search_by(|gap| gap.end.cmp(&end)) {
+            Ok(place) if start < self.gaps[place].start => self.gaps[place].start = start,
+            Ok(_) => {}
+            Err(place) => self.gaps.insert(place, Gap { start, end }),
         }
         is_full
     }
 
     /// These IDs are now in the table. Each gap keeps its part after the last of them.
     pub fn on_saved<T>(&mut self, saved: &BTreeMap<ChunkId, T>) {
-        for (end, start) in &mut self.gaps {
+        for Gap { start, end } in &mut self.gaps {
             let end = std::str::from_utf8(end).ok().and_then(|end| ChunkId::new(end).ok());
             let before_end = (Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded));
             if let Some((last, _)) =

@@ -174,7 +174,7 @@ impl RecordStore {
                 }
             }
         }
-        if self.entry_in_memory(id).is_none() {
+        if !self.vacancies.covers(id) && self.entry_in_memory(id).is_none() {
             has_all = false;
             if self.caches.entries.begin_read(id.clone()) {
                 let wants_gap = self.vacancies.is_worth_a_seek();
