@@ -29,7 +29,7 @@ const MAX_SEGMENT_ID_BYTES: usize = 256 << 10;
 const MAX_SEGMENT_ROWS: usize = 1024;
 const MAX_UNSAVED_PER_READ: usize = 16_384;
 /// A commit copies so many IDs at most, if a reader shares them.
-const IDS_PER_SHARED_STRETCH: usize = 256;
+const IDS_PER_PAGE: u64 = 256;
 
 /// The commits under a prefix, from some number up to just below `end`.
 pub(crate) struct Excerpt {
@@ -95,31 +95,46 @@ pub(crate) struct Stretch {
 
 /// The commits since a checkpoint. They are cheap to share with a reader on another thread.
 #[derive(Clone, Default)]
-pub(crate) struct Unsaved(Vec<Arc<Stretch>>);
+pub(crate) struct Unsaved(Vec<Arc<Page>>);
+
+/// Consecutive commits, an ID on each line. No ID has a control character.
+#[derive(Clone, Default)]
+struct Page {
+    first: u64,
+    count: u64,
+    lines: String,
+}
+
+fn id_on(line: &str) -> ChunkId {
+    ChunkId::new(line).expect("it came from an ID")
+}
 
 impl Unsaved {
-    pub fn push(&mut self, number: u64, id: ChunkId) {
-        match self.0.last_mut().filter(|last| last.ids.len() < IDS_PER_SHARED_STRETCH) {
-            Some(last) => {
-                let last = Arc::make_mut(last);
-                last.first = number - last.ids.len() as u64;
-                last.ids.push(id);
-            }
-            None => self.0.push(Arc::new(Stretch { first: number, ids: vec![id] })),
+    pub fn push(&mut self, number: u64, id: &ChunkId) {
+        if self.0.last().is_none_or(|last| last.count == IDS_PER_PAGE) {
+            self.0.push(Arc::default());
         }
+        let page = Arc::make_mut(self.0.last_mut().expect("it has one now"));
+        (page.first, page.count) = (number - page.count, page.count + 1);
+        page.lines.extend([id.as_str(), "\n"]);
     }
 
     pub fn first(&self) -> Option<u64> {
-        self.0.first().map(|stretch| stretch.first)
+        self.0.first().map(|page| page.first)
     }
 
     /// `None` unless the commit `from` is among these.
     pub fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
-        self.0[..self.0.partition_point(|stretch| stretch.first <= from)].last()?.read(prefix, from)
+        let page = self.0[..self.0.partition_point(|page| page.first <= from)].last()?;
+        let end = Some(page.first + page.count).filter(|&end| from < end)?;
+        let commits = (page.first..).zip(page.lines.lines());
+        let wanted = commits.filter(|(number, line)| *number >= from && line.starts_with(prefix));
+        let commits = wanted.map(|(number, line)| (number, id_on(line))).collect();
+        Some(Excerpt { commits, end, cost: (end - from) as usize / IDS_PER_LOOKUP })
     }
 
     pub fn joined(&self) -> Stretch {
-        let ids = self.0.iter().flat_map(|stretch| &stretch.ids).cloned().collect();
+        let ids = self.0.iter().flat_map(|page| page.lines.lines()).map(id_on).collect();
         Stretch { first: self.first().unwrap_or(0), ids }
     }
 }

@@ -15,6 +15,7 @@ mod fingerprint;
 mod groups;
 mod knowledge;
 mod map_history;
+mod memtable;
 mod pending;
 mod records;
 mod retirements;

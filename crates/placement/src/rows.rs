@@ -54,14 +54,14 @@ pub(crate) fn saved_entry(table: &dyn View, id: &ChunkId) -> io::Result<Option<E
     table.get(id.as_str().as_bytes())?.as_deref().map(decode_entry).transpose()
 }
 
-pub(crate) fn record_row(id: &ChunkId, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
+pub(crate) fn record_row(id: &str, entry: &Entry) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut value = Vec::with_capacity(64);
     let damaged = if entry.is_in_feed { entry.damaged | IN_FEED_BIT } else { entry.damaged };
     codec::encode_into(&Entry { damaged, ..*entry }, &mut value);
     if let Some(time) = &entry.committed_at {
         codec::encode_into(time, &mut value);
     }
-    (id.as_str().as_bytes().to_vec(), Some(value))
+    (id.into(), Some(value))
 }
 
 pub(crate) fn decode_entry(bytes: &[u8]) -> io::Result<Entry> {

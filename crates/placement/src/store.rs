@@ -33,6 +33,7 @@ use self::layer::Layer;
 pub use self::view::{RecordView, Scope};
 use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
+use crate::memtable::Memtable;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{format3, format4};
@@ -212,7 +213,10 @@ impl RecordStore {
             founding.ok_or(io::Error::other("only a new log can inherit records"))?;
         let mut rows = records.map(
             |Record { chunk: Chunk { id, digest, size }, placement, committed_at, .. }| {
-                record_row(&id, &Entry { committed_at, ..Entry::new(digest, size, placement) })
+                record_row(
+                    id.as_str(),
+                    &Entry { committed_at, ..Entry::new(digest, size, placement) },
+                )
             },
         );
         while let some = Vec::from_iter(rows.by_ref().take(RECORDS_PER_COMMIT))
@@ -234,10 +238,14 @@ impl RecordStore {
             return None;
         }
         self.confirmed.clear();
+        let next = Layer {
+            records: Memtable::with_capacity(self.fresh.records.len()),
+            ..Layer::default()
+        };
         Some(Checkpoint {
             table: self.table.clone(),
             state_machine: state_machine.clone(),
-            layer: self.saving.insert(Arc::new(std::mem::take(&mut self.fresh))).clone(),
+            layer: self.saving.insert(Arc::new(std::mem::replace(&mut self.fresh, next))).clone(),
             retirements: self.retirements.begin_checkpoint(),
             origin: self.origin.clone(),
             _old_layers: self.take_old_layers(),
@@ -366,8 +374,8 @@ impl RecordStore {
         }
         let mut found = BTreeMap::new();
         for layer in self.layers() {
-            for (id, entry) in layer.range(from, until).take(wanted) {
-                found.entry(id.clone()).or_insert(*entry);
+            for (id, entry) in layer.records.range(from, until).take(wanted) {
+                found.entry(ChunkId::new(id).map_err(damaged)?).or_insert(*entry);
             }
         }
         let mut taken = 0;
@@ -411,12 +419,12 @@ impl Records for RecordStore {
         let entry = Entry { committed_at: self.commit_time, is_in_feed, ..entry };
         self.change_totals(id.as_str(), |totals| *totals += Totals::of_entry(&entry))?;
         self.caches.entries.remove(&id);
-        self.fresh.put(id, entry);
+        self.fresh.records.put(id.as_str(), entry);
         Ok(())
     }
 
     fn update(&mut self, id: ChunkId, entry: Entry) {
-        self.fresh.put(id, entry);
+        self.fresh.records.put(id.as_str(), entry);
     }
 
     fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()> {
@@ -457,7 +465,7 @@ impl Records for RecordStore {
     }
 
     fn announce(&mut self, number: u64, id: ChunkId) {
-        self.fresh.feed.push(number, id);
+        self.fresh.feed.push(number, &id);
     }
 
     fn list(

@@ -95,7 +95,7 @@ mod tests {
             entry.damaged = [0, 0, 64, 1, 2, 4][rng.random_range(0..6)];
             entry.is_in_feed = rng.random();
             let is_settled = entry.condition(&sieve.map) == Condition::Settled;
-            let row = record_row(&"a".parse().unwrap(), &entry).1.unwrap();
+            let row = record_row("a", &entry).1.unwrap();
             assert_eq!(sieve.is_surely_settled(&row), is_settled, "{entry:?}");
             settled += u32::from(is_settled);
         }

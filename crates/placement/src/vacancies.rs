@@ -6,14 +6,14 @@
 //! order gain nothing, and pay for an occasional seek.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 
 use chunkcast_disk::View;
 use chunkcast_wire::ChunkId;
 
 use crate::fingerprint::fingerprint_of;
+use crate::memtable::Memtable;
 
 /// Several for each run that is being written. When there are more, all are forgotten.
 const MAX_GAPS: usize = 1024;
@@ -89,14 +89,11 @@ impl Vacancies {
     }
 
     /// These IDs are now in the table. Each gap keeps its part after the last of them.
-    pub fn on_saved<T>(&mut self, saved: &BTreeMap<ChunkId, T>) {
+    pub fn on_saved(&mut self, saved: &Memtable) {
         for Gap { start, end } in &mut self.gaps {
-            let end = std::str::from_utf8(end).ok().and_then(|end| ChunkId::new(end).ok());
-            let before_end = (Bound::Unbounded, end.map_or(Bound::Unbounded, Bound::Excluded));
-            if let Some((last, _)) =
-                saved.range(before_end).next_back().filter(|(id, _)| *id > &*start)
-            {
-                *start = last.clone();
+            let last = saved.range(start.as_str(), Some(end)).next_back();
+            if let Some((last, _)) = last {
+                *start = ChunkId::new(last).expect("it came from an ID");
             }
         }
     }

@@ -2,25 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
-use ahash::{HashMap, HashSet};
+use ahash::HashMap;
 use chunkcast_disk::{View, prefix_range};
 use chunkcast_wire::{ChunkId, Retirable};
 
 use super::{TableEdit, record_row};
 use crate::Entry;
 use crate::feed::{self, Unsaved};
-use crate::fingerprint::fingerprint;
+use crate::memtable::Memtable;
 use crate::retirements;
 use crate::totals::{self, Totals};
 
 #[derive(Default)]
 pub(super) struct Layer {
-    pub records: BTreeMap<ChunkId, Entry>,
-    /// Of the IDs in `records`, so that a new ID is not looked for there.
-    fingerprints: HashSet<u64>,
+    pub records: Memtable,
     /// The new totals of the runs that changed, by prefix.
     pub totals: HashMap<Box<str>, Totals>,
     /// The [names](Retirable::name) of what was removed. That hides records in this layer too, so
@@ -31,22 +29,7 @@ pub(super) struct Layer {
 
 impl Layer {
     pub fn get(&self, id: &ChunkId, print: u64) -> Option<Entry> {
-        self.fingerprints.contains(&print).then(|| self.records.get(id).copied()).flatten()
-    }
-
-    pub fn put(&mut self, id: ChunkId, entry: Entry) {
-        self.fingerprints.insert(fingerprint(&id));
-        self.records.insert(id, entry);
-    }
-
-    /// The records from `from` on that sort before `until`.
-    pub fn range(
-        &self,
-        from: &str,
-        until: Option<&[u8]>,
-    ) -> impl Iterator<Item = (&ChunkId, &Entry)> {
-        let later = self.records.range::<str, _>((Bound::Included(from), Bound::Unbounded));
-        later.take_while(move |(id, _)| until.is_none_or(|until| id.as_str().as_bytes() < until))
+        self.records.get(id.as_str(), print)
     }
 
     /// The rows that a checkpoint will write, which bounds the layer's memory too.
@@ -85,7 +68,7 @@ impl Layer {
         // Sorted, so that the same log always gives the same snapshot pages.
         let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| is_kept(run)));
         edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));
-        let records = self.records.iter().filter(|(id, _)| is_kept(id.as_str()));
+        let records = self.records.range("", None).filter(|(id, _)| is_kept(id));
         edit.changes.extend(records.map(|(id, entry)| record_row(id, entry)));
         Ok(edit)
     }

@@ -33,8 +33,7 @@ impl Deref for RecordView {
 
 impl RecordStore {
     pub fn view(&self) -> io::Result<RecordView> {
-        let mut fresh = Layer::default();
-        fresh.removed = self.fresh.removed.clone();
+        let fresh = Layer { removed: self.fresh.removed.clone(), ..Layer::default() };
         Ok(RecordView(RecordStore {
             rows: self.table.snapshot()?,
             fresh,
@@ -52,7 +51,7 @@ impl RecordStore {
             Scope::Find(ids) => {
                 for id in ids {
                     if let Some(entry) = self.fresh.get(id, fingerprint(id)) {
-                        copy.put(id.clone(), entry);
+                        copy.records.put(id.as_str(), entry);
                     }
                 }
             }
@@ -60,8 +59,8 @@ impl RecordStore {
                 let ranges = self.ranges_to_list(prefix, after);
                 let records = ranges
                     .iter()
-                    .flat_map(|(from, until)| self.fresh.range(from, until.as_deref()));
-                records.take(limit + 1).for_each(|(id, entry)| copy.put(id.clone(), *entry));
+                    .flat_map(|(from, until)| self.fresh.records.range(from, until.as_deref()));
+                records.take(limit + 1).for_each(|(id, entry)| copy.records.put(id, *entry));
             }
             Scope::Follow { own, prefix, from, after } => {
                 if copy.feed.first().is_none() {

@@ -54,7 +54,8 @@ impl Voter {
     fn upgraded_at(commits: u64) -> Voter {
         let Voter { mut state_machine, records } = Voter::new();
         let numbers = (0..5000).chain(2 * RING..commits);
-        let mut rows = Vec::from_iter(numbers.map(|number| record_row(&id(number), &entry())));
+        let mut rows =
+            Vec::from_iter(numbers.map(|number| record_row(id(number).as_str(), &entry())));
         let page = String::from_iter((2 * RING..commits).map(|number| format!("{}\n", id(number))));
         rows.push((b"\0feed\0\0\0\0\0\0\0\0".to_vec(), Some(page.into_bytes())));
         records.table.commit(rows).unwrap();
