@@ -78,9 +78,16 @@ class Client:
         """
         return Placement(*self._open().put(id, snapshot(data), timeout))
 
-    def get(self, id: str, *, timeout: float | None = None) -> bytes:
-        """Reads a whole chunk or file into memory, verified against its digest."""
-        return self._open().get(id, timeout)
+    def get(self, id: str | Record, *, timeout: float | None = None) -> bytes:
+        """Reads a whole chunk or file into memory, verified against its digest.
+
+        A record from `list` gives the same answer as its ID, and spares the cluster a lookup.
+        """
+        if not isinstance(id, Record):
+            return self._open().get(id, timeout)
+        if listed := getattr(id, "_listed", None):
+            return self._open().get_listed(listed, timeout)
+        return self._open().get(id.id, timeout)
 
     def upload(
         self, id: str, source: str | os.PathLike[str] | BinaryIO, *, timeout: float | None = None
@@ -132,7 +139,10 @@ class Client:
         while True:
             page, after = self._open().page(prefix, after)
             is_empty = is_empty and not page
-            yield from (Record(*fields) for fields in page)
+            for fields, listed in page:
+                record = Record(*fields)
+                object.__setattr__(record, "_listed", listed)
+                yield record
             if after is None:
                 break
         if is_empty and (run := self._open().first_retired_run(prefix)):

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
+from . import _native
 from ._errors import Error
 
 
@@ -40,8 +41,15 @@ class Placement:
     holders: tuple[str, str, str]
 
 
+class _MaybeListed:
+    """Keeps what a listing knew out of a record's fields, so that it is not compared or pickled."""
+
+    __slots__ = ("_listed",)
+    _listed: _native.Listed
+
+
 @dataclass(frozen=True, slots=True)
-class Record:
+class Record(_MaybeListed):
     """A committed chunk.
 
     `digest` is its BLAKE3 hash in hex. `confirmed` is false if this is one holder's word, given

@@ -20,7 +20,7 @@ import hdf5plugin
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import BadInput, Client, MissingFrames, NotFound, __version__
+from . import BadInput, Client, MissingFrames, NotFound, Record, __version__
 from ._drafts import draft_of
 
 __all__ = ["Exported", "export"]
@@ -101,10 +101,10 @@ def export(
 
 @dataclass(frozen=True)
 class _Listing:
-    """A run's frames as (index, ID) in order, and the IDs of its other chunks."""
+    """A run's frames as (index, record) in order, and the IDs of its other chunks."""
 
     run: str
-    frames: list[tuple[int, str]]
+    frames: list[tuple[int, Record]]
     others: list[str]
 
 
@@ -113,7 +113,7 @@ def _list(client: Client, run: str) -> _Listing:
     for record in client.list(f"{run}/"):
         name = record.id[len(run) + 1 :]
         if name.isascii() and name.isdigit():
-            frames.append((int(name), record.id))
+            frames.append((int(name), record))
         else:
             others.append(record.id)
     if not frames:
@@ -121,7 +121,7 @@ def _list(client: Client, run: str) -> _Listing:
         with suppress(NotFound):
             client.locate(f"{run}/")
         raise NotFound(f"{run} has no frames; check its name")
-    return _Listing(run, sorted(frames), others)
+    return _Listing(run, sorted(frames, key=lambda frame: frame[0]), others)
 
 
 @dataclass(frozen=True)
@@ -131,12 +131,12 @@ class _Plan:
     run: str
     path: Path
     indices: range
-    ids: dict[int, str]
+    records: dict[int, Record]
     gaps: list[range]
     left_out: int
 
     def outcome(self) -> Exported:
-        return Exported(len(self.ids), self.gaps, self.left_out)
+        return Exported(len(self.records), self.gaps, self.left_out)
 
 
 def _plan(
@@ -150,20 +150,20 @@ def _plan(
     if path.exists() and not overwrite:
         raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
     run = listing.run
-    ids: dict[int, str] = {}
-    for index, id in listing.frames:
-        if index in indices and (first := ids.setdefault(index, id)) != id:
-            raise BadInput(f"{first} and {id} are both frame {index}; get them by ID")
-    if not ids:
+    records: dict[int, Record] = {}
+    for index, record in listing.frames:
+        if index in indices and (first := records.setdefault(index, record)) is not record:
+            raise BadInput(f"{first.id} and {record.id} are both frame {index}; get them by ID")
+    if not records:
         raise NotFound(f"{run} has none of these frames; check its name")
-    gaps = _gaps(ids, indices)
+    gaps = _gaps(records, indices)
     if gaps and missing == "raise":
         raise MissingFrames(f"{_describe(run, gaps)}; {advice}", gaps)
     if _count(gaps) > _MAX_MARKED_FRAMES:
         limit = f"at most {_MAX_MARKED_FRAMES:,} can be marked, so ask for fewer frames"
         raise MissingFrames(f"{_describe(run, gaps)}; {limit}", gaps)
-    left_out = len(listing.frames) + len(listing.others) - len(ids)
-    return _Plan(run, path, indices, ids, gaps, left_out)
+    left_out = len(listing.frames) + len(listing.others) - len(records)
+    return _Plan(run, path, indices, records, gaps, left_out)
 
 
 @contextmanager
@@ -173,10 +173,10 @@ def _write(
     """Copies the frames, and then gives the entry for the caller to add to."""
     with draft_of(plan.path) as draft, h5py.File(draft, "x") as file:
         data = _lay_out(file, plan.run, form, plan.indices, plan.gaps)
-        stored = _read(client, plan.ids.values())
-        for (index, id), chunk in zip(plan.ids.items(), stored, strict=True):
-            frame = unwrap(id, chunk)
-            form.check(id, frame)
+        stored = _read(client, plan.records.values())
+        for (index, record), chunk in zip(plan.records.items(), stored, strict=True):
+            frame = unwrap(record.id, chunk)
+            form.check(record.id, frame)
             data.id.write_direct_chunk((index - plan.indices.start, *[0] * len(form.shape)), frame)
         yield file["entry"]
 
@@ -239,12 +239,12 @@ def _describe(run: str, gaps: list[range]) -> str:
     return f"{run} lacks {_count(gaps)} frames ({listed})"
 
 
-def _read(client: Client, ids: Iterable[str]) -> Iterator[bytes]:
+def _read(client: Client, records: Iterable[Record]) -> Iterator[bytes]:
     """In order, with a bounded number of reads ahead."""
     with ThreadPoolExecutor(_READS_IN_FLIGHT) as pool:
         reads: deque[Future[bytes]] = deque()
-        for id in ids:
-            reads.append(pool.submit(client.get, id))
+        for record in records:
+            reads.append(pool.submit(client.get, record))
             if len(reads) == _READS_IN_FLIGHT:
                 yield reads.popleft().result()
         while reads:

@@ -83,7 +83,7 @@ def export(
 
     if channel is None and len(announced := start.get("channels", [])) > 1:
         raise BadInput(f"{series} has the channels {', '.join(announced)}; choose one by --channel")
-    first_id = next(iter(plan.ids.values()))
+    first_id = next(iter(plan.records.values())).id
     channel, first = _choose(first_id, _decode(first_id, client.get(first_id)), channel)
     _check_shape(first_id, first, start)
     tables = _tables(start, channel, first)

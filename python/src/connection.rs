@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use chunkcast_client::{
-    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Run, Transport,
+    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Record, Run, Transport,
 };
-use chunkcast_files::{Entry, Files};
+use chunkcast_files::{Entry, Files, Reader};
 use chunkcast_net::Fabric;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -24,6 +24,12 @@ pub type PlacementFields = (u32, (String, String, String));
 type RecordFields =
     (String, Option<u64>, Option<String>, u32, (String, String, String), bool, Option<f64>);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
+
+/// What a listing said of the chunk under a file's ID.
+#[pyclass(frozen, module = "chunkcast._native")]
+pub struct Listed(Record);
+
+type Page = (Vec<(RecordFields, Listed)>, Option<String>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Connection {
@@ -82,17 +88,17 @@ impl Connection {
         id: &str,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        let mut reader = self.answer(py, self.files(timeout)?.open(chunk_id(id)?))?;
-        if let Some(bytes) = reader.take_if_whole() {
-            return Ok(PyBytes::new(py, &bytes));
-        }
-        // Each part goes straight to its place, so the file is in memory only once.
-        PyBytes::new_with(py, reader.size() as usize, |mut rest| {
-            while let Some(part) = self.answer(py, reader.next())? {
-                py.detach(|| rest.write_all(&part))?;
-            }
-            Ok(())
-        })
+        self.read_all(py, self.answer(py, self.files(timeout)?.open(chunk_id(id)?))?)
+    }
+
+    fn get_listed<'py>(
+        &self,
+        py: Python<'py>,
+        listed: &Listed,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let files = self.files(timeout)?;
+        self.read_all(py, self.answer(py, files.open_listed(&listed.0))?)
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {
@@ -120,15 +126,11 @@ impl Connection {
         Ok(FileReader::new(self.link.clone(), self.answer(py, open)?))
     }
 
-    fn page(
-        &self,
-        py: Python<'_>,
-        prefix: &str,
-        after: Option<&str>,
-    ) -> PyResult<(Vec<RecordFields>, Option<String>)> {
+    fn page(&self, py: Python<'_>, prefix: &str, after: Option<&str>) -> PyResult<Page> {
         let after = after.map(chunk_id).transpose()?;
         let page = self.answer(py, self.files(None)?.list(checked_prefix(prefix)?, after))?;
-        Ok((page.files.iter().map(record_fields).collect(), page.next.map(|id| id.to_string())))
+        let files = page.files.iter().map(|it| (record_fields(it), Listed(it.record().clone())));
+        Ok((files.collect(), page.next.map(|id| id.to_string())))
     }
 
     fn first_retired_run(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
@@ -171,6 +173,19 @@ impl Connection {
 }
 
 impl Connection {
+    fn read_all<'py>(&self, py: Python<'py>, mut reader: Reader) -> PyResult<Bound<'py, PyBytes>> {
+        if let Some(bytes) = reader.take_if_whole() {
+            return Ok(PyBytes::new(py, &bytes));
+        }
+        // Each part goes straight to its place, so the file is in memory only once.
+        PyBytes::new_with(py, reader.size() as usize, |mut rest| {
+            while let Some(part) = self.answer(py, reader.next())? {
+                py.detach(|| rest.write_all(&part))?;
+            }
+            Ok(())
+        })
+    }
+
     fn timeout_or(&self, seconds: Option<f64>) -> PyResult<Duration> {
         seconds.map_or(Ok(self.timeout), duration)
     }

@@ -157,7 +157,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     let read = |file: &FileInfo, path: &Path| -> Result<()> {
         let is_saved = local_files::is_saved(file, path)?;
         if !is_saved {
-            let mut reader = run_tasks(store.open(file.id().clone()))?;
+            let mut reader = run_tasks(store.open_listed(&file.record))?;
             fs::create_dir_all(path.parent().unwrap_or(top))?;
             local_files::download(&mut reader, path)?;
         }

@@ -27,6 +27,7 @@ pub mod core;
 mod error;
 mod follower;
 mod hashed;
+mod listed;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use chunkcast_client::{Bytes, ChunkId, Client, Error};
+use chunkcast_client::{Bytes, ChunkId, Client, Error, Record};
 use chunkcast_wire::Digest;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
@@ -87,7 +87,16 @@ impl Files {
 
     /// Begins to read a whole file. For a file of one chunk, this costs one `get` and no more.
     pub async fn open(&self, id: ChunkId) -> Result<Reader, Error> {
-        let bytes = self.client.get(id.clone()).await?;
+        self.open_with(id.clone(), self.client.get(id).await?).await
+    }
+
+    /// The same for a file whose record a listing has given. See [`Client::get_listed`].
+    pub async fn open_listed(&self, record: &Record) -> Result<Reader, Error> {
+        self.open_with(record.chunk.id.clone(), self.client.get_listed(record).await?).await
+    }
+
+    /// `bytes` are those of the chunk under the file's ID.
+    async fn open_with(&self, id: ChunkId, bytes: Bytes) -> Result<Reader, Error> {
         let Some(manifest) = Manifest::decode(&id, &bytes) else {
             return Ok(Reader::of_chunk(self, id, bytes));
         };

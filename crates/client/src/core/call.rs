@@ -14,6 +14,8 @@ pub enum Call {
     Put { chunk: Chunk, bytes: Bytes },
     /// Ends in [`Answer::Fetched`].
     Get(ChunkId),
+    /// Asks a voter only if these holders cannot serve it. So it may miss that the run was just retired.
+    GetListed(Box<Record>),
     /// Ends in [`Answer::Located`].
     Locate(ChunkId),
     /// Ends in [`Answer::Reply`].

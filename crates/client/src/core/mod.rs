@@ -406,6 +406,7 @@ impl Core for ClientCore {
                 Task::Put(put)
             }
             Call::Get(id) => Task::Read(Read::new(now, id, true)),
+            Call::GetListed(record) => Task::Read(Read::of_listed(now, *record)),
             Call::Locate(id) => Task::Read(Read::new(now, id, false)),
             Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {

@@ -113,6 +113,12 @@ impl Read {
         }
     }
 
+    /// A majority has given this record, some time ago.
+    pub fn of_listed(now: Time, record: Record) -> Read {
+        let read = Read::new(now, record.chunk.id.clone(), true);
+        Read { located: Some(record.chunk.clone()), state: State::Confirmed(Some(record)), ..read }
+    }
+
     /// The search among the servers, if one was started. It must be finished with the read.
     pub fn search(&self) -> Option<SearchId> {
         match self.fallback {
@@ -776,6 +782,30 @@ mod tests {
         assert_eq!(read(&[]), None);
         assert_eq!(read(&[2, 3]), Some("frame".into()));
         assert_eq!(read(&[VOTER, OTHER_VOTER]), Some("frame".into()));
+    }
+
+    #[test]
+    fn a_listed_chunk_is_looked_up_only_if_its_holders_cannot_serve_it() {
+        let read = |holders: [u16; 3], located: Reply| {
+            let was_looked_up = std::cell::Cell::new(false);
+            let answer = |request, server| match request {
+                Request::Read(_) if holders.contains(&server) => Some(Reply::Bytes("frame".into())),
+                Request::Locate(_) => {
+                    was_looked_up.set(true);
+                    Some(located.clone())
+                }
+                _ => Some(Reply::Refused(Refusal::Unavailable)),
+            };
+            let call = Call::GetListed(Box::new(record(1, [1, 2, 3])));
+            let status = LeaderStatus { leader_term: Some(1), ..Default::default() };
+            let (timeout, verifier) = (Duration::from_secs(1), SimulatedAdmin.verifier(CLUSTER));
+            let result = run(call, |_| Duration::ZERO, 0..1100, timeout, verifier, status, answer);
+            (result.unwrap().map(|it| matches!(it, Answer::Fetched(_))), was_looked_up.get())
+        };
+        let moved = Reply::Located(Some(record(4, [4, 5, 6])));
+        assert_eq!(read([3, 4, 5], moved.clone()), (Ok(true), false));
+        assert_eq!(read([4, 5, 6], moved), (Ok(true), true));
+        assert_eq!(read([4, 5, 6], Reply::Retired), (Err(Error::Retired), true));
     }
 
     fn signed_by(server: u16, record: Record) -> Record {

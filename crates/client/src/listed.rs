@@ -1,0 +1,119 @@
+//! Reading chunks whose records a listing has given.
+//!
+//! A record's bytes never change, and holders that have changed show when they are asked. What a record
+//! cannot tell is that its run has been retired since. So a majority is asked that, once for all the reads
+//! of the run that are under way. The question touches no chunk's record.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use bytes::Bytes;
+use chunkcast_wire::{ChunkId, Record, Retirable, WITHHELD_DIGEST, timeouts};
+use tokio::sync::watch;
+
+use crate::core::Call;
+use crate::{Client, Error};
+
+/// With checks for more runs than this, those that no read uses are dropped.
+const MAX_IDLE_CHECKS: usize = 1024;
+
+impl Client {
+    /// [`Self::get`] for a chunk that [`Self::list`] has given, without looking it up again.
+    ///
+    /// The answers are the same however old the record is: copies that have moved are found, and a
+    /// retired run gives [`Error::Retired`]. Reads gain most when many run at once.
+    pub async fn get_listed(&self, record: &Record) -> Result<Bytes, Error> {
+        let id = &record.chunk.id;
+        let run = Retirable::names_covering(id.as_str()).last().and_then(Retirable::from_name);
+        let (Some(Retirable::Run(run)), false) = (run, record.chunk.digest == WITHHELD_DIGEST)
+        else {
+            return self.get(id.clone()).await;
+        };
+        let name = run.first_id();
+        let check = self.run_checks().of(&name);
+        let questions_before = check.questions.load(Ordering::SeqCst);
+        // After this long `get` does without a majority too.
+        let client = self.with_timeout(self.timeout().min(timeouts::SLOW_LOCATE));
+        let question = async { matches!(client.locate(name).await, Err(Error::Retired)) };
+        let is_retired = check.is_retired(questions_before, question);
+        let read = self.read(|| Call::GetListed(Box::new(record.clone())));
+        // A later question serves more reads, but a lone read need not wait for one after the other.
+        let (read, is_retired) = match Arc::strong_count(&check) {
+            1 => tokio::join!(read, is_retired),
+            _ => (Ok(read.await?), is_retired.await),
+        };
+        if is_retired { Err(Error::Retired) } else { read }
+    }
+}
+
+/// By the run's name.
+#[derive(Default)]
+pub(crate) struct RunChecks(Mutex<HashMap<ChunkId, Weak<RunCheck>>>);
+
+impl RunChecks {
+    fn of(&self, run: &ChunkId) -> Arc<RunCheck> {
+        let mut checks = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        checks.get(run).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if checks.len() >= MAX_IDLE_CHECKS.max(checks.capacity()) {
+                checks.retain(|_, check| check.strong_count() > 0);
+            }
+            let check = Arc::default();
+            checks.insert(run.clone(), Arc::downgrade(&check));
+            check
+        })
+    }
+}
+
+#[derive(Default)]
+struct RunCheck {
+    /// How many have been begun.
+    questions: AtomicU64,
+    asking: tokio::sync::Mutex<()>,
+    /// The number of the last question that was answered, from 1, and whether the run was retired.
+    answer: watch::Sender<(u64, bool)>,
+}
+
+impl RunCheck {
+    /// The answer to any question after the first so many. `question` is put only if no other read's is.
+    async fn is_retired(
+        &self,
+        questions_before: u64,
+        question: impl Future<Output = bool>,
+    ) -> bool {
+        let mut answers = self.answer.subscribe();
+        let answered =
+            async { answers.wait_for(|it| it.0 > questions_before).await.is_ok_and(|it| it.1) };
+        let _turn = tokio::select! {
+            biased;
+            is_retired = answered => return is_retired,
+            turn = self.asking.lock() => turn,
+        };
+        let number = self.questions.fetch_add(1, Ordering::SeqCst) + 1;
+        let is_retired = question.await;
+        self.answer.send_modify(|answer| *answer = (number, answer.1 || is_retired));
+        is_retired
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_question_serves_the_reads_that_began_before_it_and_no_others() {
+        let check = RunCheck::default();
+        let slowly = |answer| async move {
+            tokio::task::yield_now().await;
+            answer
+        };
+        let unasked = async { unreachable!("the first read's question will do") };
+        let answers = tokio::join!(
+            biased;
+            check.is_retired(0, slowly(false)),
+            check.is_retired(0, unasked),
+            check.is_retired(1, slowly(true)),
+        );
+        assert_eq!((answers, check.questions.into_inner()), ((false, false, true), 2));
+    }
+}
