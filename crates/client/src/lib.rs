@@ -22,6 +22,7 @@
 //! # Ok(()) }
 //! ```
 
+mod answers;
 mod client;
 pub mod core;
 mod error;
