@@ -82,7 +82,9 @@ impl Answers {
         drop(all);
         for (waiter, finished) in waiters.into_iter().zip(turn) {
             // The caller may have gone in this very moment.
-            let _ = waiter.map(|waiter| waiter.send(finished.result));
+            if let Some(waiter) = waiter {
+                let _ = waiter.send(finished.result);
+            }
         }
     }
 }

@@ -12,7 +12,8 @@ impl ServerCore {
         for (disk, mark) in self.disks.freed_marks.drain(..) {
             self.session_manager.raise_mark(disk, mark);
         }
-        for (tag, disk, result) in std::mem::take(&mut self.disks.finished) {
+        let mut finished = std::mem::take(&mut self.disks.finished);
+        for (tag, disk, result) in finished.drain(..) {
             if let Ok(Done::Kept { mark }) = result {
                 self.session_manager.raise_mark(disk, mark);
             }
@@ -20,6 +21,8 @@ impl ServerCore {
                 self.on_job_done(now, purpose, (disk, result), net);
             }
         }
+        finished.append(&mut self.disks.finished);
+        self.disks.finished = finished;
         for disk in self.disks.dropped.drain(..) {
             self.session_manager.on_disk_dropped(disk);
             self.copies.on_disk_dropped(disk);

@@ -25,6 +25,7 @@ use chunkcast_wire::{
     Chunk, ChunkId, ClaimKind, DiskNumber, Outcome, Placement, Receipt, Record, Refusal, Run,
     Stage, Suspects, Time, Verdict,
 };
+use smallvec::SmallVec;
 
 use self::inherited::Inherited;
 use self::table::Table;
@@ -95,11 +96,13 @@ pub struct Copies {
     writers_waiting: usize,
 }
 
+type Tickets = SmallVec<[Ticket; 1]>;
+
 struct Copy {
     phase: Phase,
     /// Where the last check found it.
     disk: DiskNumber,
-    tickets: Vec<Ticket>,
+    tickets: Tickets,
     /// The holders that its claim offers to replace.
     suspects: Option<Suspects>,
     /// Whether the last check found no such copy on any disk.
@@ -320,7 +323,7 @@ impl Copies {
             Want::Discard => (Phase::Freeing, Job::Free(chunk.clone()), None),
         };
         jobs.submit(job, Purpose::Copy(chunk.clone()));
-        let tickets = Vec::from_iter(ticket);
+        let tickets = Tickets::from_iter(ticket);
         self.writers_waiting += tickets.len();
         self.table.insert(
             chunk,
@@ -535,7 +538,7 @@ impl Copies {
         }
     }
 
-    fn tell_last(&mut self, tickets: &mut Vec<Ticket>, stage: Stage) {
+    fn tell_last(&mut self, tickets: &mut Tickets, stage: Stage) {
         self.writers_waiting -= tickets.len();
         self.reports.extend(tickets.drain(..).map(|ticket| (ticket, stage)));
     }

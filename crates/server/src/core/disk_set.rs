@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{Chunk, DiskNumber, Mark, SerialMap, Space, Time};
+use smallvec::SmallVec;
 
 use super::health::DiskHealth;
 
@@ -51,7 +52,7 @@ pub struct DiskSet {
 struct PendingJob {
     job: Job,
     /// The disks left to ask, last first, one at a time until one gives a final answer.
-    untried: Vec<DiskNumber>,
+    untried: SmallVec<[DiskNumber; 8]>,
     awaited: usize,
     best: Option<(DiskNumber, Outcome)>,
     /// It was a note, whose outcome stands while the duplicates are freed.
@@ -113,8 +114,8 @@ impl DiskSet {
 
     /// Runs the job on the disk named, or else wherever it belongs.
     pub fn submit(&mut self, tag: u64, only: Option<DiskNumber>, job: Job) {
-        let mut untried: Vec<_> = match only {
-            Some(disk) => vec![disk],
+        let mut untried: SmallVec<_> = match only {
+            Some(disk) => smallvec::smallvec![disk],
             None => self.disks.keys().copied().collect(),
         };
         match &job {
@@ -125,7 +126,7 @@ impl DiskSet {
             _ => {}
         }
         if is_read(&job) {
-            untried.splice(..0, self.read_only.keys().copied());
+            untried.insert_many(0, self.read_only.keys().copied());
         }
         let at_once = matches!(
             job,

@@ -186,9 +186,9 @@ impl Index {
     }
 
     pub fn get(&self, chunk: &Chunk) -> io::Result<Option<Slot>> {
-        let key = rows::key(COPY, chunk);
+        let key = rows::inline_key(COPY, chunk);
         let state = lock(&self.state);
-        if let Some(changed) = state.layers().find_map(|layer| layer.get(&key)) {
+        if let Some(changed) = state.layers().find_map(|layer| layer.get(&key[..])) {
             return Ok(changed.slot.filter(|slot| state.counts(slot)));
         }
         drop(state);

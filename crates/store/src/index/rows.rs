@@ -5,6 +5,7 @@ use std::io;
 use chunkcast_disk::{KeyRange, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, Digest, Run, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::usage::Usage;
 use crate::Identity;
@@ -44,8 +45,18 @@ pub(super) fn id_prefix(kind: u8, id: &ChunkId) -> Vec<u8> {
 
 /// Keys sort as their chunks do.
 pub(super) fn key(kind: u8, chunk: &Chunk) -> Vec<u8> {
-    [&[kind], chunk.id.as_str().as_bytes(), &[0], &chunk.digest.0, &chunk.size.to_be_bytes()]
-        .concat()
+    inline_key(kind, chunk).to_vec()
+}
+
+/// With an ID of up to 58 bytes it needs no allocation.
+pub(super) type InlineKey = SmallVec<[u8; 96]>;
+
+pub(super) fn inline_key(kind: u8, chunk: &Chunk) -> InlineKey {
+    let (mut key, id) = (InlineKey::new(), chunk.id.as_str().as_bytes());
+    for part in [&[kind], id, &[0], &chunk.digest.0, &chunk.size.to_be_bytes()] {
+        key.extend_from_slice(part);
+    }
+    key
 }
 
 /// It lies in the range of every run that the directory's chunks belong to.

@@ -53,7 +53,7 @@ impl<'a> Batch<'a> {
     pub fn new(store: &'a Store, first_page: u64, changes: usize) -> Batch<'a> {
         Batch {
             store,
-            updates: Vec::new(),
+            updates: Vec::with_capacity(changes + changes.div_ceil(8)),
             slots: HashMap::with_capacity(changes),
             position: store.index.position(),
             vouchers: Vec::new(),

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, Refusal, ServerId, Time, Verdict};
+use chunkcast_wire::{Chunk, REPLICAS, Refusal, ServerId, Time, Verdict};
+use smallvec::SmallVec;
 
 use super::api::{Notices, SenderEvent};
 
@@ -24,7 +25,7 @@ pub struct Item {
     pub fate: Fate,
     pub started_at: Time,
     deadline: Time,
-    verdicts: Vec<(ServerId, Verdict)>,
+    verdicts: SmallVec<[(ServerId, Verdict); REPLICAS]>,
     refusal: Option<Refusal>,
     told_busy: bool,
 }
@@ -39,7 +40,7 @@ impl Item {
             fate: Fate::Undecided,
             started_at: now,
             deadline,
-            verdicts: Vec::new(),
+            verdicts: SmallVec::new(),
             refusal: None,
             told_busy: false,
         }
@@ -66,7 +67,7 @@ impl Item {
         if self.fate == Fate::Gone || self.verdicts.contains(&(by, verdict)) {
             return;
         }
-        self.verdicts.retain(|&(server, _)| server != by);
+        self.verdicts.retain(|(server, _)| *server != by);
         self.verdicts.push((by, verdict));
         notices.events.push_back(SenderEvent::Decided { token: self.token, by, verdict });
         if !matches!(verdict, Verdict::Short(_)) {

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use chunkcast_wire::{Chunk, ChunkId};
+use smallvec::SmallVec;
 
 use super::Copy;
 
@@ -10,11 +11,13 @@ use super::Copy;
 #[derive(Default)]
 pub(super) struct Table {
     /// Each ID's rival contents, in order. There is nearly always just one.
-    by_id: HashMap<ChunkId, Vec<(Chunk, Box<Copy>)>>,
+    by_id: HashMap<ChunkId, SmallVec<[Rival; 1]>>,
     len: usize,
 }
 
-fn find(rivals: &[(Chunk, Box<Copy>)], chunk: &Chunk) -> Result<usize, usize> {
+type Rival = (Chunk, Box<Copy>);
+
+fn find(rivals: &[Rival], chunk: &Chunk) -> Result<usize, usize> {
     rivals.binary_search_by_key(&(&chunk.digest, chunk.size), |(it, _)| (&it.digest, it.size))
 }
 
@@ -34,7 +37,7 @@ impl Table {
     }
 
     pub fn insert(&mut self, chunk: Chunk, copy: Box<Copy>) {
-        let rivals = self.by_id.entry(chunk.id.clone()).or_insert_with(|| Vec::with_capacity(1));
+        let rivals = self.by_id.entry(chunk.id.clone()).or_default();
         match find(rivals, &chunk) {
             Ok(at) => rivals[at].1 = copy,
             Err(at) => {
