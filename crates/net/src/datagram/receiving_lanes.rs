@@ -15,8 +15,9 @@ use super::inlet::Inlet;
 use super::reader::{Reader, ReaderConfig};
 use crate::sys;
 
-/// A node has a lane for every two cores, up to this many. Each takes about 4 GB/s.
-const LANES_MAX: usize = 8;
+/// A node has a lane for every two cores, up to this many. Each takes about 4 GB/s, as the event loop
+/// does. More of them only contend for the socket.
+const LANES_MAX: usize = 3;
 /// A lane that has emptied the sockets looks again after a nap, if it had found this much data.
 /// With less, the other threads can do without it.
 const BYTES_WORTH_A_NAP: usize = 512 << 10;
