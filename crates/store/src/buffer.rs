@@ -28,11 +28,9 @@ pub fn assembler() -> Assembler {
     let buffers = Buffers::default();
     Box::new(move |size| match size < LARGE_BYTES {
         true => Box::new(vec![0; size]),
-        false => Box::new(LargeAssembly(Arc::new(SharedBuffer(
-            PrefixBuffer::new(buffers.take(size)),
-            size,
-            vec![Default::default(); size.div_ceil(block_bytes())],
-        )))),
+        false => {
+            Box::new(LargeAssembly(Arc::new(SharedBuffer(PrefixBuffer::new(buffers.take(size))))))
+        }
     })
 }
 
@@ -149,18 +147,7 @@ impl AsRef<[u8]> for Buffer {
 
 struct LargeAssembly(Arc<SharedBuffer>);
 
-/// With its size, and the chaining value of each block that is whole.
-struct SharedBuffer(PrefixBuffer, usize, Vec<std::sync::OnceLock<[u8; 32]>>);
-
-/// A trial: `H=KIB` makes the receiving threads hash blocks of that size.
-static BLOCK_KIB: LazyLock<Option<usize>> = LazyLock::new(|| std::env::var("H").ok()?.parse().ok());
-/// By the address of the bytes. A finished design would pass them along with the job.
-pub(crate) static DIGESTS: Mutex<std::collections::BTreeMap<usize, [u8; 32]>> =
-    Mutex::new(std::collections::BTreeMap::new());
-
-fn block_bytes() -> usize {
-    BLOCK_KIB.unwrap_or(1 << 20) << 10
-}
+struct SharedBuffer(PrefixBuffer);
 
 impl SharedAssembly for SharedBuffer {
     fn put_run(&self, offset: usize, pieces: &[&[u8]]) {
@@ -173,24 +160,8 @@ impl SharedAssembly for SharedBuffer {
                 *at += piece.len();
                 Some(part)
             });
-            if BLOCK_KIB.is_none() {
-                return copy_streaming(target, parts);
-            }
-            parts.fold(0, |at, part| {
-                target[at..at + part.len()].copy_from_slice(part);
-                at + part.len()
-            });
+            copy_streaming(target, parts);
         });
-        use blake3::hazmat::HasherExt;
-        let block = block_bytes();
-        for n in (offset / block..end.div_ceil(block)).filter(|_| self.2.len() > 1) {
-            if let Some(bytes) = self.0.written(n * block..self.1.min((n + 1) * block)) {
-                let mut hasher = blake3::Hasher::new();
-                self.2[n].get_or_init(|| {
-                    hasher.set_input_offset((n * block) as u64).update(bytes).finalize_non_root()
-                });
-            }
-        }
     }
 }
 
@@ -204,21 +175,7 @@ impl Assembly for LargeAssembly {
     }
 
     fn finish(self: Box<Self>) -> Bytes {
-        use blake3::hazmat::{Mode, merge_subtrees_non_root, merge_subtrees_root};
-        let bytes = self.0.0.freeze();
-        let values: Option<Vec<_>> = self.0.2.iter().map(|it| it.get().copied()).collect();
-        lock(&DIGESTS).remove(&bytes.as_ptr().addr());
-        if let Some(mut values) = values {
-            while values.len() > 2 {
-                let merge = |two: &[[u8; 32]]| {
-                    two.get(1).map_or(two[0], |it| merge_subtrees_non_root(&two[0], it, Mode::Hash))
-                };
-                values = values.chunks(2).map(merge).collect();
-            }
-            let digest = merge_subtrees_root(&values[0], &values[1], Mode::Hash);
-            lock(&DIGESTS).insert(bytes.as_ptr().addr(), digest.into());
-        }
-        bytes
+        self.0.0.freeze()
     }
 
     fn shared(&self) -> Option<Weak<dyn SharedAssembly>> {

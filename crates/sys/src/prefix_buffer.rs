@@ -24,8 +24,8 @@ pub struct PrefixBuffer {
 struct Claims {
     /// The ends of the ranges that are written, being written or frozen, by their starts. No two touch.
     taken: BTreeMap<usize, usize>,
-    /// The ranges that are being written.
-    writing: Vec<Range<usize>>,
+    /// The starts of the ranges that are being written.
+    writing: Vec<usize>,
     /// How many threads wait for a write to end.
     waiting: usize,
 }
@@ -63,7 +63,7 @@ struct Writing<'a>(&'a PrefixBuffer, usize);
 impl Drop for Writing<'_> {
     fn drop(&mut self) {
         let mut claims = self.0.claims();
-        claims.writing.retain(|it| it.start != self.1);
+        claims.writing.retain(|&start| start != self.1);
         if claims.waiting > 0 {
             self.0.write_ended.notify_all();
         }
@@ -101,17 +101,6 @@ impl PrefixBuffer {
         }
     }
 
-    /// The bytes of `range`, if none of them can change any more.
-    pub fn written(&self, range: Range<usize>) -> Option<&[u8]> {
-        let claims = self.claims();
-        let is_taken = *claims.taken.range(..=range.start).next_back()?.1 >= range.end;
-        let is_open = claims.writing.iter().any(|it| it.start < range.end && range.start < it.end);
-        // SAFETY: what is taken is within the memory, and no writer has it or will get it.
-        (is_taken && !is_open && !range.is_empty()).then(|| unsafe {
-            slice::from_raw_parts(self.memory.start.add(range.start), range.len())
-        })
-    }
-
     /// Freezes the first `len` bytes and shares them. Waits for the writes among them to end.
     pub fn freeze_prefix(&self, len: usize) -> Bytes {
         assert!(len <= self.memory.len);
@@ -120,7 +109,7 @@ impl PrefixBuffer {
             claims.take(0..len);
         }
         claims.waiting += 1;
-        let is_written = |claims: &mut Claims| claims.writing.iter().any(|it| it.start < len);
+        let is_written = |claims: &mut Claims| claims.writing.iter().any(|&start| start < len);
         self.write_ended.wait_while(claims, is_written).expect(POISONED).waiting -= 1;
         Bytes::from_owner(Prefix { memory: self.memory.clone(), len })
     }
@@ -139,7 +128,7 @@ impl Claims {
         let end = after.map_or(range.end, |(&next, _)| next.min(range.end));
         (start < end).then(|| {
             self.take(start..end);
-            self.writing.push(start..end);
+            self.writing.push(start);
             start..end
         })
     }
