@@ -1,6 +1,6 @@
 # A server's receive path: streaming stores, and two threads that take turns
 
-This is the server's side of trade-off 9. [The writer's side](sending-lanes.md) has an entry of its own.
+This is the server's side of trade-off 9. [The writer's side](sending-lanes.md) has an entry of its own. [Lanes](receiving-lanes.md) have since replaced the two threads.
 
 **Problem.** Six wide, every server receives every byte, and its one network thread saturated near 2 GB/s. On 60 servers, Larkspur needs 2 GB/s of each
 when narrowed, and 4 when wide. In a profile of flat-out.toml, the largest cost of that thread was our own copy of each piece into its chunk. It cost more
