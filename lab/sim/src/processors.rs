@@ -30,7 +30,7 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_BUDGETS: usize = 32;
 /// As in a real node, there is a receiving lane for every two cores, up to this many.
-const MAX_RECEIVING_LANES: usize = 8;
+const MAX_RECEIVING_LANES: usize = 3;
 /// The part of receiving that lanes cannot take from the event loop.
 const SERIAL_RECEIVE_SHARE: f64 = 0.2;
 
