@@ -40,13 +40,14 @@ Each change of 8a41ad55 turned off alone, on ceiling-writer.toml. It had taken 7
 | Naps stay at 100 µs, and do not grow to 300 | 5.61; 5.89 | longer naps |
 | A lane is called at once, not after 500 µs | 5.71; 5.75 | the wait |
 | The leader does not keep small entries 2 ms apart | 5.64; 5.86 | the spacing |
-| Spares are given up at 60% of a thread, not at 20% (2cfa1401) | 5.65; 5.86 | 60% |
+| Spares are given up at 60% of a thread, not at 20% (2cfa1401) | 5.65; 5.86 | 20% |
 
 **None of the five shows above the noise alone.** The large step is narrowing: no transfer was narrowed before, and nine in ten or more are now. With the old writer, naps of 300 µs alone
 brought that about (5.93 s/GB), since data that waits counts as load. By the profiles, the voters fell from 0.77 to 0.44 s/GB, part of which the higher rate would have given anyway.
 
-Giving up spares sooner cost nothing visible on peak-with-faults.toml (p99 65 and 179 ms against 68 and 68; longest stall 49 ms twice, against 53 and 65; no frame lost). But it gained nothing either,
-and spares are slack, so it was taken back. Naps in all voters were tried before the spacing: on four cores they left the 23 messages and four syncs for each chunk almost unchanged.
+Giving up spares sooner gains nothing on a machine that is short of processors, where data waits anyway. So we tried taking it back. But in the simulator, with 12 servers that have cores to spare, a writer bound to
+100 Gb/s then narrowed 6% of its transfers and reached 76% of its bound, against over 85%. Its price on peak-with-faults.toml, two runs each with bytes kept and read back: p99 65 and 179 ms against 68 and 68; longest write
+274 and 309 against 131 and 329; no frame lost. That says little, since four transfers in five were narrowed even without it. Naps in all voters were tried before the spacing: on four cores they left the 23 messages and four syncs for each chunk almost unchanged.
 
 Three lanes are the most now. That is one more than was measured best, for small packets; three itself was not measured.
 
