@@ -37,6 +37,7 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
         round_trip_us: 2 * ONE_WAY.as_micros() as u32,
         oldest_open: 0,
         suspects: None,
+        chunk_list: None,
     }
 }
 

@@ -1,14 +1,17 @@
 //! The control packets of one transfer. `docs/internals/transfer.md` says when each is sent.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::frame::{HEADER_BYTES, IP_UDP_BYTES, SEAL_BYTES};
-use crate::{Chunk, Placement, Refusal, ServerId, Stamp, Suspects, TransferId};
+use crate::{Chunk, Placement, Refusal, ServerId, Stamp, Suspects, TransferId, codec};
 
 /// What IP, UDP, our header and the seal add to a data packet's payload.
 pub const DATA_OVERHEAD_BYTES: usize = IP_UDP_BYTES + HEADER_BYTES + SEAL_BYTES;
 /// The most chunks that share one transfer. Each has a bit in a [`ChunkSet`].
-pub const MAX_BATCH_CHUNKS: usize = 32;
+pub const MAX_BATCH_CHUNKS: usize = 128;
 /// What a control packet may carry so that, with its headers, it fits an MTU of 1,500 bytes.
 pub const MAX_CONTROL_BYTES: usize = 1500 - DATA_OVERHEAD_BYTES;
 /// The most transfers that one [`Poll`] asks about.
@@ -17,6 +20,7 @@ pub const MAX_POLLED_TRANSFERS: usize = 128;
 /// All that a writer has to say about a transfer. It is sent first and again on every change, so
 /// any one copy announces the transfer, names keepers, marks the end of data and polls for status.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Offer {
     pub transfer: TransferId,
     /// Counts this transfer's offers from 1. Only a higher one has any effect.
@@ -24,6 +28,9 @@ pub struct Offer {
     /// The transfer carries these chunks' bytes one after another, with nothing between them. There
     /// is at least one, and at most [`MAX_BATCH_CHUNKS`].
     pub chunks: Vec<Chunk>,
+    /// In place of `chunks`, if a packet has no room for them.
+    #[serde(skip)]
+    pub chunk_list: Option<ChunkList>,
     pub piece_bytes: u16,
     /// A server that hears the offer but is not listed has no part in the transfer.
     pub duties: Vec<Duty>,
@@ -45,7 +52,74 @@ pub struct Offer {
 impl Offer {
     /// The number of bytes that the transfer carries.
     pub fn size(&self) -> u64 {
-        self.chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
+        let with_list = |list: ChunkList| u64::from(list.start) + u64::from(list.bytes);
+        self.chunk_list.map_or_else(|| total_size(&self.chunks), with_list)
+    }
+
+    pub fn has_possible_chunks(&self) -> bool {
+        let count = if self.chunk_list.is_some() { 0..=0 } else { 1..=MAX_BATCH_CHUNKS };
+        count.contains(&self.chunks.len())
+    }
+}
+
+/// `chunk_list` follows only an offer that names no chunk, so it costs the others nothing.
+impl Serialize for Offer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Fields<'a>(#[serde(with = "Offer")] &'a Offer);
+
+        match self.chunks.is_empty() {
+            true => (Fields(self), self.chunk_list).serialize(serializer),
+            false => (Fields(self),).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Offer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Offer, D::Error> {
+        deserializer.deserialize_tuple(2, OfferVisitor)
+    }
+}
+
+struct OfferVisitor;
+
+impl<'de> Visitor<'de> for OfferVisitor {
+    type Value = Offer;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an offer")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Offer, A::Error> {
+        #[derive(Deserialize)]
+        struct Fields(#[serde(with = "Offer")] Offer);
+
+        let Fields(mut offer) =
+            parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+        if offer.chunks.is_empty() {
+            offer.chunk_list = parts.next_element()?.flatten();
+        }
+        Ok(offer)
+    }
+}
+
+fn total_size(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
+}
+
+/// Where a transfer carries the encoded list of its chunks: last, just after their bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkList {
+    pub start: u32,
+    pub bytes: u16,
+}
+
+impl ChunkList {
+    /// `None` unless it describes just the bytes before it.
+    pub fn read(self, transfer: &[u8]) -> Option<Vec<Chunk>> {
+        let chunks: Vec<Chunk> = codec::decode(transfer.get(self.start as usize..)?).ok()?;
+        let is_possible = (1..=MAX_BATCH_CHUNKS).contains(&chunks.len());
+        (is_possible && total_size(&chunks) == u64::from(self.start)).then_some(chunks)
     }
 }
 
@@ -84,9 +158,9 @@ pub struct TransferStatus {
     pub verdicts: Vec<(Verdict, ChunkSet)>,
 }
 
-/// Bit `n` stands for the chunk at index `n` of [`Offer::chunks`].
+/// Bit `n` stands for the chunk at index `n` of its transfer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChunkSet(u32);
+pub struct ChunkSet(u128);
 
 impl ChunkSet {
     pub fn insert(&mut self, index: usize) {
@@ -95,7 +169,12 @@ impl ChunkSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..MAX_BATCH_CHUNKS).filter(move |index| self.0 >> index & 1 == 1)
+        (0..self.span()).filter(move |index| self.0 >> index & 1 == 1)
+    }
+
+    /// One more than the highest index.
+    pub fn span(self) -> usize {
+        (u128::BITS - self.0.leading_zeros()) as usize
     }
 }
 

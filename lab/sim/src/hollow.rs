@@ -23,8 +23,9 @@ fn record_bytes(chunk: &Chunk) -> u64 {
 /// The real store calls itself full when less than about a segment is left.
 const UNUSABLE_BYTES: u64 = 16 << 20;
 
+static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
+
 pub fn bytes(size: usize) -> Bytes {
-    static ZEROS: LazyLock<&[u8]> = LazyLock::new(|| vec![0; MAX_CHUNK_BYTES].leak());
     Bytes::from_static(&ZEROS[..size])
 }
 
@@ -33,22 +34,34 @@ pub fn digest(payload: &Payload) -> Digest {
     Digest(std::array::from_fn(|at| word(at / 8)[at % 8]))
 }
 
-struct Nothing(usize);
+struct Nothing {
+    size: usize,
+    /// Only a batch that ends in its list of chunks has bytes other than zeros.
+    kept: Option<Vec<u8>>,
+}
 
 impl Assembly for Nothing {
-    fn put(&mut self, _offset: usize, _piece: &[u8]) {}
+    fn put(&mut self, offset: usize, piece: &[u8]) {
+        let may_be_list = offset + piece.len() + usize::from(u16::MAX) > self.size;
+        if may_be_list
+            && !ZEROS.as_ptr_range().contains(&piece.as_ptr())
+            && !ZEROS.starts_with(piece)
+        {
+            self.kept.get_or_insert_with(|| vec![0; self.size]).put(offset, piece);
+        }
+    }
 
     fn prefix(&mut self, len: usize) -> Bytes {
         bytes(len)
     }
 
     fn finish(self: Box<Self>) -> Bytes {
-        bytes(self.0)
+        self.kept.map_or_else(|| bytes(self.size), Bytes::from)
     }
 }
 
 pub fn assembler() -> Assembler {
-    Box::new(|size| Box::new(Nothing(size)))
+    Box::new(|size| Box::new(Nothing { size, kept: None }))
 }
 
 #[derive(Clone, Copy, Default)]

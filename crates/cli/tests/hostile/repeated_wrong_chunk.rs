@@ -20,7 +20,7 @@ fn a_short_burst_of_wrong_chunks_does_not_stop_other_writers_for_long() {
         let offer = Offer {
             transfer: TransferId(transfer),
             serial: 1,
-            chunks: vec![chunk.clone(); MAX_BATCH_CHUNKS],
+            chunks: vec![chunk.clone(); 32],
             piece_bytes: 1000,
             duties: vec![Duty { server: victim.server, keep: true, answer: false }],
             sent: 0,
@@ -30,6 +30,7 @@ fn a_short_burst_of_wrong_chunks_does_not_stop_other_writers_for_long() {
             round_trip_us: 100,
             oldest_open: 0,
             suspects: None,
+            chunk_list: None,
         };
         writer.order(move |net| net.control(victim.addr, KeyId::default(), Control::Offer(offer)));
         if transfer % 100 == 0 {

@@ -34,6 +34,7 @@ fn end_marker(transfer: u32, sent: u32) -> Control {
         round_trip_us: 0,
         oldest_open: 0,
         suspects: None,
+        chunk_list: None,
     })
 }
 

@@ -116,6 +116,7 @@ fn offer() -> Control {
         round_trip_us: 0,
         oldest_open: 0,
         suspects: None,
+        chunk_list: None,
     })
 }
 

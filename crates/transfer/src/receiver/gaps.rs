@@ -262,6 +262,7 @@ mod tests {
             round_trip_us,
             oldest_open: 0,
             suspects: None,
+            chunk_list: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! The chunks of a whole transfer, on their way through the disk and the log.
 
-use chunkcast_wire::{ChunkSet, Progress, Stage, Verdict};
+use chunkcast_wire::{ChunkSet, Progress, Refusal, Stage, Verdict};
 
 use super::keep::Ticket;
 
@@ -19,6 +19,12 @@ impl KeptChunks {
     pub fn new(first_ticket: Ticket, chunks: usize) -> KeptChunks {
         let (stages, at_rank) = (vec![None; chunks], [0, chunks, 0, 0, 0]);
         KeptChunks { first_ticket, stages, at_rank, progress: Progress::Writing }
+    }
+
+    /// For a transfer whose list of chunks makes no sense. It fails as one with wrong bytes does.
+    pub fn unreadable(ticket: Ticket) -> KeptChunks {
+        let progress = Progress::Failed(Refusal::Unavailable);
+        KeptChunks { progress, ..KeptChunks::new(ticket, 0) }
     }
 
     /// Returns the transfer's progress if this changed it.
@@ -68,8 +74,6 @@ fn ranked(stage: Option<Stage>) -> (usize, Progress) {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::Refusal;
-
     use super::*;
 
     #[test]

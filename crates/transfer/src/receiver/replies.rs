@@ -13,7 +13,10 @@ use super::inbound::Key;
 /// Upper bounds on the encoded sizes of the parts of a status.
 const REPORT_BYTES: usize = 96;
 const TRANSFER_BYTES: usize = 28;
-const VERDICT_BYTES: usize = 36;
+/// Its set of chunks takes a byte for each seven, and is counted as five at least.
+const VERDICT_BYTES: usize = 31;
+/// A transfer with more verdicts than this takes several statuses.
+const MAX_VERDICTS: usize = 24;
 
 /// It is emptied in every turn, so the packets that one turn takes in bound it.
 #[derive(Default)]
@@ -52,8 +55,9 @@ impl Reply {
         let mut statuses = Vec::new();
         let mut status = Status { report, transfers: Vec::new() };
         let mut bytes = REPORT_BYTES;
-        for transfer in self.transfers.into_values() {
-            let more = TRANSFER_BYTES + VERDICT_BYTES * transfer.verdicts.len();
+        for transfer in self.transfers.into_values().flat_map(split) {
+            let verdicts = transfer.verdicts.iter().map(|(_, chunks)| verdict_bytes(chunks.span()));
+            let more = TRANSFER_BYTES + verdicts.sum::<usize>();
             if bytes + more > MAX_CONTROL_BYTES {
                 // One question gives one sample of the round trip.
                 let next =
@@ -69,8 +73,23 @@ impl Reply {
     }
 }
 
+const fn verdict_bytes(chunks: usize) -> usize {
+    VERDICT_BYTES + 5 + chunks.div_ceil(7).saturating_sub(5)
+}
+
+fn split(status: TransferStatus) -> impl Iterator<Item = TransferStatus> {
+    let mut rest = Some(status);
+    std::iter::from_fn(move || {
+        let mut part = rest.take()?;
+        if part.verdicts.len() > MAX_VERDICTS {
+            rest = Some(TransferStatus { verdicts: part.verdicts.split_off(MAX_VERDICTS), ..part });
+        }
+        Some(part)
+    })
+}
+
 const _: () = assert!(
-    REPORT_BYTES + TRANSFER_BYTES + VERDICT_BYTES * chunkcast_wire::MAX_BATCH_CHUNKS
+    REPORT_BYTES + TRANSFER_BYTES + MAX_VERDICTS * verdict_bytes(chunkcast_wire::MAX_BATCH_CHUNKS)
         <= MAX_CONTROL_BYTES,
-    "a transfer whose chunks all have different verdicts fits one packet"
+    "each part of a transfer's status fits one packet"
 );

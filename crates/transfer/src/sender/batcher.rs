@@ -1,7 +1,7 @@
 //! Chunks that wait for a transfer to share.
 //!
-//! A transfer costs about the same packets, wake-ups and syncs whether it carries one chunk or
-//! thirty. The rule is Nagle's (RFC 896): a chunk goes at once while few batches are open, so a lone
+//! A transfer costs about the same packets, wake-ups and syncs whether it carries one chunk or a
+//! hundred. The rule is Nagle's (RFC 896): a chunk goes at once while few batches are open, so a lone
 //! write never waits. Otherwise it waits until one of those is decided, or until a batch is full. The
 //! slower the cluster answers, the larger the batches grow, and the less work each chunk makes.
 //!
@@ -12,9 +12,11 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::timeouts::BATCH_DELAY_MAX;
-use chunkcast_wire::{Chunk, MAX_BATCH_CHUNKS, MAX_CONTROL_BYTES, Time};
+use chunkcast_wire::{Chunk, MAX_BATCH_CHUNKS, Time};
 
 use super::item::Item;
+use super::payload::{OFFER_ROOM_BYTES, naming_bytes};
+use super::window::Throughput;
 
 /// What a batch may hold at any rate. A batch of this size is sent without asking for credit.
 pub const BASE_BATCH_BYTES: usize = 240 << 10;
@@ -28,9 +30,6 @@ const SHARING_CHUNKS_PER_WINDOW: usize = 4 * BATCHES_PER_WINDOW;
 const SHARING_CHUNK_BYTES: (usize, usize) = (64 << 10, MAX_BATCH_BYTES / 2);
 /// With this many batches open, one that is not full waits.
 const MAX_OPEN_FOR_PARTIAL_BATCH: usize = 4;
-/// Upper bounds on the encoded size of an offer with no chunks, and of a chunk besides its ID.
-const OFFER_BYTES: usize = 96;
-const CHUNK_BYTES: usize = 37;
 
 /// How large batches may be at present.
 #[derive(Clone, Copy)]
@@ -38,14 +37,17 @@ pub struct BatchLimits {
     /// The largest chunk that shares a transfer.
     pub chunk_bytes: usize,
     bytes: usize,
+    /// Whatever this is, a batch may have as many as its offer can name.
+    chunks: usize,
 }
 
 impl BatchLimits {
-    pub fn new(throughput: usize) -> BatchLimits {
+    pub fn new(throughput: Throughput) -> BatchLimits {
         let (least, most) = SHARING_CHUNK_BYTES;
         BatchLimits {
-            chunk_bytes: (throughput / SHARING_CHUNKS_PER_WINDOW).clamp(least, most),
-            bytes: (throughput / BATCHES_PER_WINDOW).clamp(BASE_BATCH_BYTES, MAX_BATCH_BYTES),
+            chunk_bytes: (throughput.bytes / SHARING_CHUNKS_PER_WINDOW).clamp(least, most),
+            bytes: (throughput.bytes / BATCHES_PER_WINDOW).clamp(BASE_BATCH_BYTES, MAX_BATCH_BYTES),
+            chunks: throughput.chunks / BATCHES_PER_WINDOW,
         }
     }
 
@@ -79,13 +81,14 @@ impl Batcher {
         (0..count).filter_map(|_| self.waiting.pop_first()).map(|(_, item)| item).collect()
     }
 
-    /// Every offer names all the chunks of its transfer, and must fit one packet.
     fn fitting(&self, limits: BatchLimits) -> usize {
-        let (mut offer_bytes, mut data_bytes) = (OFFER_BYTES, 0);
+        let (mut chunks, mut offer_bytes, mut data_bytes) = (0, 0, 0);
         let fits = |item: &&Item| {
-            offer_bytes += CHUNK_BYTES + item.chunk.id.as_str().len();
+            chunks += 1;
+            offer_bytes += naming_bytes(&item.chunk);
             data_bytes += item.bytes.len();
-            offer_bytes <= MAX_CONTROL_BYTES && data_bytes <= limits.bytes
+            (offer_bytes <= OFFER_ROOM_BYTES || chunks <= limits.chunks)
+                && data_bytes <= limits.bytes
         };
         self.waiting.values().take(MAX_BATCH_CHUNKS).take_while(fits).count()
     }
@@ -107,7 +110,8 @@ mod tests {
             let item = Item::new(Time::ZERO, number, chunk, bytes.clone(), Time::NEVER);
             batcher.waiting.insert(number, item);
         }
-        batcher.take_batch(BatchLimits::new(mb_s * 50_000)).len()
+        let throughput = Throughput { bytes: mb_s * 50_000, chunks: mb_s * 50_000 / size };
+        batcher.take_batch(BatchLimits::new(throughput)).len()
     }
 
     #[test]
@@ -117,8 +121,7 @@ mod tests {
     }
 
     #[test]
-    fn an_offer_fits_one_packet_at_any_rate() {
-        let in_packet = (MAX_CONTROL_BYTES - OFFER_BYTES) / (CHUNK_BYTES + 12);
-        assert_eq!([0, 5000].map(|mb_s| batch(1000, mb_s)), [in_packet; 2]);
+    fn only_a_fast_writer_batches_more_chunks_than_an_offer_can_name() {
+        assert_eq!([0, 10, 100].map(|mb_s| batch(1000, mb_s)), [26, 62, MAX_BATCH_CHUNKS]);
     }
 }

@@ -75,6 +75,10 @@ impl Item {
         }
     }
 
+    pub fn awaits_verdict_of(&self, server: ServerId) -> bool {
+        self.fate != Fate::Gone && self.verdicts.iter().all(|&(by, _)| by != server)
+    }
+
     /// Whether all that the log has said is that the chunk is committed but short of copies.
     pub fn is_short(&self) -> bool {
         self.fate == Fate::Undecided && !self.verdicts.is_empty()

@@ -695,7 +695,8 @@ impl Outbound {
         Offer {
             transfer: self.id,
             serial: self.serial,
-            chunks: payload.chunks.clone(),
+            chunks: payload.chunks_for_offer(),
+            chunk_list: payload.chunk_list,
             piece_bytes: shared.piece_bytes,
             duties: duties.collect(),
             sent: self.sent,

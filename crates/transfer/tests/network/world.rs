@@ -431,7 +431,7 @@ impl World {
                 let from = Source { addr: delivery.run().from, key: WRITER_KEY };
                 match delivery.payload() {
                     Body::Control(control) => {
-                        IS_BATCH.set(matches!(control, Control::Offer(it) if it.chunks.len() > 1));
+                        IS_BATCH.set(matches!(control, Control::Offer(it) if it.chunks.len() != 1));
                         server.receiver.on_control(now, from, control.clone())
                     }
                     Body::Burst(burst) => {
